@@ -16,6 +16,9 @@ previous release cannot read a longer snapshot. Refusing the log after a sibling
 
 **Third fix.** A replica whose last record ended a segment that it had deleted named no record, and skipped the new log's operations. It now takes that record's time from the catalog.
 
+**Fourth fix.** A model's independent test of the operator's tools showed, on real processes, that a sibling which had deleted the segment of that record skipped the check, and served its history from the archive.
+It now checks there too, and sends nothing if that read fails. If the record is the last one that it has deleted, the catalog answers, so local history is still served during an outage of the archive.
+
 **Cost.** One more block read for each request, and one more entry in each segment, with 6 bytes for each ledger. Earlier releases ignore the added fields.
 
 **Tests.** Those in `ReplicaDamageTest` whose names start with `replicaOfAnotherLog`.
@@ -27,7 +30,7 @@ Only the positions are compared in two cases. Both need the rollback of every ot
 | Case | Why the time is unknown | Expected failure |
 |---|---|---|
 | The next retained segment is the previous release's | That release recorded no time, and the batch is dropped. | `SequencerStorageTest.refusesTipOfAnotherLogBeforeASegmentOfThePreviousRelease` |
-| The replica has deleted its last record and lost its catalog | Only the archive has it. | `ReplicaDamageTest.replicaOfAnotherLogWithoutALocalRecordOrACatalogDoesNotSkipDroppedOperations` |
+| The replica has deleted its last record and lost its catalog; likewise a sibling whose last deleted record is at that position | Only the archive has it. | `ReplicaDamageTest.replicaOfAnotherLogWithoutALocalRecordOrACatalogDoesNotSkipDroppedOperations` |
 
 The requests of a correct replica are the same in both cases, so a refusal would stop it too: during an upgrade, or until the archive answers. Those faults are within the model, so this was not built.
 For the second case, the time could also be stored in the history's journal and in snapshots. That changes both formats, and has not been tried.

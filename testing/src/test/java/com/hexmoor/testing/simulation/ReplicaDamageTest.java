@@ -147,6 +147,27 @@ class ReplicaDamageTest {
         requireOtherLogRefused(oldLedger, newLedger, 1 << 20);
     }
 
+    /** Both logs use the archive, so it fails while the first runs. */
+    @Test
+    void replicaOfAnotherLogDoesNotAppendItsSiblingsArchivedHistory() {
+        var cluster = new DamageCluster(Map.of(
+                "snapshot_min_lag_bytes", "100000000",
+                "archive_url", "file:/archive",
+                "archive_interval_millis", "500",
+                "history_local_bytes", "1"));
+        cluster.runFor(2);
+        var archive = cluster.context.getCluster().getArchive();
+        archive.setFailureProbability(1);
+        cluster.context.getScheduler().schedule(8 * SECOND, () -> archive.setFailureProbability(0));
+
+        requireOtherLogRefused(cluster, "USD", _ -> {
+            cluster.commitTransfers("USD", 1000);
+            cluster.waitUntil(
+                    "the siblings have deleted their first segment",
+                    () -> cluster.replicas.stream().skip(1).allMatch(sibling -> countSegments(sibling) <= 1));
+        });
+    }
+
     /** A sequencer skips dropped segments that lack the ledger, and no longer has their checksums. */
     @Test
     void replicaOfAnotherLogDoesNotSkipADroppedLogSegment() {

@@ -38,17 +38,26 @@ public final class HistoryServer {
         var transfer = new HistoryTransfer(link, request.readVarint(), request.readVarintAsInt());
         HistoryTip tip = HistoryTip.decode(request);
         transfers.put(link.getPeer(), transfer);
-        history.checkTip(tip, isContradicted -> {
-            if (!isContradicted) {
-                queue.addTransfer(transfer);
-            } else if (transfers.remove(link.getPeer(), transfer)) {
-                link.send(new ByteWriter()
-                        .writeByte(MessageType.HISTORY)
-                        .writeVarint(ledger)
-                        .writeVarint(HistoryPiece.CONTRADICTED)
-                        .writeBoolean(true));
-            }
-        });
+        history.checkTip(
+                tip,
+                isContradicted -> {
+                    if (isContradicted) {
+                        sendEmptyReply(transfer, HistoryPiece.CONTRADICTED);
+                    } else {
+                        queue.addTransfer(transfer);
+                    }
+                },
+                () -> sendEmptyReply(transfer, transfer.afterPosition));
+    }
+
+    private void sendEmptyReply(HistoryTransfer transfer, long afterPosition) {
+        if (transfers.remove(transfer.link.getPeer(), transfer)) {
+            transfer.link.send(new ByteWriter()
+                    .writeByte(MessageType.HISTORY)
+                    .writeVarint(ledger)
+                    .writeVarint(afterPosition)
+                    .writeBoolean(true));
+        }
     }
 
     public void close() {

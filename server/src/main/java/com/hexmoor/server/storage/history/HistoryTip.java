@@ -21,13 +21,17 @@ public record HistoryTip(long position, long timeMillis, long endPosition) {
                 : new HistoryTip(position, readTime(history, position), Math.max(position, history.getEndPosition()));
     }
 
-    /** If the last record is only in the archive, its time is in the catalog, unless that cache is lost. */
+    /** Returns the time of the last record of deleted, which is in the catalog unless that cache is lost. */
+    private static long findLastTime(SegmentCatalog catalog, SegmentPrefix deleted) {
+        SegmentRange entry = catalog.findRange(deleted.segmentCount() - 1);
+        SegmentRange range = entry == null ? catalog.findHint(deleted.segmentCount() - 1) : entry;
+        return range != null && range.lastPosition() == deleted.lastPosition() ? range.lastTimeMillis() : UNKNOWN_TIME;
+    }
+
     private static long readTime(History history, long position) {
         SegmentPrefix deleted = history.store.deleted;
         if (position <= deleted.lastPosition()) {
-            SegmentRange entry = history.store.catalog.findRange(deleted.segmentCount() - 1);
-            SegmentRange range = entry == null ? history.store.catalog.findHint(deleted.segmentCount() - 1) : entry;
-            return range != null && range.lastPosition() == position ? range.lastTimeMillis() : UNKNOWN_TIME;
+            return position == deleted.lastPosition() ? findLastTime(history.store.catalog, deleted) : UNKNOWN_TIME;
         }
         var record = new HistoryRecord();
         history.read(position, record);
@@ -39,15 +43,22 @@ public record HistoryTip(long position, long timeMillis, long endPosition) {
         return timeMillis == UNKNOWN_TIME || batchTimeMillis == UNKNOWN_TIME || timeMillis == batchTimeMillis;
     }
 
-    /** Returns false if the local records of scanner do not cover the tip. It moves the cursor, and blocks. */
+    /**
+     * Returns false if scanner ends before the tip. It moves the cursor, and blocks. It reads the archive only if endPosition
+     * precedes the local records, so that the records after the tip are there too.
+     */
     public boolean isContradictedBy(HistoryScanner scanner) {
-        if (position <= scanner.getLocalPosition() || endPosition > scanner.getEndPosition()) {
+        if (position == 0 || endPosition > scanner.getEndPosition()) {
             return false;
         }
-        return !scanner.seekPosition(position)
-                || scanner.record.position != position
-                || !matchesTime(scanner.record.timeMillis)
-                || (scanner.next() && scanner.record.position <= endPosition);
+        SegmentPrefix deleted = scanner.store.deleted;
+        boolean coversDeletedEnd = position <= deleted.lastPosition() && deleted.lastPosition() <= endPosition;
+        boolean hasRecord = coversDeletedEnd
+                ? position == deleted.lastPosition() && matchesTime(findLastTime(scanner.store.catalog, deleted))
+                : scanner.seekPosition(position)
+                        && scanner.record.position == position
+                        && matchesTime(scanner.record.timeMillis);
+        return !hasRecord || (scanner.seekPosition(position + 1) && scanner.record.position <= endPosition);
     }
 
     public ByteWriter encode(ByteWriter out) {
