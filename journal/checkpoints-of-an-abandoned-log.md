@@ -6,8 +6,12 @@
 
 **Cause.** The log resumed while the last zone's replica still used the old store, which has the same log id. At its restart, that replica copied the store's common checkpoints through its new position.
 
-**Fix.** A replica copies checkpoints only through the end of its last archived segment, which it has compared with that store.
+**Fix.** A replica copies checkpoints only through the end of its last archived segment, which it has compared with that store. That alone passed the case, but not a read before the restart,
+or an operator's own copy of the store. A checkpoint therefore also has the position and time of its ledger's last record, and a replica skips and reports one that its own history contradicts.
 
-**Cost.** After a move to an empty store, a query can start one checkpoint earlier and read up to one more segment.
+**Rejected, not built.** A new log id for each new store would also keep the replicas from copying the history that both logs share.
 
-**Tests.** `ArchiveUrlChangeTest.checkpointsAfterTheLastArchivedSegmentAreNotCopied`.
+**Cost and limits.** After a move to an empty store, a query can start at an earlier checkpoint and read up to one more segment. The metadata has up to 27 more bytes, which earlier builds ignore,
+and the first use of a checkpoint reads that record. Checkpoints of earlier builds have only the first protection. `verify --from` does not make the check, so it would report a mismatch.
+
+**Tests.** `ArchiveUrlChangeTest.checkpointsAfterTheLastArchivedSegmentAreNotCopied` and `ForeignCheckpointTest`.

@@ -29,6 +29,7 @@ import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.storage.ids.IdCheckListener;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.storage.ids.IdKey;
@@ -137,6 +138,11 @@ public final class LedgerEngine {
     /** Returns a position after which this ledger has no executed operation. */
     public long getLastOperationPosition() {
         return inputs.getLastOperationPosition();
+    }
+
+    /** For a boundary listener, the tip is the last record through its boundary, unless the replica replays its own history. */
+    public HistoryTip readHistoryTip() {
+        return HistoryTip.readTip(history);
     }
 
     public long getDecidedCount() {

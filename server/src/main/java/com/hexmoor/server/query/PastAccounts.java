@@ -61,7 +61,7 @@ final class PastAccounts {
     /** Returns the accounts of earlier, if any, and those that collector keeps. */
     AccountSnapshot computeSnapshot(
             HistoryScanner scanner, long position, AccountCollector collector, @Nullable AccountSnapshot earlier) {
-        long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
+        long checkpointPosition = findCheckpoint(scanner, position);
         checkpoints.readAccounts(checkpointPosition, collector);
         visitOpenings(
                 scanner,
@@ -76,7 +76,7 @@ final class PastAccounts {
 
     /** A transfer's legs on a ledger sum to zero, so only openings are added. */
     Reply computeTotals(HistoryScanner scanner, long position) {
-        long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
+        long checkpointPosition = findCheckpoint(scanner, position);
         var balances = new BalanceSum();
         BigInteger issued = checkpoints.readAccounts(checkpointPosition, (_, balance, _, _) -> balances.add(balance));
         var openings = new BalanceSum();
@@ -105,7 +105,7 @@ final class PastAccounts {
             return query.cursor();
         }
         try {
-            long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
+            long checkpointPosition = findCheckpoint(scanner, position);
             var start = new AtomicReference<>(new StatementCursor(checkpointPosition, false, 0));
             checkpoints.readAccounts(checkpointPosition, (number, balance, _, _) -> {
                 if (number == query.account()) {
@@ -121,6 +121,11 @@ final class PastAccounts {
 
     long getDamagedCount() {
         return damagedCount.get();
+    }
+
+    /** Returns the last intact checkpoint at or before position that the history of scanner does not contradict, or 0. */
+    private long findCheckpoint(HistoryScanner scanner, long position) {
+        return checkpoints.findIntactAtOrBefore(position, tip -> tip.isContradictedBy(scanner), this::reportDamage);
     }
 
     private void reportDamage(String key) {

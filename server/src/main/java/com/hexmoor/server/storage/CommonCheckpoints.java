@@ -9,9 +9,11 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.archive.ArchiveCache;
+import com.hexmoor.server.storage.history.HistoryTip;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -59,10 +61,18 @@ public final class CommonCheckpoints {
 
     /** Like {@link #findAtOrBefore}, but skips each damaged checkpoint, and passes its key to onDamage. */
     public long findIntactAtOrBefore(long position, Consumer<String> onDamage) {
+        return findIntactAtOrBefore(position, _ -> false, onDamage);
+    }
+
+    /**
+     * A checkpoint also counts as damaged if isContradicted accepts the tip of the history from which it was taken. A log that
+     * was abandoned after a rollback has the same log id and keys.
+     */
+    public long findIntactAtOrBefore(long position, Predicate<HistoryTip> isContradicted, Consumer<String> onDamage) {
         long candidate = findAtOrBefore(position);
         while (candidate != intactPosition) {
             try {
-                readAccounts(candidate, (_, _, _, _) -> {});
+                readAccounts(candidate, isContradicted, (_, _, _, _) -> {});
                 break;
             } catch (ArchiveException failure) {
                 if (failure.getKind() != ArchiveException.Kind.MISSING) {
@@ -83,28 +93,43 @@ public final class CommonCheckpoints {
      * If it throws, the visits so far are void. A damaged object counts as missing, because it says nothing about the caller's own files.
      */
     public BigInteger readAccounts(long position, AccountVisitor visitor) {
+        return readAccounts(position, _ -> false, visitor);
+    }
+
+    private BigInteger readAccounts(long position, Predicate<HistoryTip> isContradicted, AccountVisitor visitor) {
         if (position == 0) {
             return BigInteger.ZERO;
         }
         String key = getKey(position, SUFFIX);
         intactPosition = 0;
+        ByteReader metadata = readObject(key, visitor);
+        BigInteger issued = new BigInteger(metadata.readSizedBytes());
+        if (isContradicted.test(HistoryTip.decode(metadata))) {
+            throw new ArchiveException(
+                    ArchiveException.Kind.MISSING, key, new CorruptDataException("the object is of another log"));
+        }
+        intactPosition = position;
+        return issued;
+    }
+
+    /** Returns the metadata that follows the key. */
+    private ByteReader readObject(String key, AccountVisitor visitor) {
         try (var file = ArchiveCache.openSequential(archive, key)) {
             var metadata = new ByteReader(CheckpointStore.readFile(file, key, 1, visitor));
             if (!metadata.readString().equals(key)) {
                 throw new CorruptDataException("the object is of another ledger or position");
             }
-            intactPosition = position;
-            return new BigInteger(metadata.readSizedBytes());
+            return metadata;
         } catch (CorruptDataException cause) {
             throw new ArchiveException(ArchiveException.Kind.MISSING, key, cause);
         }
     }
 
-    /** Returns the metadata with which the file for {@link #upload} must be committed. */
-    public byte[] createMetadata(long position, BigInteger issued) {
-        return new ByteWriter()
-                .writeString(getKey(position, SUFFIX))
-                .writeSizedBytes(issued.toByteArray())
+    /** Returns the metadata with which the file for {@link #upload} must be committed. tip is of a history with no record after position. */
+    public byte[] createMetadata(long position, BigInteger issued, HistoryTip tip) {
+        ByteWriter out = new ByteWriter().writeString(getKey(position, SUFFIX)).writeSizedBytes(issued.toByteArray());
+        return new HistoryTip(tip.position(), tip.timeMillis(), position)
+                .encode(out)
                 .toByteArray();
     }
 

@@ -191,7 +191,7 @@ public final class BackupUploader {
             deleteFiles();
             store = new CheckpointStore(runtime, directory);
             writer = store.startCheckpoint(true);
-            byte[] metadata = checkpoints.createMetadata(position, engine.getIssued());
+            byte[] metadata = checkpoints.createMetadata(position, engine.getIssued(), engine.readHistoryTip());
             AccountVisitor encoder = writer.createVisitor();
             engine.captureAccounts(
                     (number, balance, overdraftLimit, state) -> {
