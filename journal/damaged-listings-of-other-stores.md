@@ -16,6 +16,9 @@
 - The listings of a store's clusters and of an image's records are repeated until two agree.
 - A `file:` listing fails if an entry's type is unreadable. A directory passed for a file.
 
+**Wrong guess.** The new test once missed the newest partition in the new store, and local id files were suspected. That partition was sealed after the last checkpoint, so the restarted replicas did not
+know it yet. The test now deletes the previous store and commits more transfers before it requires every object.
+
 **Rejected, not built.** Repeating the copy's listings: the damage in the test lasted for 12 s.
 
 **Cost and limits.** One more request for each segment and id file after a change of `archive_url`. The same damage in two consecutive listings of the clusters still hides one, unless `--cluster` is given.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -156,7 +157,7 @@ class ArchiveUrlChangeTest {
     void damagedListingsOfThePreviousStoreHideNoObject(String namePattern) {
         Set<String> expected = oldStore.getObjects().keySet().stream()
                 .filter(key -> key.matches("ledgers/USD/history/.*5\\.segment.*"))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(TreeSet::new));
         cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
         oldStore.setListingDamage(name -> name.matches(namePattern) ? "p" + name.substring(1) : name);
         for (SimulatedMachine machine : cluster.context.getCluster().getMachines()) {
@@ -166,8 +167,12 @@ class ArchiveUrlChangeTest {
         cluster.runFor(70);
 
         assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
-        assertThat(newStore.getObjects().keySet()).containsAll(listSealedKeys()).containsAll(expected);
+        expected.addAll(listSealedKeys());
         oldStore.getObjects().clear();
+        // A partition that was sealed after the last checkpoint is no part of the index until it is sealed again.
+        commitTransfers(200);
+        cluster.runFor(10);
+        assertThat(newStore.getObjects().keySet()).containsAll(expected);
         cluster.auditCluster();
     }
 
