@@ -204,6 +204,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [loose-bounds](loose-bounds.md) | Checks that pass under every outcome waited for a lost ledger |
 | [lost-ledger-on-shared-nodes](lost-ledger-on-shared-nodes.md) | A lost ledger made a restarted sequencer halt the others |
 | [lost-newer-generation-marker](lost-newer-generation-marker.md) | A lost marker deleted a rebuilt replica's files |
+| [lost-original-of-a-version-2-duplicate](lost-original-of-a-version-2-duplicate.md) | A restored ledger waited forever for the lost original of a duplicate |
 | [lost-segment-blocks-restore](lost-segment-blocks-restore.md) | One lost segment made every restore fail |
 | [migration-beside-empty-log](migration-beside-empty-log.md) | An empty log made replicas delete their old history |
 | [migration-disk-space](migration-disk-space.md) | The migration filled the disk |

@@ -4,18 +4,14 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.simulation.SimulatedArchive;
-import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.CommonCheckpoints;
@@ -23,7 +19,6 @@ import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.archive.RestoredArchive;
 import com.hexmoor.server.storage.history.ArchivedHistory;
-import com.hexmoor.server.storage.history.HistoryRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -295,9 +290,7 @@ class RestoredBackupTest {
         commitOperations(old.context, old.started.workload, transfers);
         commitOperations(old.context, old.started.workload, transfers.subList(0, 2));
         commitOperations(old.context, old.started.workload, createTransfers(1));
-        List.copyOf(oldArchive.getObjects().keySet()).stream()
-                .filter(key -> key.startsWith("ledgers/USD/tails/"))
-                .forEach(this::removeIdResults);
+        SimulatedRestores.convertTailsToVersion2(oldArchive);
 
         SimulationContext restored = restoreCluster();
         oldArchive.setFailureProbability(oldArchiveFailureProbability);
@@ -308,20 +301,6 @@ class RestoredBackupTest {
                 .map(replica -> replica.position())
                 .as("the restored replicas' positions")
                 .containsOnly(old.started.getDecidedPosition());
-    }
-
-    /** Rewrites the tail at key as format version 2 has it. */
-    private void removeIdResults(String key) {
-        ByteReader records = Objects.requireNonNull(ChecksummedObjects.read(oldArchive, key));
-        var record = new HistoryRecord();
-        var out = new ByteWriter();
-        for (int offset = records.getOffset(); offset < records.getArray().length; ) {
-            offset = record.parse(records.getArray(), offset);
-            if (!record.isIdResult()) {
-                record.encode(out);
-            }
-        }
-        ChecksummedObjects.write(oldArchive, key, out);
     }
 
     private List<LedgerOperation> createTransfers(int transferCount) {
@@ -350,16 +329,7 @@ class RestoredBackupTest {
     }
 
     private SimulationContext restoreCluster() {
-        var backup = new ClusterBackup(oldArchive);
-        ClusterConfig config = old.context.getCluster().getConfig();
-        var cluster = new SimulatedCluster(
-                1,
-                config.withSettings(config.settings()
-                        .withOverrides(Map.of("restored_position", Long.toString(backup.getPosition())))));
-        cluster.getScheduler().runFor(old.context.getScheduler().getNowNanos());
-        backup.copyImages(cluster.getArchive(), 4096, "file:/old", config.clusterId());
-        cluster.setRestoreSource(oldArchive);
-        return new SimulationContext(cluster, Scenario.RANDOM_FAULTS, new RandomChoices(new SplittableRandom(2)));
+        return SimulatedRestores.restoreCluster(old.context, new ClusterBackup(oldArchive), (_, _) -> false);
     }
 
     private void startWithoutOldArchive(SimulationContext restored) {

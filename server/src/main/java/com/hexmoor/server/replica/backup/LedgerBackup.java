@@ -30,14 +30,14 @@ final class LedgerBackup {
      */
     record CopiedSnapshot(RestoreSource.LedgerExtent inherited, List<LongSupplier> recordCopies) {}
 
-    private static final int SCAN_PIECE_BYTES = 1 << 20;
+    static final int SCAN_PIECE_BYTES = 1 << 20;
 
     /** It is written after the ledger's first objects, so it is read before {@link #findExtent} lists them. */
     final boolean hasUploadMarker;
 
     private final Archive source;
     private final int ledger;
-    private final String ledgerCode;
+    final String ledgerCode;
     private final ArchivedHistory history;
 
     /** If the cluster of source was itself restored, its image is the backup of the records through restoredPosition. */
@@ -53,6 +53,11 @@ final class LedgerBackup {
         hasUploadMarker = history.hasUploadMarker();
         sourceImage = new RestoreImage(source, ledgerCode);
         restoredPosition = sourceImage.findEndPosition();
+    }
+
+    /** Returns a reader for {@link #readRecords}, for one thread. */
+    ArchivedHistory createReader() {
+        return new ArchivedHistory(history);
     }
 
     ArchivedHistory.Extent findExtent() {
@@ -110,7 +115,8 @@ final class LedgerBackup {
                             var duplicates = new UnresolvedDuplicates();
                             long timeMillis =
                                     copyRecords(image, range.getFirst(), range.getLast(), pieceBytes, duplicates);
-                            duplicates.copySearchedObjects(image, inherited, source, sourceId);
+                            var originals = new ArchivedOriginals(this, lostIds);
+                            duplicates.prepareImage(image, inherited, source, sourceId, originals);
                             return timeMillis;
                         })
                         .toList());
@@ -146,12 +152,12 @@ final class LedgerBackup {
     private long copyRecords(
             RestoreImage image, long startPosition, long position, int pieceBytes, UnresolvedDuplicates duplicates) {
         var records = new ByteWriter();
-        var reader = new ArchivedHistory(history);
+        ArchivedHistory reader = createReader();
         var timeMillis = new AtomicLong();
         for (long afterPosition = startPosition; afterPosition < position; ) {
             long endPosition = readRecords(reader, afterPosition, position, pieceBytes, records.clear());
             visitRecords(records, record -> timeMillis.setPlain(record.timeMillis));
-            duplicates.addRecords(records);
+            duplicates.addPiece(afterPosition, records);
             image.addRecords(afterPosition, endPosition, records);
             afterPosition = endPosition;
         }
@@ -159,8 +165,7 @@ final class LedgerBackup {
     }
 
     /** Like {@link ArchivedHistory#readRecords}, but prefers the source's image. */
-    private long readRecords(
-            ArchivedHistory reader, long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
+    long readRecords(ArchivedHistory reader, long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
         ByteReader stored = afterPosition < restoredPosition ? sourceImage.findRecords(afterPosition) : null;
         if (stored == null) {
             try {
@@ -191,7 +196,7 @@ final class LedgerBackup {
         });
     }
 
-    private static void visitRecords(ByteWriter records, Consumer<HistoryRecord> visitor) {
+    static void visitRecords(ByteWriter records, Consumer<HistoryRecord> visitor) {
         var record = new HistoryRecord();
         for (int offset = 0; offset < records.getLength(); ) {
             offset = record.parse(records.getArray(), offset);

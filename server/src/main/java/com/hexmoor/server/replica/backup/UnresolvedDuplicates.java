@@ -1,9 +1,9 @@
 package com.hexmoor.server.replica.backup;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
@@ -14,9 +14,11 @@ import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.storage.ids.Version2Hash;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 
 /**
@@ -24,9 +26,13 @@ import java.util.UUID;
  * search for their originals before it can start.
  */
 final class UnresolvedDuplicates {
-    private final Map<Long, IdKey> keysByPosition = new HashMap<>();
+    private final NavigableMap<Long, IdKey> keysByPosition = new TreeMap<>();
 
-    void addRecords(ByteWriter records) {
+    /** The positions after which the image's pieces start. */
+    private final NavigableSet<Long> pieceStarts = new TreeSet<>();
+
+    void addPiece(long afterPosition, ByteWriter records) {
+        pieceStarts.add(afterPosition);
         var record = new HistoryRecord();
         var operation = new Operation();
         for (int offset = 0; offset < records.getLength(); ) {
@@ -34,37 +40,81 @@ final class UnresolvedDuplicates {
             if (record.isIdResult()) {
                 keysByPosition.remove(record.position);
             } else if (!record.isMark() && !Outcome.isFirstUse(record.outcome)) {
-                long principal = record.decodeOperation(operation);
-                keysByPosition.put(
-                        record.position,
-                        new IdKey(
-                                0, IdKeys.getSpace(principal, operation), operation.idHigh, IdKeys.getLow(operation)));
+                keysByPosition.put(record.position, ArchivedOriginals.decodeKey(record, operation));
             }
         }
     }
 
-    /** Copies the inherited objects that those searches read from source to the image's archive. It blocks, and throws ArchiveException. */
-    void copySearchedObjects(RestoreImage image, RestoreSource.LedgerExtent inherited, Archive source, UUID sourceId) {
+    /**
+     * Copies the inherited objects that those searches read from source to the image's archive. If one is missing or damaged, a
+     * search would never end, so it adds the id results to the image instead. It blocks, and throws ArchiveException.
+     */
+    void prepareImage(
+            RestoreImage image,
+            RestoreSource.LedgerExtent inherited,
+            Archive source,
+            UUID sourceId,
+            ArchivedOriginals originals) {
         SnapshotManifest manifest =
                 keysByPosition.isEmpty() ? null : image.getSnapshot().readManifest();
         if (manifest == null) {
             return;
         }
         Archive target = image.archive();
+        Map<IdKey, NavigableSet<Long>> candidates = null;
         try {
-            NavigableSet<Long> positions = image.getSnapshot()
+            candidates = image.getSnapshot()
                     .createIdSearch(
                             manifest, image.ledgerCode(), new Version2Hash(sourceId.getLeastSignificantBits()), key -> {
-                                RestoreSource.copyObject(key, source, target);
+                                if (!RestoreSource.copyObject(key, source, target)) {
+                                    throw new ArchiveException(ArchiveException.Kind.MISSING, key, null);
+                                }
                                 return ArchiveCache.openSequential(target, key);
                             })
                     .findCandidates(keysByPosition.values());
-            new ArchivedHistory(source, image.ledgerCode())
-                    .listSegmentKeys(positions, inherited.segmentCount())
-                    .forEach(key -> RestoreSource.copyObject(key, source, target));
+            var positions = new TreeSet<Long>();
+            candidates.values().forEach(positions::addAll);
+            if (new ArchivedHistory(source, image.ledgerCode())
+                    .listSegmentKeys(positions, inherited.segmentCount()).stream()
+                            .allMatch(key -> RestoreSource.copyObject(key, source, target))) {
+                return;
+            }
         } catch (CorruptDataException | ArchiveException unusable) {
             // The copy of all inherited objects reports those that are missing or damaged.
             ArchiveException.rethrowIfUnavailable(unusable);
         }
+        Map<Long, ArchivedOriginals.FirstUse> firstUses = candidates == null
+                ? originals.scanHistory(keysByPosition)
+                : originals.matchCandidates(keysByPosition, candidates);
+        firstUses.keySet().stream()
+                .map(pieceStarts::lower)
+                .distinct()
+                .forEach(afterPosition -> addIdResults(image, afterPosition, firstUses));
+    }
+
+    private static void addIdResults(
+            RestoreImage image, long afterPosition, Map<Long, ArchivedOriginals.FirstUse> firstUses) {
+        ByteReader stored = image.findRecords(afterPosition);
+        if (stored == null) {
+            throw new ArchiveException(
+                    ArchiveException.Kind.UNAVAILABLE,
+                    RestoreImage.getRecordDirectory(image.ledgerCode()),
+                    new CorruptDataException("no intact piece follows position=" + afterPosition));
+        }
+        var records = new ByteWriter();
+        var record = new HistoryRecord();
+        for (int offset = stored.getOffset(); offset < stored.getArray().length; ) {
+            offset = record.parse(stored.getArray(), offset);
+            ArchivedOriginals.FirstUse firstUse = record.isMark() ? null : firstUses.get(record.position);
+            if (firstUse == null) {
+                record.encode(records);
+            } else {
+                boolean isFresh = firstUse.position() == record.position;
+                record.originalPosition = isFresh ? 0 : firstUse.position();
+                record.originalTimeMillis = isFresh ? 0 : firstUse.timeMillis();
+                record.encodeWithIdResult(records);
+            }
+        }
+        image.addRecords(afterPosition, record.position, records);
     }
 }

@@ -144,7 +144,7 @@ public final class HistoryRecord {
     }
 
     /** Encodes a stored record, and its id result if it has one. */
-    void encodeWithIdResult(ByteWriter out) {
+    public void encodeWithIdResult(ByteWriter out) {
         encode(out);
         if (outcome != Outcome.UNDECIDED && !Outcome.isFirstUse(outcome)) {
             encodeHeader(MARK_BYTES | MARK_FLAG, outcome, position, originalTimeMillis, out);

@@ -4,10 +4,14 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import com.hexmoor.server.storage.SipHash;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Searches the id files of an archived snapshot, without a replica. It blocks, and throws ArchiveException or CorruptDataException. */
@@ -17,7 +21,7 @@ public final class SnapshotIdSearch {
     private final Version2Hash version2Hash;
     private final Function<String, DiskFile> openSnapshotFile;
     private final Function<String, DiskFile> openObject;
-    private final NavigableSet<Long> positions = new TreeSet<>();
+    private final Map<IdKey, NavigableSet<Long>> positionsByKey = new HashMap<>();
 
     /** openSnapshotFile takes a file name, and openObject the archive key of a file that the snapshot omits. */
     public SnapshotIdSearch(
@@ -34,8 +38,8 @@ public final class SnapshotIdSearch {
         this.openObject = openObject;
     }
 
-    /** Returns the positions of the records that may have claimed any of keys, whose hash fields are ignored. */
-    public NavigableSet<Long> findCandidates(Collection<IdKey> keys) {
+    /** Returns the positions of the records that may have claimed each of keys, which need not have the index's hash. */
+    public Map<IdKey, NavigableSet<Long>> findCandidates(Collection<IdKey> keys) {
         Stream.concat(
                         manifest.openRuns.values().stream(),
                         Stream.of(
@@ -54,7 +58,7 @@ public final class SnapshotIdSearch {
                 searchSummary(file, name, keys);
             }
         }
-        return positions;
+        return positionsByKey;
     }
 
     private void searchSummary(DiskFile summary, String summaryName, Collection<IdKey> keys) {
@@ -87,15 +91,24 @@ public final class SnapshotIdSearch {
         IdLayout.PageReader reader =
                 (offset, target, length) -> ChecksummedBlock.readFully(file, name, offset, target, length);
         keys.stream()
-                .mapToLong(key -> layout.isKeyed
-                        ? manifest.hasher.hashLongs(key.space(), key.high(), key.low())
-                        : version2Hash.hashKey(key.space(), key.high(), key.low()))
-                .map(hash -> hash >>> IdSource.KEY_SHIFT)
-                .sorted()
-                .distinct()
-                .forEach(fileKey -> layout.readRange(reader, name, fileKey, fileKey + 1, entries));
-        for (int index = 0; index < entries.count; index++) {
-            positions.add(entries.values[index] >>> IdSource.TAG_BITS);
-        }
+                .collect(Collectors.groupingBy(key -> computeFileKey(layout, key), TreeMap::new, Collectors.toSet()))
+                .forEach((fileKey, collidingKeys) -> {
+                    entries.count = 0;
+                    layout.readRange(reader, name, fileKey, fileKey + 1, entries);
+                    for (int index = 0; index < entries.count; index++) {
+                        for (IdKey key : collidingKeys) {
+                            positionsByKey
+                                    .computeIfAbsent(key, _ -> new TreeSet<>())
+                                    .add(entries.values[index] >>> IdSource.TAG_BITS);
+                        }
+                    }
+                });
+    }
+
+    private long computeFileKey(IdLayout layout, IdKey key) {
+        long hash = layout.isKeyed
+                ? manifest.hasher.hashLongs(key.space(), key.high(), key.low())
+                : version2Hash.hashKey(key.space(), key.high(), key.low());
+        return hash >>> IdSource.KEY_SHIFT;
     }
 }

@@ -1,0 +1,127 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.replica.backup.LostHistoryException;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.storage.history.ArchivedHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A tail of format version 2 has a duplicate and a conflict, and the archive has lost objects that their id checks need. */
+class LostOriginalRestoreTest {
+    private final DamageCluster old = new DamageCluster(RestoredBackupTest.SETTINGS);
+    private final SimulatedArchive oldArchive = old.context.getCluster().getArchive();
+    private final List<String> reportedKeys = new ArrayList<>();
+    private final long originalPosition = old.started.getDecidedPosition() + 301;
+    private final long duplicatePosition = old.started.getDecidedPosition() + 2201;
+    private List<LogEntry> expectedLog = List.of();
+    private long nextId = 1_000_000;
+
+    @BeforeEach
+    void createArchive() {
+        List<LedgerOperation> transfers = RestoredBackupTest.createTransfers(2200, () -> TransferId.of(nextId++));
+        RestoredBackupTest.commitOperations(old.context, old.started.workload, transfers);
+        var conflict = Transfer.of(
+                TransferId.of(1_000_301),
+                "USD",
+                AccountUniverse.FUNDED_ACCOUNTS.getFirst(),
+                AccountUniverse.FUNDED_ACCOUNTS.getLast(),
+                2);
+        RestoredBackupTest.commitOperations(old.context, old.started.workload, List.of(transfers.get(300), conflict));
+        commitTransfer(old.context, old.started.workload);
+        expectedLog = new FinalAudit(old.context, old.started.workload.getAdmin()).readLog();
+        assertThat(expectedLog).hasSize(Math.toIntExact(duplicatePosition + 2));
+        SimulatedRestores.convertTailsToVersion2(oldArchive);
+    }
+
+    @Test
+    void ledgerLoadsWithoutTheOriginalsSegment() {
+        Map<String, byte[]> objects = Map.copyOf(oldArchive.getObjects());
+        String key = deleteOriginalsSegment();
+
+        SimulationContext restored = startRestoredCluster(new ClusterBackup(oldArchive));
+
+        assertThat(reportedKeys).containsExactly(key);
+        oldArchive.getObjects().putAll(objects);
+        requireSameLogAndProgress(restored);
+    }
+
+    @Test
+    void ledgerLoadsWithoutTheOriginalsIdFile() {
+        Map<String, byte[]> objects = Map.copyOf(oldArchive.getObjects());
+        deleteIdFiles();
+
+        SimulationContext restored = startRestoredCluster(new ClusterBackup(oldArchive));
+
+        oldArchive.getObjects().putAll(objects);
+        requireSameLogAndProgress(restored);
+    }
+
+    @Test
+    void restoreEndsBeforeADuplicateWhoseOriginalHasNoKnownPosition() {
+        deleteOriginalsSegment();
+        deleteIdFiles();
+
+        LostHistoryException loss =
+                assertThrows(LostHistoryException.class, () -> startRestoredCluster(new ClusterBackup(oldArchive)));
+        var backup = new ClusterBackup(oldArchive, LostOriginalRestoreTest::mapSerially, List.of(loss));
+
+        assertThat(backup.getPosition()).isEqualTo(duplicatePosition - 1);
+        assertThat(backup.listDamage()).anyMatch(damage -> damage.contains("repeats an id"));
+        startRestoredCluster(backup);
+    }
+
+    private static <T, R> List<R> mapSerially(List<T> items, Function<T, R> function) {
+        return items.stream().map(function).toList();
+    }
+
+    private String deleteOriginalsSegment() {
+        var history = new ArchivedHistory(oldArchive, "USD");
+        String key = history.getSegmentKey(history.countSegments(originalPosition - 1));
+        assertThat(oldArchive.getObjects().remove(key)).isNotNull();
+        return key;
+    }
+
+    private void deleteIdFiles() {
+        assertThat(oldArchive.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/USD/ids/")))
+                .isTrue();
+    }
+
+    private SimulationContext startRestoredCluster(ClusterBackup backup) {
+        SimulationContext restored =
+                SimulatedRestores.restoreCluster(old.context, backup, (key, _) -> reportedKeys.add(key));
+        restored.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
+        restored.getScheduler().runFor(20 * SECOND);
+        assertThat(restored.findMachines(node -> node.ledgers().contains(0)))
+                .map(machine -> machine.getStatus().replicas().getFirst().position())
+                .as("the restored replicas' positions")
+                .containsOnly(backup.getPosition());
+        return restored;
+    }
+
+    /** The log names the duplicate's original, so it needs the lost objects again. */
+    private void requireSameLogAndProgress(SimulationContext restored) {
+        var workload = new Workload(restored);
+        commitTransfer(restored, workload);
+        List<LogEntry> log = new FinalAudit(restored, workload.getAdmin()).readLog();
+        assertThat(log).hasSize(expectedLog.size() + 1).startsWith(expectedLog.toArray(LogEntry[]::new));
+    }
+
+    private void commitTransfer(SimulationContext context, Workload workload) {
+        RestoredBackupTest.commitOperations(
+                context, workload, RestoredBackupTest.createTransfers(1, () -> TransferId.of(nextId++)));
+    }
+}
