@@ -254,6 +254,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [revoked-chunk-identity](revoked-chunk-identity.md) | A refused chunk could replace the chunk that was resent for it |
 | [revoked-connection-slots](revoked-connection-slots.md) | A revoked token kept its principal's HTTP connection slots |
 | [revoked-token-status](revoked-token-status.md) | A revoked token read status and state hashes |
+| [rollback-behind-archived-history](rollback-behind-archived-history.md) | The rollback check missed history that was ahead of the archived state |
 | [rollback-without-archive-url](rollback-without-archive-url.md) | A leader without `archive_url` admitted on a rolled-back log |
 | [rolled-back-cluster](rolled-back-cluster.md) | A rolled-back cluster paid twice while its archive was unreachable |
 | [rolled-back-revocation](rolled-back-revocation.md) | A rollback of all disks undid an archived revocation |

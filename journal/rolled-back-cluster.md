@@ -21,7 +21,7 @@ archive is back. Before, fresh transfers kept committing. Current disks and old 
 
 ## Why it stays open
 
-A rollback of all disks to a point after the archive's last state, which is up to 5 s old by default, is not detected. This is an argument, and nothing was built.
+A rollback of all disks to a point after the archive's last upload, which is up to 5 s old by default, is not detected. This is an argument, and nothing was built.
 
 Take two runs. In one, every machine loses power at time t. In the other, the disks are copied at t, a transfer is acknowledged, and every machine returns on its copy before the next upload.
 All disks and the archive then have the same bytes, so the cluster does the same in both. It must resume in the first.

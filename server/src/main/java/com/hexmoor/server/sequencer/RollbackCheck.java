@@ -77,6 +77,10 @@ final class RollbackCheck {
 
     private long nextQueryNanos;
 
+    // The scan for the answer at scanRestartTerm. Only readHead uses them.
+    private LedgerObjectScan scan = new LedgerObjectScan();
+    private long scanRestartTerm;
+
     RollbackCheck(NodeRuntime runtime, SegmentLog log) {
         this.runtime = runtime;
         this.log = log;
@@ -229,10 +233,23 @@ final class RollbackCheck {
                     new CommandVersions(state.tokens().getVersion(), state.loggedLayoutVersion()),
                     CommandVersions::mergeMaximum);
         }
+        if (storeState == StoreState.PERMANENT && answeredRestartTerm != readRestartTerm && !hasPassed) {
+            scanLedgerObjects(store, readRestartTerm);
+        }
         if (storeState == StoreState.PERMANENT && store.getStoreState() == StoreState.PERMANENT) {
             answeredRestartTerm = readRestartTerm;
+        } else {
+            scan = new LedgerObjectScan();
         }
         return head;
+    }
+
+    private void scanLedgerObjects(Archive store, long readRestartTerm) {
+        if (scanRestartTerm != readRestartTerm) {
+            scanRestartTerm = readRestartTerm;
+            scan = new LedgerObjectScan();
+        }
+        archivedPosition = scan.findLastPosition(store.excludeRestoreSource(), archivedPosition);
     }
 
     /** Only a trusted sequencer calls it, since a peer's result says nothing about a disk that has not caught up. */

@@ -14,11 +14,11 @@ import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.FileOwner;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import com.hexmoor.server.storage.archive.SnapshotDirectories;
 import com.hexmoor.server.storage.archive.SplitObject;
 import com.hexmoor.server.storage.ids.ArchivedIdCheck;
 import com.hexmoor.server.storage.ids.SnapshotIdSearch;
 import com.hexmoor.server.storage.ids.Version2Hash;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -31,20 +31,19 @@ record ArchivedSnapshot(Archive archive, String directory) {
     /** Returns the location for a new snapshot. uploadId keeps two uploads at one position apart. */
     static ArchivedSnapshot create(Archive archive, String ledgerCode, long endPosition, int uploadId, int nodeIndex) {
         return new ArchivedSnapshot(
-                archive, "%s%016x-%08x%08x/".formatted(getRoot(ledgerCode), endPosition, uploadId, nodeIndex));
+                archive, SnapshotDirectories.formatDirectory(ledgerCode, endPosition, uploadId, nodeIndex));
     }
 
     /** Returns a ledger's snapshots, complete or not, the newest first. */
     static List<ArchivedSnapshot> listSnapshots(Archive archive, String ledgerCode) {
-        return archive.list(getRoot(ledgerCode), "", Integer.MAX_VALUE).reversed().stream()
-                .filter(name -> name.matches("[0-9a-f]{16}-[0-9a-f]{16}/"))
-                .map(name -> new ArchivedSnapshot(archive, getRoot(ledgerCode) + name))
+        return SnapshotDirectories.listDirectories(archive, ledgerCode).stream()
+                .map(directory -> new ArchivedSnapshot(archive, directory))
                 .toList();
     }
 
     /** Returns the position in the name of a snapshot from {@link #listSnapshots}. */
     long getEndPosition() {
-        return HexFormat.fromHexDigitsToLong(directory.split("/", -1)[3], 0, 16);
+        return SnapshotDirectories.parseEndPosition(directory);
     }
 
     boolean isUploadedBy(int nodeIndex) {
@@ -147,9 +146,5 @@ record ArchivedSnapshot(Archive archive, String directory) {
     /** Every snapshot's directory starts with "ledgers/CODE/". */
     private FileOwner getOwner() {
         return FileOwner.ofLedger(directory.split("/", 3)[1]);
-    }
-
-    private static String getRoot(String ledgerCode) {
-        return "ledgers/" + ledgerCode + "/snapshots/";
     }
 }

@@ -80,6 +80,11 @@ public final class RestoredArchive implements Archive {
     }
 
     @Override
+    public Archive excludeRestoreSource() {
+        return own;
+    }
+
+    @Override
     public StoreState getStoreState() {
         return own.getStoreState();
     }
