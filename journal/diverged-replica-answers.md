@@ -112,3 +112,4 @@ without its replica would need one evaluator for each remaining replica, and the
 The expected failure is `ComparedAnswersTest.disputedFxOutcomeWaitsForTheThirdReplica`.
 
 The position of a cut-off, the result of a looked-up retry, and the cursor of an empty statement page that two replicas end at different positions also come from one replica.
+The expected failures are in `ComparedSearchesTest` and `AnswerComparisonTest`.

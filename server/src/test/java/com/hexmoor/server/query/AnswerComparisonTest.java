@@ -6,11 +6,13 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class AnswerComparisonTest {
+    private static final String CURSOR_PROMISE = "two replicas confirm the balance of a cursor";
     private static final long ACCOUNT = 7;
     private static final Query STATEMENT =
             new Query.Statement(10, ACCOUNT, 0, Long.MAX_VALUE, StatementCursor.START, 10);
@@ -38,6 +40,19 @@ class AnswerComparisonTest {
         requireDifferent(STATEMENT, createPage(new StatementCursor(8, true, 99), FIRST), createLastPage(20, FIRST));
         requireDifferent(
                 STATEMENT, createPage(new StatementCursor(3, true, 99)), createPage(new StatementCursor(3, true, 98)));
+    }
+
+    /** The account has had a balance of 100 since its opening, and neither page has reached the time range. */
+    @Test
+    @ExpectedFailure(CURSOR_PROMISE)
+    void alteredCursorOfAShorterEmptyPageIsNotConfirmed() {
+        var comparison =
+                new AnswerComparison(0, new Query.Statement(10, ACCOUNT, 1000, 2000, StatementCursor.START, 10));
+        Reply altered = createPage(new StatementCursor(3, true, 99));
+        assertThat(comparison.addAnswer(altered)).isNull();
+        assertThat(comparison.addAnswer(createPage(new StatementCursor(8, true, 100))))
+                .as(CURSOR_PROMISE)
+                .isNotEqualTo(altered);
     }
 
     @Test
