@@ -234,6 +234,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [rebuild-without-a-source](rebuild-without-a-source.md) | Every replica discarded its state at once |
 | [recheck-stops-backup](recheck-stops-backup.md) | Damaged responses stopped the backup for minutes |
 | [recreated-admin-token](recreated-admin-token.md) | An earlier `admin_token_hash` recreated a revoked token |
+| [refused-sequenced-chunk](refused-sequenced-chunk.md) | A deposed leader's refusal gave a transfer another's outcome |
 | [rehearsal-in-the-production-store](rehearsal-in-the-production-store.md) | A rehearsal made the real restore ambiguous |
 | [relay-restart-without-a-leader](relay-restart-without-a-leader.md) | A relay that restarted without a leader served no read |
 | [repeated-id-verification](repeated-id-verification.md) | An idle ledger verified its old id runs again at each start |

@@ -56,6 +56,28 @@ class DeposedLeaderTest {
         assertThat(group.gateways.getLast().placements).hasSize(1);
     }
 
+    /** Removing the new token's operation would give the other one the position, and so the outcome, of the first. */
+    @Test
+    void refusesNoChunkThatItsSuccessorHasSequenced() {
+        deposeLeader();
+        commitCommand(0, createToken("new"));
+        int successor = group.findLeader();
+        int follower = peers.getFirst() == successor ? peers.getLast() : peers.getFirst();
+        group.getMachine(follower).pause();
+        group.runOnGateway(0, gateway -> gateway.appendTransfers(USD, List.of(2L, TestGateway.ADMIN_TOKEN_ID)));
+        group.scheduler.runFor(SECOND / 100);
+        group.getMachine(successor).crash();
+
+        group.getMachine(oldLeader).resume();
+        group.scheduler.runFor(SECOND);
+        group.getMachine(follower).resume();
+        group.start(successor);
+        network.heal();
+
+        group.checkAcknowledgements();
+        assertThat(group.gateways.getFirst().placements).hasSize(1);
+    }
+
     @Test
     void confirmsNoRevocationOfATokenThatItDoesNotKnow() {
         cutOffSecondGateway();
