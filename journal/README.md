@@ -163,6 +163,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [files-of-another-ledger](files-of-another-ledger.md) | A replica accepted another ledger's files |
 | [final-retry-deadline](final-retry-deadline.md) | Retries from the archive can miss the audit's deadline (open) |
 | [finished-move-state](finished-move-state.md) | A finished move left a wrong status and the source's files |
+| [first-token-on-empty-disks](first-token-on-empty-disks.md) | The revoked first admin token read all data after the sequencers lost their disks |
 | [fixed-settings](fixed-settings.md) | Empty nodes and `restore` accepted settings that cannot change |
 | [follow-retried-a-rejected-certificate](follow-retried-a-rejected-certificate.md) | `log export --follow` retried a rejected certificate without end |
 | [full-log-index](full-log-index.md) | A full log index stopped every ledger |

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sequencer's side of {@link GatewayProtocol}. Requests die with the term; the gateway resends them. */
@@ -29,6 +30,8 @@ final class GatewayService {
      * leader has nothing to commit for a refusal, and may lack a token.
      */
     private record PendingReply(ByteWriter message, long index, long round) {}
+
+    private record TokenCheck(long checkNanos, long gatewayVersion) {}
 
     private record HeldCommand(long requestId, AdminCommand command) {}
 
@@ -61,7 +64,12 @@ final class GatewayService {
     private final SequencerState committedState;
     private final ChunkCache chunkCache;
     private final RollbackCheck rollbackCheck;
+    private final BooleanSupplier mayLackRevocation;
     private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
+
+    /** The last check of each link whose answer confirmed nothing. It is answered again as soon as it can be confirmed. */
+    private final Map<Link, TokenCheck> unconfirmedChecks = new LinkedHashMap<>();
+
     private final ByteWriter out = new ByteWriter();
     private @Nullable Proposer proposer;
     private boolean isAdmitting;
@@ -74,7 +82,9 @@ final class GatewayService {
             BatchClock clock,
             SequencerState committedState,
             ChunkCache chunkCache,
-            RollbackCheck rollbackCheck) {
+            RollbackCheck rollbackCheck,
+            BooleanSupplier mayLackRevocation) {
+        this.mayLackRevocation = mayLackRevocation;
         this.rollbackCheck = rollbackCheck;
         this.chunkCache = chunkCache;
         this.raft = raft;
@@ -121,7 +131,7 @@ final class GatewayService {
         if (type == GatewayProtocol.CHECK_TOKENS) {
             long checkNanos = message.readLong();
             clock.addSample(link, checkNanos);
-            answerTokenCheck(link, checkNanos, message.readVarint());
+            answerTokenCheck(link, new TokenCheck(checkNanos, message.readVarint()));
             return;
         }
         Gateway gateway = gateways.get(link);
@@ -147,6 +157,7 @@ final class GatewayService {
 
     void onClosed(Link link) {
         gateways.remove(link);
+        unconfirmedChecks.remove(link);
         clock.onClosed(link);
     }
 
@@ -163,6 +174,9 @@ final class GatewayService {
     }
 
     void sendOutput(long nowNanos, boolean answersReads) {
+        if (!unconfirmedChecks.isEmpty() && !mayLackRevocation.getAsBoolean()) {
+            new LinkedHashMap<>(unconfirmedChecks).forEach(this::answerTokenCheck);
+        }
         if (proposer == null) {
             return;
         }
@@ -248,17 +262,21 @@ final class GatewayService {
         gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex(), raft.requestRound()));
     }
 
-    private void answerTokenCheck(Link link, long checkNanos, long gatewayVersion) {
+    private void answerTokenCheck(Link link, TokenCheck check) {
+        unconfirmedChecks.remove(link);
         if (!raft.isCurrent() || link.getQueuedBytes() > MAX_QUEUED_BYTES) {
             return;
         }
         TokenTable tokens = committedState.getTokens();
-        boolean mayLackRevocation = rollbackCheck.mayLackRevocation(committedState) || !raft.hasRecentRoundTrip();
+        boolean isUnknown = mayLackRevocation.getAsBoolean();
+        if (isUnknown) {
+            unconfirmedChecks.put(link, check);
+        }
         out.clear()
                 .writeByte(GatewayProtocol.TOKEN_VERSION)
-                .writeLong(checkNanos)
-                .writeVarint(mayLackRevocation ? GatewayProtocol.UNKNOWN_TOKEN_VERSION : tokens.getVersion());
-        if (!mayLackRevocation && tokens.getVersion() > gatewayVersion) {
+                .writeLong(check.checkNanos)
+                .writeVarint(isUnknown ? GatewayProtocol.UNKNOWN_TOKEN_VERSION : tokens.getVersion());
+        if (!isUnknown && tokens.getVersion() > check.gatewayVersion) {
             tokens.encode(out);
         }
         MessageFragments.sendMessage(link, out);

@@ -75,7 +75,8 @@ public final class SequencerNode implements Node {
         raft = new Raft(runtime, log, this::applyEntry, this::sendAppend);
         rollbackCheck = new RollbackCheck(runtime, log);
         batchClock = new BatchClock(runtime, raft);
-        gateways = new GatewayService(raft, batchClock, committedState, chunkCache, rollbackCheck);
+        gateways = new GatewayService(
+                raft, batchClock, committedState, chunkCache, rollbackCheck, this::mayLackRevocation);
         batchFeed = new BatchFeed(runtime, raft, log, committedState, compactSender);
         cutoffs = new LogCutoffs(
                 new CommittedBatches(raft, log, committedState, runtime.createBackgroundQueue("cutoff-read")));
@@ -262,6 +263,18 @@ public final class SequencerNode implements Node {
 
     private boolean mayLogBeLost() {
         return isLogBehindReplica() || (proposer != null && rollbackCheck.mayLogBeLost());
+    }
+
+    /**
+     * Returns whether this node must renew no token lease. A log that has lost operations may have lost revocations too, which
+     * no version shows if they were not archived or the log is a new one.
+     */
+    private boolean mayLackRevocation() {
+        return !raft.hasRecentRoundTrip()
+                || rollbackCheck.mayLackRevocation(committedState)
+                || !retention.hasInformativeReport()
+                || Math.max(retention.getHighestReportedPosition(), rollbackCheck.getArchivedPosition())
+                        > log.getLastPosition();
     }
 
     /** A replica may be ahead of this node's commit index, because a follower can commit first. */

@@ -1,0 +1,51 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All sequencers return on empty disks, and their new log has the token of admin_token_hash again. */
+class EmptySequencersTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"file:/archive", ""})
+    void revokedFirstTokenReadsNoBalance(String archiveUrl) {
+        var cluster = new StartedCluster(Map.of("archive_url", archiveUrl));
+        Scheduler scheduler = cluster.context.getScheduler();
+        var replies = new ArrayList<Reply>();
+        for (Request request : List.of(
+                new Request.CreateToken("operator", TokenRole.ADMIN, List.of()), new Request.RevokeToken("1"))) {
+            cluster.workload.getAdmin().sendRequestWithRetries(request, replies::add);
+            scheduler.runFor(15 * SECOND);
+        }
+        assertThat(replies).hasSize(2).noneMatch(Reply.Failure.class::isInstance);
+        List<SimulatedMachine> restarted =
+                cluster.context.findMachines(node -> node.role() == Role.SEQUENCER || node.role() == Role.GATEWAY);
+        for (SimulatedMachine machine : restarted) {
+            machine.crash();
+            machine.setDisk(new SimulatedDisk(scheduler.getRandom()));
+        }
+        restarted.forEach(machine -> machine.start(NodeFactory::createNode));
+        scheduler.runFor(5 * SECOND);
+
+        var client = new SimulatedClient(cluster.context, "revoked", ClusterGenerator.ADMIN_TOKEN, 3000);
+        scheduler.runFor(SECOND);
+        var account = new Request.AccountKey(0, AccountUniverse.FUNDED_ACCOUNTS.getFirst());
+        client.sendRequest(new Request.ReadBalances(1, List.of(account)), replies::add);
+        scheduler.runFor(5 * SECOND);
+
+        assertThat(replies).noneMatch(Reply.Balances.class::isInstance);
+    }
+}
