@@ -325,6 +325,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [waiting-legs-multiplied](waiting-legs-multiplied.md) | Checkpoints multiplied the heap of waiting transfers |
 | [forgotten-outcomes-halt-a-ledger](forgotten-outcomes-halt-a-ledger.md) | After a crash of all nodes, a lost ledger halted a healthy one |
 | [expired-window-voids-heap-credit](expired-window-voids-heap-credit.md) | A sequencer pause let a gateway spend a heap credit repeatedly |
+| [wrapped-total](wrapped-total.md) | A total was wrong by 2^64 while a transfer was undecided |
 | [waiting-reads-hide-backlog](waiting-reads-hide-backlog.md) | Waiting balance reads hide the backlog |
 | [waiting-retries-lower-bound](waiting-retries-lower-bound.md) | A test of waiting retries in which none had to wait |
 | [waiting-work-admission](waiting-work-admission.md) | A lost ledger halted a third one |

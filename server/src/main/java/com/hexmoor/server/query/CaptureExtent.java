@@ -18,6 +18,10 @@ public final class CaptureExtent {
         this.undecidedPositions = undecidedPositions;
     }
 
+    boolean hasUndecided() {
+        return undecidedPositions.length > 0;
+    }
+
     /** Visits the operations after afterPosition that changed the captured accounts. */
     void visitAppliedOperations(
             HistoryScanner scanner, long afterPosition, BiConsumer<HistoryRecord, Operation> visitor) {

@@ -37,11 +37,14 @@ final class CapturedTotals implements AccountVisitor {
                 }
             }
         });
-        var total = new Reply.LedgerTotal(
-                ledger,
-                balances.count - capturedOpenings.count,
-                balances.toBigInteger().subtract(capturedOpenings.toBigInteger()),
-                issued.subtract(issuedOpenings.toBigInteger()));
+        BigInteger earlierIssued = issued.subtract(issuedOpenings.toBigInteger());
+        BigInteger imbalance = balances.toBigInteger()
+                .subtract(capturedOpenings.toBigInteger())
+                .subtract(earlierIssued);
+        // A balance that omits an earlier operation but has a later one can wrap, so the sum is then known modulo 2^64.
+        BigInteger sum =
+                earlierIssued.add(extent.hasUndecided() ? BigInteger.valueOf(imbalance.longValue()) : imbalance);
+        var total = new Reply.LedgerTotal(ledger, balances.count - capturedOpenings.count, sum, earlierIssued);
         return new Reply.Totals(position, List.of(total));
     }
 }
