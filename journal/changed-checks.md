@@ -109,3 +109,37 @@ positions 2,095 to 2,254, but the newest snapshot was now decided through 2,218 
 in a simulation of the same case, the restored cluster served the whole log and archived the segment again, byte for byte.
 
 The test now first removes each snapshot that is decided past the segment's start, and requires that another remains. Its workload, damage and assertions are unchanged.
+
+## Fourth review
+
+A fourth model read the changes to existing tests and helpers since `1b315c26`, commit by commit, and the new tests. It wrote none of them. No fixture, formal model or CI script changed.
+
+| Made strict again | Weakness | Now |
+|---|---|---|
+| `StalledCaptureTest` | Its named queries no longer waited, so it no longer showed that a waiting one blocks no page. | A case at the latest position has the old assertions. |
+| `readsOfAStalledAccountDoNotAccumulateOnReplicas` | It counted attempts, and allowed any number of answers to each. | At most one for each replica |
+| `damagedSegmentAfterTheSnapshotNeedsConsent` | The correction is right, but also dropped the valid case of a snapshot that ends inside the segment, before the damage. | Two cases keep such a snapshot. |
+| `damagedListingsOfThePreviousStoreHideNoObject` | Every object could arrive after the previous store was released. | Only the newest partition may. |
+| `copyAndItsSourceConfirmNoAlteredSegment` | A fixed wait replaced the wait for readiness. The correct replica now stays unready, because it has fetched records into the disputed segment. | It must catch up, and report only the dispute. |
+
+The product passes all five. These additions have had no independent check.
+
+**`statusWarnsForTheLengthOfAnArchiveOutage` was wrong, and the product did not regress.** The lag counts from the oldest record that the archive lacks. The test started its outage 3 s after
+the setup, whose first upload comes at a random time within 15 s, so the warning rightly came after 58 s. Of 12 seeds, only one avoided that, both at `f4cebf5b` and at `c7d5ed3b`. It was the test's seed until `d872c913`
+changed the schedule. With the added wait the lag starts at 0, and the warning comes after 61 or 62 s in all 12 seeds, at those three commits and at `29f72e21`.
+
+| Accepted | Verdict |
+|---|---|
+| `divergedUploaderIsOverruledAndDeletesOnlyRepairedSegments` | Keeping wrong files was the bug. It requires a repair of each deleted segment, and none on a correct replica. |
+| `DivergencePropagationTest` | The restart case must now pass, unchanged. The tie needs relays that have lost their disks, and keeps its assertions and an expected failure. |
+| `retryAtTheStartOfAnOutageDuringAnUpgradeStallsNoFreshTransfer` | Its replies now have the format of `d98f370`. It fails if the gateway trusts them. |
+| `LibraryConnection` | It waives the order after the same refusal as at `d98f370`, a documented exception. Since `3f035b87` the old text had matched nothing. The refusal now also covers slow replicas. |
+| `restoreEndsBeforeALedgerThatHasUploadedNothing` | Such a ledger has no upload marker either. The old setup is now a loss, in `addedLedgerWithoutAnyOfItsObjectsNeedsConsent`. |
+| `ComparedAnswersTest` | The former expected failures keep their faults. The outcome must now be `INSUFFICIENT_FUNDS`, not just uncommitted. |
+| `AlteredSegmentTest` | It has more USD transfers, so that a copy takes a snapshot. The former expected failure also passes with the old workload. |
+| `LostLedgerBacklogTest`, `SequencerClockTest`, `StoppedCopyTest`, `WideBoundsTest`, `SequencerGroup` | The extracted helpers keep their values, order and limits. |
+| `ModelReplica`, `IdIndexFixture` | They follow the product's captures and scans. The expected answers are unchanged. |
+| `DivergedReplicaTest`, `SimulationTest` and the rest | Added cases, or a removed `@ExpectedFailure`. |
+
+By reading, each new test can fail. With the old `PreviousStoreCopier`, three of the four damaged-listing cases fail; the one on summaries passes. `LogCommandTest`, `AccountOpenerTest` and
+`followerFailsOnAnUntrustedCertificate` run a real client, and none asserts a duration; the last has a timeout of 60 s.

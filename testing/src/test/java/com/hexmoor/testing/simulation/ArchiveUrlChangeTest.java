@@ -168,8 +168,15 @@ class ArchiveUrlChangeTest {
 
         assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
         expected.addAll(listSealedKeys());
-        oldStore.getObjects().clear();
         // A partition that was sealed after the last checkpoint is no part of the index until it is sealed again.
+        String newestPartitionKey = listSealedKeys().stream()
+                .filter(key -> key.endsWith(".partition"))
+                .toList()
+                .getLast();
+        assertThat(expected)
+                .filteredOn(key -> !newStore.getObjects().containsKey(key))
+                .isSubsetOf(newestPartitionKey);
+        oldStore.getObjects().clear();
         commitTransfers(200);
         cluster.runFor(10);
         assertThat(newStore.getObjects().keySet()).containsAll(expected);

@@ -219,12 +219,16 @@ class RestoreCommandTest {
         runRestore(0, "large", "first", "--set=id_memory_percent=68", "--set=heap_mebibytes=32");
     }
 
+    /** With keepsInnerSnapshot, the newest snapshot may end inside the damaged segment. */
     @ParameterizedTest
-    @CsvSource({"1, 40", "2, 40", "1, -1", "2, -1"})
-    void damagedSegmentAfterTheSnapshotNeedsConsent(int distanceFromEnd, int byteOffset) throws IOException {
+    @CsvSource({"1, 40, false", "2, 40, false", "1, -1, false", "2, -1, false", "1, -1, true", "2, -1, true"})
+    void damagedSegmentAfterTheSnapshotNeedsConsent(int distanceFromEnd, int byteOffset, boolean keepsInnerSnapshot)
+            throws IOException {
         removeTailOverlap();
         String key = listSegmentKeys().reversed().get(distanceFromEnd - 1);
-        removeSnapshotsAfter(listSegmentEnds().reversed().get(distanceFromEnd));
+        List<Long> segmentEnds = listSegmentEnds().reversed();
+        removeSnapshotsAfter(
+                keepsInnerSnapshot ? segmentEnds.get(distanceFromEnd - 1) - 1 : segmentEnds.get(distanceFromEnd));
         byte[] content = Files.readAllBytes(getOldPath(key));
         content[Math.floorMod(byteOffset, content.length)] ^= 1;
         Files.write(getOldPath(key), content);

@@ -25,7 +25,7 @@ import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.server.wire.SectionWriter;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -96,18 +96,21 @@ class StalledLedgerTest {
                 .isTrue();
         assertThat(replies).hasOnlyElementsOfType(Reply.Balances.class);
         // The replicas answer every attempt that they kept, and gateways made one a second for each read.
-        assertThat(countAttempts(publications)).isBetween(readCount, 2 * readCount);
+        Map<List<Long>, Integer> answerCounts = countAnswersByAttempt(publications);
+        assertThat(answerCounts.size()).isBetween(readCount, 2 * readCount);
+        assertThat(answerCounts.values())
+                .allMatch(count -> count <= findReplicas(USD).size());
     }
 
-    /** Counts the answered attempts. A relay gives each one item id, and sends it to several replicas. */
-    private static int countAttempts(List<RecordedMessage> publications) {
-        var attempts = new HashSet<List<Long>>();
+    /** The key is a relay's node index and an item id. A relay gives each attempt one item id, and sends it to several replicas. */
+    private static Map<List<Long>, Integer> countAnswersByAttempt(List<RecordedMessage> publications) {
+        var answerCounts = new HashMap<List<Long>, Integer>();
         for (RecordedMessage message : publications) {
             var collector = new ResultStream.Handler() {
                 @Override
                 public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
                     if (state != ResultStream.STATE_RETRY) {
-                        attempts.add(List.of((long) message.nodeIndex, itemId));
+                        answerCounts.merge(List.of((long) message.nodeIndex, itemId), 1, Integer::sum);
                     }
                 }
             };
@@ -117,7 +120,7 @@ class StalledLedgerTest {
                 }
             });
         }
-        return attempts.size();
+        return answerCounts;
     }
 
     /** Leaves a transfer on all three ledgers waiting for EUR. */

@@ -38,6 +38,9 @@ class UnconfirmedReceiptsTest {
         // An operator ends the tie.
         correct.start(NodeFactory::createNode);
         cluster.runFor(10);
+        // It has fetched later records into the disputed segment, so it serves but is not ready.
+        assertThat(correct.getStatus().position()).isEqualTo(source.getStatus().position());
+        assertThat(correct.getStatus().problems()).singleElement().asString().contains("without a majority");
         List.of(source, copy).forEach(cluster::restartWithEmptyDisk);
         cluster.runFor(60);
         assertThat(cluster.replicas).allMatch(machine -> getArchivedPosition(machine) > alteredPosition);
