@@ -137,8 +137,10 @@ changed the schedule. With the added wait the lag starts at 0, and the warning c
 | `restoreEndsBeforeALedgerThatHasUploadedNothing` | Such a ledger has no upload marker either. The old setup is now a loss, in `addedLedgerWithoutAnyOfItsObjectsNeedsConsent`. |
 | `ComparedAnswersTest` | The former expected failures keep their faults. The outcome must now be `INSUFFICIENT_FUNDS`, not just uncommitted. |
 | `AlteredSegmentTest` | It has more USD transfers, so that a copy takes a snapshot. The former expected failure also passes with the old workload. |
-| `LostLedgerBacklogTest`, `SequencerClockTest`, `StoppedCopyTest`, `WideBoundsTest`, `SequencerGroup` | The extracted helpers keep their values, order and limits. |
+| `LostLedgerBacklogTest`, `SequencerClockTest`, `StoppedCopyTest`, `WideBoundsTest`, `SequencerGroup`, `SimulatedRestores` | The extracted helpers keep their values, order and limits. |
 | `ModelReplica`, `IdIndexFixture` | They follow the product's captures and scans. The expected answers are unchanged. |
+| `stoppedVoterWithTheSmallestCreditKeepsNoCharges` | It can fail: it does if `findCreditSource` ignores the lag. It misses a stopped voter that supplies only the credit's size, or only its position; `LedgerMonitorTest` covers the position. |
+| The replacement of the truncated-checkpoint reproducer | By reading: only its setup check differs, and only after `checkpoint_damaged`, which is logged when a snapshot meets the damage. The fault and the verdict are unchanged. |
 | `DivergedReplicaTest`, `SimulationTest` and the rest | Added cases, or a removed `@ExpectedFailure`. |
 
 By reading, each new test can fail. With the old `PreviousStoreCopier`, three of the four damaged-listing cases fail; the one on summaries passes. `LogCommandTest`, `AccountOpenerTest` and
