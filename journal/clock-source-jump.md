@@ -13,24 +13,15 @@ transfers could commit. The leader therefore appends no batch until new samples 
 
 **Tests.** In `SequencerClockTest`: `ignoresJumpOfTheLeadersClockSource`, `pauseOfAllSequencersDoesNotHoldTheTimeBack`.
 
-## Jumps below 50 ms
-
-A leader that wakes for a chunk cannot tell such a jump from idle time with any local clock. The gateway's clock can: the chunk seems late by the size of the jump.
-Chunks and commands now end with the gateway's monotonic time, and `BatchClock` subtracts their delay beyond that gateway's fastest message of the last 0.5 to 1 s, up to 50 ms.
-The result is not before the send, so a client cannot tell it from a prompt arrival and a slower commit.
-
-| Option | Verdict |
-|---|---|
-| Updates every 1 ms, with a wait for samples after a gap of 3 ms | It passed the simulated tests once. By reasoning, a loaded machine has such gaps in every round trip, so the wait might not end. |
-| A round trip to a follower before each batch | Not built: it adds that round trip to every transfer. |
-| The followers' wall clocks as the reference | Not built: a small backward step of one would put the time behind. |
-| The gateways' monotonic clocks | Chosen. No batch waits, and a wrong gateway can only choose a time within the last 50 ms. |
-
-**Cost.** 8 bytes in each chunk's message, which earlier releases ignore, and one reading of the group's clock for it. Batch time is earlier than before by the chunk's queueing, at most 50 ms. Speed was not measured.
-
-**Tests.** `ignoresShortJumpOfTheLeadersClockSource` and the tests after it, of which `schedulingJitterDelaysNoBatchBeyondThePause` covers a loaded machine.
-
 ## Why it stays open
 
-A gateway that connects between a short jump and the next clock probes has no earlier message to compare with, so its chunks still get the moved time. Holding its chunks until those probes
-would stop each reconnected gateway for up to 200 ms, and was not built. `ignoresShortJumpJustBeforeAGatewayConnects` is the expected failure.
+A jump below 50 ms still moves batch time by that much, until the next probes. A leader that wakes for a chunk cannot tell it from time spent idle. Only a round trip before every batch could,
+or no extrapolation, which would leave every batch time behind by up to a heartbeat. Neither was built. `ignoresShortJumpOfTheLeadersClockSource` is the expected failure.
+
+| Attempt | Result |
+|---|---|
+| Updates every 1 ms, with a wait for samples after a gap of 3 ms | It passed the simulated tests once. By reasoning, a loaded machine has such gaps in every round trip, so the wait might not end. |
+| Chunks carry the gateway's monotonic time, and the leader subtracts their delay beyond that gateway's fastest recent message, up to 50 ms | Built, and undone. It cancelled jumps of 4 to 49 ms without any wait. But a model's independent test on real processes slewed one gateway's clock at chrony's default maximum: batch time was 44 to 48 ms behind, and 78 of 78 expired transfers committed. |
+
+With only those two clocks, a late chunk may mean a jump of one or a slow rate of the other. A third clock decides, but only after a round trip. A slewed clock is the more common fault, and a committed expired transfer the worse result.
+`ignoresSlewOfAGatewaysClock` covers that case.

@@ -22,7 +22,7 @@ final class GroupClock {
     private static final long SLEW_INTERVAL_MILLIS = 256;
 
     /** A clock that leaves the median by this much at once has jumped, and not drifted. */
-    static final long MIN_JUMP_MILLIS = 50;
+    private static final long MIN_JUMP_MILLIS = 50;
 
     /** An offset is the difference of two times that are each rounded to milliseconds. */
     private static final long ROUNDING_ERROR_MILLIS = 2;

@@ -27,9 +27,6 @@ public final class Raft {
     /** Message types up to this one belong to the group. */
     public static final int LAST_MESSAGE_TYPE = 19;
 
-    /** The shortest forward jump of the monotonic clock that {@link #isTimeStale} always detects. */
-    public static final long MIN_CLOCK_JUMP_MILLIS = GroupClock.MIN_JUMP_MILLIS;
-
     private static final long MAX_ROUND_TRIP_AGE_NANOS = 5 * ClockProbe.INTERVAL_NANOS;
 
     /** Receives the committed entries in order. After a gap, the next entry is a SEGMENT_START with a snapshot. */

@@ -103,7 +103,7 @@ final class ChunkQueue {
         bytesInFlight = 0;
     }
 
-    void sendChunks(Link link, ByteWriter out, long sendNanos) {
+    void sendChunks(Link link, ByteWriter out) {
         while (!chunksToSend.isEmpty()
                 && chunksInFlight.size() < MAX_CHUNKS_IN_FLIGHT
                 && bytesInFlight < MAX_BYTES_IN_FLIGHT) {
@@ -118,7 +118,7 @@ final class ChunkQueue {
                             chunksInFlight.getLast().tokens.getTokenIds(),
                             chunk)
                     .encode(out.clear().writeByte(GatewayProtocol.APPEND_CHUNK));
-            link.send(out.writeLong(sendNanos));
+            link.send(out);
         }
     }
 

@@ -25,14 +25,14 @@ final class CommandQueue {
         lastSentId = 0;
     }
 
-    void sendCommands(Link link, long sendNanos) {
+    void sendCommands(Link link) {
         if (lastSentId == lastId) {
             return;
         }
         commands.tailMap(lastSentId, false).forEach((id, pending) -> {
             var out = new ByteWriter().writeByte(GatewayProtocol.COMMAND).writeVarint(id);
             pending.command.encode(out);
-            MessageFragments.sendMessage(link, out.writeLong(sendNanos));
+            MessageFragments.sendMessage(link, out);
         });
         lastSentId = lastId;
     }

@@ -14,7 +14,7 @@ final class GatewayProtocol {
      */
     static final int LEADER_STATE = 21;
 
-    /** Gateway to leader: a {@link SubmittedChunk}, then a long gateway time for {@link BatchClock}, which earlier releases omit. */
+    /** Gateway to leader: a {@link SubmittedChunk}. */
     static final int APPEND_CHUNK = 22;
 
     /** Leader to gateway: items of varint sequence number, varint first position and varint time. */
@@ -29,7 +29,7 @@ final class GatewayProtocol {
     /** Leader to gateway: a {@link TokenTable}. */
     static final int TOKEN_TABLE = 26;
 
-    /** Gateway to leader: varint request id, an {@link AdminCommand}, then a gateway time as in APPEND_CHUNK. */
+    /** Gateway to leader: varint request id, then an {@link AdminCommand}. */
     static final int COMMAND = 27;
 
     /** Leader to gateway, after a TOKEN_TABLE that reflects the command: varint request id, and any refusal. */

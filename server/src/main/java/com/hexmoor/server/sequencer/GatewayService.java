@@ -60,7 +60,6 @@ final class GatewayService {
     }
 
     private final Raft raft;
-    private final BatchClock clock;
     private final SequencerState committedState;
     private final ChunkCache chunkCache;
     private final RollbackCheck rollbackCheck;
@@ -79,7 +78,6 @@ final class GatewayService {
 
     GatewayService(
             Raft raft,
-            BatchClock clock,
             SequencerState committedState,
             ChunkCache chunkCache,
             RollbackCheck rollbackCheck,
@@ -88,7 +86,6 @@ final class GatewayService {
         this.rollbackCheck = rollbackCheck;
         this.chunkCache = chunkCache;
         this.raft = raft;
-        this.clock = clock;
         this.committedState = committedState;
     }
 
@@ -129,9 +126,7 @@ final class GatewayService {
             return;
         }
         if (type == GatewayProtocol.CHECK_TOKENS) {
-            long checkNanos = message.readLong();
-            clock.addSample(link, checkNanos);
-            answerTokenCheck(link, new TokenCheck(checkNanos, message.readVarint()));
+            answerTokenCheck(link, new TokenCheck(message.readLong(), message.readVarint()));
             return;
         }
         Gateway gateway = gateways.get(link);
@@ -139,16 +134,11 @@ final class GatewayService {
             return;
         }
         switch (type) {
-            case GatewayProtocol.APPEND_CHUNK -> {
-                SubmittedChunk submitted = SubmittedChunk.decode(message);
-                readSendTime(link, message);
-                onChunk(gateway, proposer, submitted);
-            }
+            case GatewayProtocol.APPEND_CHUNK -> onChunk(gateway, proposer, SubmittedChunk.decode(message));
             case GatewayProtocol.READ_INDEX ->
                 gateway.reads.add(new PendingRead(message.readVarint(), raft.requestRound()));
             case GatewayProtocol.COMMAND -> {
                 gateway.commands.add(new HeldCommand(message.readVarint(), AdminCommand.decode(message)));
-                readSendTime(link, message);
                 executeCommands(gateway, proposer);
             }
             default -> throw new MalformedDataException("unknown gateway message type=" + type);
@@ -158,7 +148,6 @@ final class GatewayService {
     void onClosed(Link link) {
         gateways.remove(link);
         unconfirmedChecks.remove(link);
-        clock.onClosed(link);
     }
 
     /** Queues a committed placement for the session's gateway. */
@@ -203,14 +192,6 @@ final class GatewayService {
             } else {
                 gateway.reads.clear();
             }
-        }
-    }
-
-    private void readSendTime(Link link, ByteReader message) {
-        if (message.hasRemaining()) {
-            clock.addRequest(link, message.readLong());
-        } else {
-            clock.addUntimedRequest();
         }
     }
 

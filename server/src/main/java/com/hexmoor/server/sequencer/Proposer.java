@@ -43,7 +43,6 @@ final class Proposer {
 
     private final NodeRuntime runtime;
     private final Raft raft;
-    private final BatchClock clock;
     private final SegmentLog log;
     private final long term;
     private final int maxBatchBytes;
@@ -62,10 +61,9 @@ final class Proposer {
     private boolean isAdminTokenApplied;
 
     /** Appends the entries that open the term. */
-    Proposer(NodeRuntime runtime, Raft raft, BatchClock clock, SegmentLog log, SequencerState committedState) {
+    Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
         this.runtime = runtime;
         this.raft = raft;
-        this.clock = clock;
         this.log = log;
         term = raft.getTerm();
         maxBatchBytes = runtime.getCluster().settings().getInt("batch_max_bytes", 1 << 20);
@@ -278,7 +276,7 @@ final class Proposer {
 
     /** Refuses with OVERLOADED if a later attempt will succeed. */
     private Reply.@Nullable Failure advanceTimePast(long cutoffMillis) {
-        long clockMillis = clock.getEpochMillis();
+        long clockMillis = raft.getEpochMillis();
         if (state.getTimeMillis() > cutoffMillis) {
             return null;
         }
@@ -346,7 +344,7 @@ final class Proposer {
 
     private void appendBatch(List<SubmittedChunk> chunks) {
         LogCursor start = state.getCursor();
-        long timeMillis = Math.max(state.getTimeMillis(), clock.getEpochMillis());
+        long timeMillis = Math.max(state.getTimeMillis(), raft.getEpochMillis());
         long epoch = start.checksum() == 0 ? runtime.getRandom().nextLong() : 0;
         LogCursor end = BatchEntry.computeEnd(start, epoch, timeMillis, chunks);
         ByteWriter buffer = BatchEntry.encode(start, end, timeMillis, chunks);

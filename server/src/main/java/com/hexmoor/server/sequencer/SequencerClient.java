@@ -241,12 +241,10 @@ public final class SequencerClient {
             return deadlineNanos;
         }
         long sentSequenceNumber = chunks.getLastSentSequenceNumber();
-        // The send time must not precede the arrival of any operation, as nowNanos might.
-        long sendNanos = runtime.getNanoTime();
         if (admissionEpoch != 0) {
-            chunks.sendChunks(link, out, sendNanos);
+            chunks.sendChunks(link, out);
         }
-        commands.sendCommands(link, sendNanos);
+        commands.sendCommands(link);
         boolean hasSentChunk = chunks.getLastSentSequenceNumber() > sentSequenceNumber;
         return Math.min(deadlineNanos, reads.sendRequest(link, out, nowNanos, hasSentChunk));
     }

@@ -40,7 +40,6 @@ public final class SequencerNode implements Node {
     private final CompactSender compactSender;
     private final MessageAssembler assembler;
     private final Raft raft;
-    private final BatchClock batchClock;
     private final GatewayService gateways;
     private final BatchFeed batchFeed;
     private final SliceService slices;
@@ -74,9 +73,8 @@ public final class SequencerNode implements Node {
         assembler = new MessageAssembler(runtime, chunkCache, this::routeMessage);
         raft = new Raft(runtime, log, this::applyEntry, this::sendAppend);
         rollbackCheck = new RollbackCheck(runtime, log);
-        batchClock = new BatchClock(runtime, raft);
         gateways = new GatewayService(
-                raft, batchClock, committedState, chunkCache, rollbackCheck, this::mayLackRevocation);
+                raft, committedState, chunkCache, rollbackCheck, this::mayLackRevocation);
         batchFeed = new BatchFeed(runtime, raft, log, committedState, compactSender);
         cutoffs = new LogCutoffs(
                 new CommittedBatches(raft, log, committedState, runtime.createBackgroundQueue("cutoff-read")));
@@ -329,7 +327,7 @@ public final class SequencerNode implements Node {
                     log.getLastIndex() > 0 ? committedState : Objects.requireNonNull(archiver.loadInitialState());
             rollbackCheck.onElected();
             archiver.onElected();
-            proposer = new Proposer(runtime, raft, batchClock, log, state);
+            proposer = new Proposer(runtime, raft, log, state);
             rollbackCheck.setLogEndState(proposer.getState());
             gateways.setProposer(proposer);
         }
