@@ -272,6 +272,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [short-log-export](short-log-export.md) | `log export` could end early with exit code 0 |
 | [simulated-membership-turn](simulated-membership-turn.md) | The simulator never released held messages |
 | [skewed-accounts-at-restart](skewed-accounts-at-restart.md) | Skewed account numbers exhausted the heap at each restart |
+| [slewed-leader-clock](slewed-leader-clock.md) | The witnesses voted for the leader's slewed clock |
 | [slow-leader-detection](slow-leader-detection.md) | Noise could hide a moderately slow leader |
 | [slow-link-pages](slow-link-pages.md) | `log export` never finished a page on a slow link |
 | [slow-name-server](slow-name-server.md) | A slow name server kept the relays unsubscribed |

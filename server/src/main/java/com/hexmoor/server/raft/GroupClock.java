@@ -231,9 +231,13 @@ final class GroupClock {
             lowerBounds[clockCount] = clock.isSilent(nowMillis) ? UNKNOWN_OFFSET : clock.lowerOffset;
             upperBounds[clockCount++] = Math.max(clock.getUpperOffset(nowMillis), clock.lowerOffset);
         }
+        boolean isOwnClockOutvoted =
+                isOwnClockWrong && !peerClocks[0].isSilent(nowMillis) && !peerClocks[1].isSilent(nowMillis);
         for (WitnessClock clock : witnesses.getClocks()) {
-            long lowerOffset = clock.getLowerOffset(nowMillis);
-            long upperOffset = clock.getUpperOffset(nowMillis);
+            // Old bounds are extrapolated with this node's clock, and would multiply its vote against both peers.
+            boolean isExpired = isOwnClockOutvoted && clock.getSilenceMillis(nowMillis) > SAMPLE_LIFETIME_MILLIS;
+            long lowerOffset = isExpired ? UNKNOWN_OFFSET : clock.getLowerOffset(nowMillis);
+            long upperOffset = isExpired ? NO_UPPER_OFFSET : clock.getUpperOffset(nowMillis);
             // A witness that agrees with no sequencer is no evidence against the median.
             boolean agrees = isNearAnySequencer(lowerOffset, upperOffset);
             lowerBounds[clockCount] = agrees ? lowerOffset : groupOffset;

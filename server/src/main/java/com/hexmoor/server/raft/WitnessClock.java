@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * They widen with age instead of expiring, so that they also hold right after a pause of this node.
  */
 final class WitnessClock {
+    /** Two clocks that differ by over 1 ms in this many have jumped. It exceeds the fastest slew of chrony, 1 in 12. */
+    private static final long MIN_SLEW_INTERVAL_MILLIS = 8;
+
     final int peer;
 
     private final NodeRuntime runtime;
@@ -22,6 +25,13 @@ final class WitnessClock {
     private long sampleMillis;
     private long lowerOffset = GroupClock.UNKNOWN_OFFSET;
     private long upperOffset = GroupClock.NO_UPPER_OFFSET;
+
+    /** How fast the offset left its bounds before the last reply, as it does while either clock is slewed. */
+    private double excessRate;
+
+    /** The time since the last reply during which this node was paused. */
+    private long pausedMillis;
+
     private boolean isUnsupported;
 
     WitnessClock(NodeRuntime runtime, PeerLinks links, int peer) {
@@ -36,15 +46,25 @@ final class WitnessClock {
     }
 
     long getLowerOffset(long nowMillis) {
-        return lowerOffset - GroupClock.computeSlewMillis(sampleMillis, nowMillis);
+        return lowerOffset
+                - GroupClock.computeSlewMillis(sampleMillis, nowMillis)
+                + Math.min(0, estimateExcessMillis(nowMillis));
     }
 
     long getUpperOffset(long nowMillis) {
-        return upperOffset + GroupClock.computeSlewMillis(sampleMillis, nowMillis);
+        return upperOffset
+                + GroupClock.computeSlewMillis(sampleMillis, nowMillis)
+                + Math.max(0, estimateExcessMillis(nowMillis));
     }
 
     void reduceLowerOffset(long millis) {
         lowerOffset -= millis;
+        pausedMillis += millis;
+    }
+
+    /** Returns for how long this node has run since the last reply. */
+    long getSilenceMillis(long nowMillis) {
+        return nowMillis - sampleMillis - pausedMillis;
     }
 
     /** Sends a request, unless the previous one is unanswered. */
@@ -67,10 +87,20 @@ final class WitnessClock {
             return;
         }
         requestLink = null;
+        long ageMillis = nowMillis - sampleMillis;
+        excessRate = 0;
         long lower = Math.max(epochMillis - nowMillis, getLowerOffset(nowMillis));
         long upper = Math.min(epochMillis - requestMillis, getUpperOffset(nowMillis));
+        if (lower > upper && lower - upper <= ageMillis / MIN_SLEW_INTERVAL_MILLIS) {
+            excessRate = (double) (lower == epochMillis - nowMillis ? lower - upper : upper - lower) / ageMillis;
+        }
         lowerOffset = lower <= upper ? lower : epochMillis - nowMillis;
         upperOffset = lower <= upper ? upper : epochMillis - requestMillis;
         sampleMillis = nowMillis;
+        pausedMillis = 0;
+    }
+
+    private long estimateExcessMillis(long nowMillis) {
+        return (long) (excessRate * (nowMillis - sampleMillis));
     }
 }

@@ -73,8 +73,7 @@ public final class SequencerNode implements Node {
         assembler = new MessageAssembler(runtime, chunkCache, this::routeMessage);
         raft = new Raft(runtime, log, this::applyEntry, this::sendAppend);
         rollbackCheck = new RollbackCheck(runtime, log);
-        gateways = new GatewayService(
-                raft, committedState, chunkCache, rollbackCheck, this::mayLackRevocation);
+        gateways = new GatewayService(raft, committedState, chunkCache, rollbackCheck, this::mayLackRevocation);
         batchFeed = new BatchFeed(runtime, raft, log, committedState, compactSender);
         cutoffs = new LogCutoffs(
                 new CommittedBatches(raft, log, committedState, runtime.createBackgroundQueue("cutoff-read")));

@@ -315,6 +315,54 @@ class SequencerClockTest {
         checkBatchTimeAfterClockSourceJump(20);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresSlowSlewOfTheLeadersClock(boolean areFourWitnessesDead) {
+        if (areFourWitnessesDead) {
+            // Every witness answers once before four of them stop.
+            group.scheduler.runFor(SECOND);
+            findMachines(node -> node.role() == Role.LEDGER).forEach(SimulatedMachine::crash);
+            findMachines(node -> node.role() == Role.RELAY).getLast().crash();
+        }
+        group.scheduler.runFor(2 * SECOND);
+        group.getMachine(leader).getRunningProcess().startClockDrift(-MAX_SLEW_PARTS_PER_MILLION);
+        group.scheduler.runFor(SECOND);
+
+        checkBatchTimesForTwoSeconds();
+    }
+
+    @Test
+    @ExpectedFailure("to be between")
+    void ignoresFastSlewOfTheLeadersClock() {
+        group.getMachine(leader).getRunningProcess().startClockDrift(MAX_SLEW_PARTS_PER_MILLION);
+        group.scheduler.runFor(SECOND);
+
+        checkBatchTimesForTwoSeconds();
+    }
+
+    @Test
+    @ExpectedFailure("to be between")
+    void ignoresTheStartOfASlewOfTheLeadersClock() {
+        group.scheduler.runFor(SECOND + SECOND / 8);
+        group.getMachine(leader).getRunningProcess().startClockDrift(-MAX_SLEW_PARTS_PER_MILLION);
+
+        checkBatchTimesForTwoSeconds();
+    }
+
+    /** As in a suspended virtual machine, the leader's clocks do not count its pause. No follower can replace it. */
+    @Test
+    @ExpectedFailure("to be between")
+    void ignoresSuspensionOfTheLeader() {
+        group.getMachine(secondFollower).pause();
+        group.scheduler.runFor(2 * SECOND);
+        group.getMachine(leader).pause();
+        group.scheduler.runFor(SECOND);
+        group.getMachine(leader).getRunningProcess().advanceClockSource(-SECOND);
+        group.getMachine(leader).resume();
+
+        checkBatchTime();
+    }
+
     @Test
     void ignoresSlewOfAGatewaysClock() {
         findMachines(node -> node.role() == Role.GATEWAY)
