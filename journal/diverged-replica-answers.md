@@ -66,6 +66,15 @@ id or account and another has found it later, the gateway asks both again at tha
 
 **Tests.** `ComparedAnswersTest.differentHistoriesAreRefused`; `AnswerComparisonTest`.
 
+## Cut-offs
+
+**Fix.** A search by time is compared like any other query. The log has passed the time before the search starts, so correct replicas give the same position. With a ledger lost, they could differ on a probe past the end of the log,
+which the gateway no longer sends. A sequencer's search of its log still comes from one sequencer.
+
+**Cost.** Each search runs on two replicas of every ledger. Earlier releases ignore the probe, so during an upgrade with a ledger lost, two reachable replicas of different releases can fail it with `ledger_unavailable`.
+
+**Test.** `ComparedSearchesTest.twoCorrectReplicasOutvoteACutoff`. It alters the time in one replica's query, not that replica's history.
+
 ## Outcomes
 
 The gateway took the first zone's outcome. The roots also applied each other's FX outcomes on arrival, so a diverged replica in the fastest zone decided for every zone.
@@ -111,5 +120,5 @@ without its replica would need one evaluator for each remaining replica, and the
 
 The expected failure is `ComparedAnswersTest.disputedFxOutcomeWaitsForTheThirdReplica`.
 
-The position of a cut-off, the result of a looked-up retry, and the cursor of an empty statement page that two replicas end at different positions also come from one replica.
+The result of a looked-up retry and the cursor of an empty statement page that two replicas end at different positions also come from one replica.
 The expected failures are in `ComparedSearchesTest` and `AnswerComparisonTest`.

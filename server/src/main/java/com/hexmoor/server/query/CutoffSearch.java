@@ -41,8 +41,13 @@ record CutoffSearch(
     }
 
     private void confirmPosition(long position, List<Integer> liveLedgers, BitSet lostLedgers, Runnable onUnknown) {
+        // Correct replicas can differ on a probe past endPosition.
+        if (position == endPosition) {
+            sendPosition(position);
+            return;
+        }
         askLedgers(liveLedgers, position + 1, probeAnswer -> {
-            if (probeAnswer > position || position == endPosition) {
+            if (probeAnswer > position) {
                 sendPosition(position);
                 return;
             }

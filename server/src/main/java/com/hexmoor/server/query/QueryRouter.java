@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * silence. A replica that is computing an answer says so, which keeps a long query from being run on every replica
  * at once.
  *
- * <p>A query other than a search by time needs two agreeing answers while the relays hear from another replica that may still give one. The
+ * <p>A query to replicas needs two agreeing answers while the relays hear from another replica that may still give one. The
  * wait for it ends if it is silent, as while it catches up, and after half of the remaining timeout.
  */
 final class QueryRouter {
@@ -68,7 +68,7 @@ final class QueryRouter {
         }
 
         boolean isCompared() {
-            return hasAlternatives && !(query instanceof Query.PositionAt || query instanceof Query.LogPositionAt);
+            return hasAlternatives && !(query instanceof Query.LogPositionAt);
         }
     }
 

@@ -41,7 +41,6 @@ class ComparedSearchesTest {
     private final SimulatedMachine diverged = cluster.replicas.getFirst();
 
     @Test
-    @ExpectedFailure(CUTOFF_PROMISE)
     void twoCorrectReplicasOutvoteACutoff() {
         Result payment = executeOperation(PAYMENT);
         cluster.runFor(1);
