@@ -75,6 +75,18 @@ which the gateway no longer sends. A sequencer's search of its log still comes f
 
 **Test.** `ComparedSearchesTest.twoCorrectReplicasOutvoteACutoff`. It alters the time in one replica's query, not that replica's history.
 
+## Looked-up retries
+
+**Fix.** Once a replica has found an original, the gateway sends the same lookup to its siblings in turn, and answers when two nodes report the same outcome, position and time. If a sibling finds none, the operation is sequenced.
+A lookup that finds nothing still asks one replica, because the sequenced operation is checked on all of them. No message changes.
+
+Asking two replicas from the start was not built: it would double the lookups of fresh random ids.
+
+**Cost.** An old retry takes two lookups, one after the other, and so twice the reads of the archive. Both count toward the 1 s after which the archive is considered slow. Later operations of its connection wait for the second.
+This was not measured on real processes.
+
+**Tests.** In `ComparedSearchesTest`: `lookedUpRetryGetsNoDisputedResult`, `pausedSiblingsDoNotFailALookedUpRetry` and `freshIdIsLookedUpOnOneReplica`.
+
 ## Outcomes
 
 The gateway took the first zone's outcome. The roots also applied each other's FX outcomes on arrival, so a diverged replica in the fastest zone decided for every zone.
@@ -120,5 +132,4 @@ without its replica would need one evaluator for each remaining replica, and the
 
 The expected failure is `ComparedAnswersTest.disputedFxOutcomeWaitsForTheThirdReplica`.
 
-The result of a looked-up retry and the cursor of an empty statement page that two replicas end at different positions also come from one replica.
-The expected failures are in `ComparedSearchesTest` and `AnswerComparisonTest`.
+The cursor of an empty statement page that two replicas end at different positions also comes from one replica. The expected failure is `AnswerComparisonTest.alteredCursorOfAShorterEmptyPageIsNotConfirmed`.

@@ -14,7 +14,6 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.wire.MessageType;
@@ -59,7 +58,6 @@ class ComparedSearchesTest {
     }
 
     @Test
-    @ExpectedFailure(RETRY_PROMISE)
     void lookedUpRetryGetsNoDisputedResult() {
         executeOperation(new AccountOpening("USD", Divergence.ACCOUNT, Divergence.OPENING_BALANCE, 0));
         // Without a third replica, no vote on hashes makes the diverged one rebuild.
@@ -93,6 +91,20 @@ class ComparedSearchesTest {
                         .getRunningProcess()
                         .sumMetric("hexmoor_gateway_id_lookup_duplicates_total"))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void freshIdIsLookedUpOnOneReplica() {
+        executeOperation(PAYMENT);
+        executeOperation(PAYMENT);
+        var askedReplicas = new ArrayList<SimulatedMachine>();
+        cluster.replicas.forEach(replica -> replica.getRunningProcess().setMessageInterceptor(message -> {
+            if (message.getArray()[message.getOffset()] == MessageType.FIND_ORIGINALS) {
+                askedReplicas.add(replica);
+            }
+        }));
+        executeOperation(OVERDRAFT);
+        assertThat(askedReplicas).containsExactly(cluster.replicas.getFirst());
     }
 
     private void requireCutoff(Result lastResult) {

@@ -1,5 +1,9 @@
 package com.hexmoor.server.gateway.retry;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** One operation's lookup on each ledger where its id may be old. */
 public final class RetryLookup {
     public enum State {
@@ -13,9 +17,14 @@ public final class RetryLookup {
         ADMIT,
         /** Final: the getters describe the original. */
         DUPLICATE,
-        /** Final: the check may need the archive, and no replica could finish it. */
+        /** Final: the check may need the archive, and no replica could finish it, or their originals differ. */
         UNREADABLE
     }
+
+    /** What a replica reports of the id's first use. */
+    record Original(int outcome, long position, long timeMillis) {}
+
+    private static final Original NO_ORIGINAL = new Original(0, 0, 0);
 
     /** The principal and the canonical encoding. */
     final byte[] payload;
@@ -30,15 +39,19 @@ public final class RetryLookup {
     /** Likewise, the ledgers whose intervals of archived ids contain the id, or are unknown. */
     long coveredBits;
 
+    /** Likewise, the ledgers on which one replica has found an original, and its siblings are asked. */
+    long confirmingBits;
+
     State state = State.SEARCHING;
 
     /** When a replica first needed the archive. */
     long archiveStartNanos;
 
     boolean isIdInUse;
-    int outcome;
-    long position;
-    long timeMillis;
+    private Original lastOriginal = NO_ORIGINAL;
+
+    /** Null until a replica finds an original, so that a fresh id allocates no map. */
+    private @Nullable Map<Integer, Original> originalsByNode;
 
     RetryLookup(byte[] payload, RetryUsage usage, int[] ledgers) {
         this.payload = payload;
@@ -67,15 +80,35 @@ public final class RetryLookup {
     }
 
     public int getOutcome() {
-        return outcome;
+        return lastOriginal.outcome;
     }
 
     public long getPosition() {
-        return position;
+        return lastOriginal.position;
     }
 
     public long getTimeMillis() {
-        return timeMillis;
+        return lastOriginal.timeMillis;
+    }
+
+    /** Records the answer of node, and returns whether another node has reported the same. */
+    boolean addOriginal(int node, Original original) {
+        if (originalsByNode == null) {
+            originalsByNode = new HashMap<>(4);
+        }
+        originalsByNode.remove(node);
+        boolean isConfirmed = originalsByNode.containsValue(original);
+        originalsByNode.put(node, original);
+        lastOriginal = original;
+        return isConfirmed;
+    }
+
+    boolean hasDifferentOriginals() {
+        return originalsByNode != null && !originalsByNode.values().stream().allMatch(lastOriginal::equals);
+    }
+
+    boolean isConfirming(int ledger) {
+        return confirmingBits != 0 && (confirmingBits & getLedgerBit(ledger)) != 0;
     }
 
     long getLedgerBit(int ledger) {

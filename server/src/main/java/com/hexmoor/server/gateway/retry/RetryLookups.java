@@ -10,6 +10,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.server.gateway.retry.RetryLookup.Original;
 import com.hexmoor.server.gateway.retry.RetryLookup.State;
 import com.hexmoor.server.runtime.ForwardedLink;
 import com.hexmoor.server.runtime.Link;
@@ -27,12 +28,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's side of the {@link RetryProtocol}. A sequenced retry costs a cold check on every replica of each of its
  * ledgers, and stays undecided while the archive is down. A lookup costs one check, and can be abandoned.
+ * An original that it finds needs a second replica, unless no other can answer.
  */
 public final class RetryLookups {
     private static final long SEND_INTERVAL_NANOS = 1_000_000;
@@ -104,11 +107,22 @@ public final class RetryLookups {
         /** Whether this replica or an earlier one was too busy for some of the lookups. */
         boolean wasRejected;
 
+        /** Whether a sibling has already found the original of each lookup. */
+        boolean isConfirmation;
+
         Request(int ledger, List<RetryLookup> lookups, List<Route> replicas, int replicaIndex) {
             this.ledger = ledger;
             this.lookups = lookups;
             this.replicas = replicas;
             this.replicaIndex = replicaIndex;
+        }
+
+        boolean awaitsLookup(RetryLookup lookup) {
+            return lookup.awaitsLedger(ledger) && lookup.isConfirming(ledger) == isConfirmation;
+        }
+
+        int getNode() {
+            return replicas.get(replicaIndex).replica.index();
         }
     }
 
@@ -214,8 +228,12 @@ public final class RetryLookups {
         long nowNanos = runtime.getNanoTime();
         request.timeoutNanos = Math.max(request.timeoutNanos, nowNanos + SILENCE_TIMEOUT_NANOS);
         boolean isLast = message.readBoolean();
+        var unconfirmed = new ArrayList<RetryLookup>();
         while (message.hasRemaining()) {
-            applyStatus(request, request.lookups.get(message.readVarintAsInt()), message, nowNanos);
+            applyStatus(request, request.lookups.get(message.readVarintAsInt()), message, unconfirmed, nowNanos);
+        }
+        if (!unconfirmed.isEmpty()) {
+            requestConfirmation(request, unconfirmed, nowNanos);
         }
         if (!isLast) {
             return;
@@ -223,6 +241,7 @@ public final class RetryLookups {
         requests.remove(requestId);
         // A hedge says nothing about the first replica's files.
         if (!askNextReplica(request, nowNanos)
+                && !request.isConfirmation
                 && request.replicaIndex > 0
                 && request.hasAnsweredLookup
                 && (request.replicas.get(request.replicaIndex).isForwarded || !isArchiveStalled(request.ledger))) {
@@ -251,8 +270,7 @@ public final class RetryLookups {
             requests.values()
                     .removeIf(request -> request.isSilent
                             && (nowNanos >= request.timeoutNanos
-                                    || request.lookups.stream()
-                                            .noneMatch(lookup -> lookup.awaitsLedger(request.ledger))));
+                                    || request.lookups.stream().noneMatch(request::awaitsLookup)));
             overdue.forEach(request -> handleOverdue(request, nowNanos));
         }
         if (hasUnsent && nowNanos >= nextSendNanos) {
@@ -355,9 +373,7 @@ public final class RetryLookups {
 
     private void handleOverdue(Request request, long nowNanos) {
         if (request.replicaIndex == NO_REPLICA) {
-            request.lookups.stream()
-                    .filter(lookup -> lookup.awaitsLedger(request.ledger))
-                    .forEach(lookup -> handleUnanswered(request, lookup));
+            request.lookups.stream().filter(request::awaitsLookup).forEach(lookup -> handleUnanswered(request, lookup));
             return;
         }
         request.hedgeNanos = Long.MAX_VALUE;
@@ -378,6 +394,7 @@ public final class RetryLookups {
                 && getHealth.apply(request.ledger).available()
                 && request.replicas.stream().anyMatch(Route::isForwarded);
         var waiting = new Request(request.ledger, new ArrayList<>(), List.of(), NO_REPLICA);
+        waiting.isConfirmation = request.isConfirmation;
         for (RetryLookup lookup : request.lookups) {
             if (mayGetReply
                     && !lookup.needsArchive()
@@ -423,7 +440,9 @@ public final class RetryLookups {
         if (lookup.isFinished()) {
             return;
         }
-        if ((lookup.archiveBits & ledgerBit) != 0) {
+        if (request.isConfirmation) {
+            handleUnconfirmed(request, lookup);
+        } else if ((lookup.archiveBits & ledgerBit) != 0) {
             isArchiveSlow = true;
             setState(lookup, State.UNREADABLE);
         } else if (request.wasRejected) {
@@ -437,30 +456,57 @@ public final class RetryLookups {
         }
     }
 
+    /** Asks the siblings of the replica that has answered request, without waiting for its other lookups. */
+    private void requestConfirmation(Request request, List<RetryLookup> lookups, long nowNanos) {
+        List<Route> siblings = rankReplicas(request.ledger, nowNanos);
+        siblings.removeIf(route -> route.replica.index() == request.getNode());
+        var confirmation = new Request(request.ledger, lookups, siblings, 0);
+        confirmation.isConfirmation = true;
+        sendRequest(confirmation, nowNanos);
+    }
+
+    /** A busy sibling can still answer later, unlike one that is silent or cannot read its files. */
+    private void handleUnconfirmed(Request request, RetryLookup lookup) {
+        if (request.wasRejected) {
+            lookup.confirmingBits &= ~lookup.getLedgerBit(request.ledger);
+            queueLookup(request.ledger, lookup);
+        } else if (lookup.hasDifferentOriginals()) {
+            setState(lookup, State.UNREADABLE);
+        } else {
+            acceptOriginal(lookup);
+        }
+    }
+
+    private void acceptOriginal(RetryLookup lookup) {
+        duplicateCount++;
+        setState(lookup, State.DUPLICATE);
+    }
+
     /** Returns false if request has no unanswered lookup, or has already been passed on. */
     private boolean askNextReplica(Request request, long nowNanos) {
         List<RetryLookup> unanswered = request.hasSuccessor
                 ? List.of()
-                : request.lookups.stream()
-                        .filter(lookup -> lookup.awaitsLedger(request.ledger))
-                        .toList();
+                : request.lookups.stream().filter(request::awaitsLookup).toList();
         request.hasSuccessor = true;
         if (!unanswered.isEmpty()) {
             var next = new Request(request.ledger, unanswered, request.replicas, request.replicaIndex + 1);
             next.wasRejected = request.wasRejected;
+            next.isConfirmation = request.isConfirmation;
             sendRequest(next, nowNanos);
         }
         return !unanswered.isEmpty();
     }
 
-    private void applyStatus(Request request, RetryLookup lookup, ByteReader message, long nowNanos) {
+    /** Adds lookup to unconfirmed if this is the first replica of its ledger to find an original. */
+    private void applyStatus(
+            Request request, RetryLookup lookup, ByteReader message, List<RetryLookup> unconfirmed, long nowNanos) {
         int status = message.readByte();
-        if (status == RetryProtocol.DUPLICATE) {
-            lookup.outcome = Outcome.markDuplicate(message.readVarintAsInt());
-            lookup.position = message.readVarint();
-            lookup.timeMillis = message.readVarint();
-        }
-        if (!lookup.awaitsLedger(request.ledger)) {
+        Original original = status == RetryProtocol.DUPLICATE
+                ? new Original(
+                        Outcome.markDuplicate(message.readVarintAsInt()), message.readVarint(), message.readVarint())
+                : null;
+        // The late reply to a hedged request can confirm an original too.
+        if (original == null ? !request.awaitsLookup(lookup) : !lookup.awaitsLedger(request.ledger)) {
             return;
         }
         long ledgerBit = lookup.getLedgerBit(request.ledger);
@@ -471,11 +517,20 @@ public final class RetryLookups {
         }
         switch (status) {
             case RetryProtocol.DUPLICATE -> {
-                duplicateCount++;
-                setState(lookup, State.DUPLICATE);
+                if (lookup.addOriginal(request.getNode(), Objects.requireNonNull(original))) {
+                    acceptOriginal(lookup);
+                } else if (!lookup.isConfirming(request.ledger)) {
+                    lookup.confirmingBits |= ledgerBit;
+                    unconfirmed.add(lookup);
+                }
             }
             case RetryProtocol.ADMIT -> admitOnLedger(lookup, ledgerBit);
-            case RetryProtocol.ARCHIVED_ID -> awaitArchive(lookup, ledgerBit, State.ARCHIVED_ID, nowNanos);
+            case RetryProtocol.ARCHIVED_ID ->
+                awaitArchive(
+                        lookup,
+                        ledgerBit,
+                        request.isConfirmation ? State.ARCHIVED_RECORD : State.ARCHIVED_ID,
+                        nowNanos);
             case RetryProtocol.ARCHIVED_RECORD -> awaitArchive(lookup, ledgerBit, State.ARCHIVED_RECORD, nowNanos);
             case RetryProtocol.BUSY -> request.wasRejected = true;
             default -> throw new MalformedDataException("unknown lookup status=" + status);
