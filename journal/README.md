@@ -110,6 +110,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [adopted-outcome-votes](adopted-outcome-votes.md) | An outcome that was taken from a sibling counted as a second vote |
 | [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
 | [altered-sealed-segment](altered-sealed-segment.md) | A sealed segment that was altered with valid checksums was never repaired |
+| [altered-segment-summary](altered-segment-summary.md) | An altered segment's summary stayed in the archive |
 | [archived-configuration](archived-configuration.md) | The archive had the leader's stale addresses and private settings |
 | [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id was refused instead of getting `id_conflict` |
 | [backfill-with-provisional-archive](backfill-with-provisional-archive.md) | A backfill trusted a provisional archive |

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -60,6 +65,55 @@ class AlteredSegmentTest {
         cluster.runFor(30);
         assertThat(cluster.findEvents(altered, "archive_object_damaged")).isEmpty();
         requireCorrectRecord(cluster, altered);
+    }
+
+    /** The altered segment opens another account, so its summary lacks the one that the statement names. */
+    @Test
+    void summaryOfAnAlteredSegmentIsNotArchived() {
+        var cluster = new DamageCluster(
+                Map.of("archive_url", "file:/archive", "archive_interval_millis", "1000", "history_local_bytes", "1"));
+        SimulatedArchive archive = cluster.context.getCluster().getArchive();
+        Workload workload = cluster.started.workload;
+        archive.setFull(true);
+        workload.submitOperations(workload.getAdmin(), List.of(new AccountOpening("USD", Divergence.ACCOUNT, 5, 0)));
+        cluster.commitTransfers("USD", 4000);
+        cluster.replicas.forEach(SimulatedMachine::crash);
+        SimulatedMachine altered = cluster.replicas.getFirst();
+        SimulatedMachine uploader = cluster.replicas.get(1);
+        alterSegment(
+                altered.getDisk(),
+                new ByteWriter().writeVarint(Divergence.ACCOUNT).toByteArray());
+        archive.setFull(false);
+        uploader.start(NodeFactory::createNode);
+        cluster.runFor(10);
+        uploader.crash();
+
+        // The altered replica's upload is interrupted before it replaces the correct replica's receipt.
+        archive.setWriteListener(key -> {
+            if (key.contains("USD/history/") && key.contains(FILE_NAME.replace(".segment", "."))) {
+                archive.setFull(true);
+            }
+        });
+        altered.start(NodeFactory::createNode);
+        cluster.runFor(10);
+        altered.crash();
+        archive.setWriteListener(_ -> {});
+        archive.setFull(false);
+        cluster.replicas.getLast().start(NodeFactory::createNode);
+        uploader.start(NodeFactory::createNode);
+        cluster.runFor(60);
+        assertThat(uploader.getDisk().listPaths())
+                .noneMatch(path -> path.contains("ledgers/USD/") && path.endsWith(FILE_NAME));
+
+        var replies = new ArrayList<Reply>();
+        workload.getAdmin()
+                .sendRequest(
+                        new Request.ReadStatement(Request.LATEST, 0, Divergence.ACCOUNT, 0, Long.MAX_VALUE, "", 100),
+                        replies::add);
+        cluster.runFor(1);
+        assertThat(replies.getFirst())
+                .as("a statement finds an existing account")
+                .isInstanceOf(Reply.Statement.class);
     }
 
     @Test
@@ -153,9 +207,15 @@ class AlteredSegmentTest {
     }
 
     private static void alterSegment(SimulatedDisk disk) {
+        alterSegment(disk, REFERENCE.getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    /** Flips a bit in the first occurrence of pattern. */
+    private static void alterSegment(SimulatedDisk disk, byte[] pattern) {
         String path = findSegmentPath(disk);
         byte[] bytes = disk.readFile(path);
-        int alteredOffset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(REFERENCE);
+        int alteredOffset = new String(bytes, StandardCharsets.ISO_8859_1)
+                .indexOf(new String(pattern, StandardCharsets.ISO_8859_1));
         bytes[alteredOffset] ^= 2;
         var output = new ByteWriter();
         while (output.getLength() < bytes.length) {

@@ -95,6 +95,12 @@ public final class ArchiveReceipts {
      * @param prepareUpload is called if no node with a vote has uploaded an equal file, and returns whether this one should
      */
     public State advance(String key, DiskFile file, boolean hasVote, BooleanSupplier prepareUpload) {
+        return advance(key, file, hasVote, prepareUpload, () -> {});
+    }
+
+    /** Also runs onConfirmed if this call has confirmed the receipt. */
+    public State advance(
+            String key, DiskFile file, boolean hasVote, BooleanSupplier prepareUpload, Runnable onConfirmed) {
         Receipt receipt = readReceipt(key);
         if (receipt != null && receipt.isConfirmed) {
             return receipt.hash.equals(hashFile(key, file)) ? State.CONFIRMED : State.CONFLICT;
@@ -105,6 +111,7 @@ public final class ArchiveReceipts {
         if (receipt != null && receipt.hasVote() && receipt.hash.equals(hashFile(key, file))) {
             if (restoreObject(key, file, receipt.hash)) {
                 writeReceipt(key, new Receipt(receipt.hash, receipt.uploaderId, true));
+                onConfirmed.run();
                 return State.CONFIRMED;
             }
         } else if (prepareUpload.getAsBoolean()) {

@@ -6,7 +6,7 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
 
 /**
- * Moves sealed segments to the archive. One replica uploads each with its marks and summary, and a second confirms it.
+ * Moves sealed segments to the archive. One replica uploads each with its marks, and a second confirms it and adds its summary.
  * Replicas learn of each other's steps from the receipts, so they exchange no messages.
  */
 final class SegmentUploader {
@@ -175,17 +175,24 @@ final class SegmentUploader {
     private ArchiveReceipts.State advanceReceipt(HistoryScanner scanner, long number, boolean mayUpload) {
         return store.readSegment(number, segment -> {
             DiskFile file = segment.shared().file;
-            ArchiveReceipts.State state = context.receipts.advance(getKey(number), file, copies.hasVote(number), () -> {
-                if (mayUpload) {
-                    segment.verifyBlocks();
-                    context.uploadMarks(number);
-                    uploadSummary(scanner, number);
-                }
-                return mayUpload;
-            });
+            ArchiveReceipts.State state = context.receipts.advance(
+                    getKey(number),
+                    file,
+                    copies.hasVote(number),
+                    () -> {
+                        if (mayUpload) {
+                            segment.verifyBlocks();
+                            context.uploadMarks(number);
+                        }
+                        return mayUpload;
+                    },
+                    () -> uploadSummary(scanner, number));
             if (state == ArchiveReceipts.State.PENDING && number < agreedCount && mayUpload) {
                 segment.verifyBlocks();
-                state = context.receipts.verify(getKey(number), file) ? ArchiveReceipts.State.CONFIRMED : state;
+                if (context.receipts.verify(getKey(number), file)) {
+                    state = ArchiveReceipts.State.CONFIRMED;
+                    uploadSummary(scanner, number);
+                }
             }
             switch (state) {
                 // Local damage, which a repair resolves, is the likely cause.
@@ -201,6 +208,10 @@ final class SegmentUploader {
         });
     }
 
+    /**
+     * No receipt covers a summary, so only a confirmed file may be its source. After a failure the next step finds the receipt
+     * confirmed, and leaves the summary to the first statement that needs it.
+     */
     private void uploadSummary(HistoryScanner scanner, long number) {
         SegmentRange range = store.catalog.readRange(number);
         try (var summary = new HistorySummaryFile(store, context.ledger, range, store.directory.createUnnamed())) {
