@@ -21,3 +21,16 @@ lasting overload, stays unconfirmed, which can delay archiving and skip common c
 **What remains.** The wrong replica and its copy tie with the correct one, until a standby or an operator decides.
 
 **Tests.** `AdoptedOutcomeTest`.
+
+## Why it stays open
+
+An outcome that arrives through a relay still counts as a vote. In the simulator, EUR was paused and one USD replica recorded a wrong commit. Its root shared that outcome, and a sibling in another zone had it within 130 ms, without
+becoming unconfirmed. The two then outvoted the third replica, which had EUR's rejection. The expected failure is `AdoptedOutcomeTest.outcomeThroughARelayOutvotesNoCorrectReplica`.
+
+No fix has been tried yet. An outcome in a relay's stream does not name its source, so the sibling cannot tell it from one that its own root computed from each ledger's reads.
+
+| Option | Obstacle |
+|---|---|
+| Mark the outcomes that a root took from a replica or another root, and audit those like adopted ones | It changes the result stream between replicas, leaves and roots, and needs a protocol version. |
+| Make a replica unconfirmed after any outcome from a relay | That is nearly every FX outcome, so no replica would vote under load. |
+| Let a root ignore the multi-ledger outcomes that replicas publish | A root that has missed a ledger's reads depends on them. |

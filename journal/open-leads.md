@@ -7,7 +7,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 | Where | Lead |
 |---|---|
-| Outcomes through a relay | A relay may pass one replica's wrong FX outcome on to a sibling, which would then count as a second vote. |
 | Nodes with different `archive_url` | `status` does not compare them. A replica that is left on an abandoned store writes the continued log into it, and after a snapshot might read that store's segments. |
 
 ## Possible crash or hang

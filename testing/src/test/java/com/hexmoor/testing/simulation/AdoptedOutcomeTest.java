@@ -12,6 +12,7 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.engine.LedgerEngine;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.wire.ResultStream;
@@ -65,32 +66,41 @@ class AdoptedOutcomeTest {
         requireCorrectState();
     }
 
+    @Test
+    @ExpectedFailure(PROMISE)
+    void outcomeThroughARelayOutvotesNoCorrectReplica() {
+        openAccounts();
+        List<SimulatedMachine> otherLedger = findOtherLedger();
+        otherLedger.forEach(SimulatedMachine::pause);
+        submitOverdraft();
+        correct.crash();
+        cluster.runFor(5);
+        applyWrongOutcome();
+        cluster.runFor(5);
+        // The correct replica takes the outcome from EUR.
+        List.of(diverged, lagging).forEach(SimulatedMachine::pause);
+        otherLedger.forEach(SimulatedMachine::resume);
+        correct.start(NodeFactory::createNode);
+        cluster.runFor(10);
+        assertThat(getBalance(correct)).isEqualTo(BALANCE);
+        List.of(diverged, lagging).forEach(SimulatedMachine::resume);
+        cluster.runFor(60);
+        requireCorrectState();
+    }
+
     /** The lagging replica stops before it has an outcome; isTransferReceived says whether it has the transfer. */
     private void recordWrongOutcome(boolean isTransferReceived) {
-        Workload workload = cluster.started.workload;
-        workload.submitOperations(
-                workload.getAdmin(),
-                List.of(
-                        new AccountOpening("USD", ACCOUNT, BALANCE, 0),
-                        new AccountOpening("EUR", ACCOUNT, BALANCE, 0)));
-        cluster.runFor(5);
-        List<SimulatedMachine> otherLedger =
-                cluster.context.findMachines(node -> node.ledgers().contains(1));
+        openAccounts();
+        List<SimulatedMachine> otherLedger = findOtherLedger();
         List<SimulatedMachine> relays = cluster.context.findMachines(node -> node.role() == Role.RELAY);
         if (!isTransferReceived) {
             lagging.crash();
         }
         otherLedger.forEach(SimulatedMachine::pause);
-        workload.submitOperations(workload.getAdmin(), List.of(FX_OVERDRAFT));
-        cluster.runFor(2);
+        submitOverdraft();
         cluster.replicas.stream().skip(1).filter(SimulatedMachine::isActive).forEach(SimulatedMachine::crash);
         relays.forEach(SimulatedMachine::crash);
-        LedgerEngine engine = getEngine(diverged);
-        var results = new ResultStream();
-        results.addOutcome(engine.getOldestUndecided().position, Outcome.COMMITTED, 0, 0);
-        var message = new ByteWriter();
-        results.drainTo(message);
-        engine.applyResults(new ByteReader(message.toByteArray()));
+        applyWrongOutcome();
         cluster.runFor(5);
         diverged.crash();
         otherLedger.forEach(SimulatedMachine::resume);
@@ -98,6 +108,35 @@ class AdoptedOutcomeTest {
         correct.start(NodeFactory::createNode);
         cluster.runFor(10);
         assertThat(getBalance(correct)).isEqualTo(BALANCE);
+    }
+
+    private void openAccounts() {
+        Workload workload = cluster.started.workload;
+        workload.submitOperations(
+                workload.getAdmin(),
+                List.of(
+                        new AccountOpening("USD", ACCOUNT, BALANCE, 0),
+                        new AccountOpening("EUR", ACCOUNT, BALANCE, 0)));
+        cluster.runFor(5);
+    }
+
+    private List<SimulatedMachine> findOtherLedger() {
+        return cluster.context.findMachines(node -> node.ledgers().contains(1));
+    }
+
+    private void submitOverdraft() {
+        Workload workload = cluster.started.workload;
+        workload.submitOperations(workload.getAdmin(), List.of(FX_OVERDRAFT));
+        cluster.runFor(2);
+    }
+
+    private void applyWrongOutcome() {
+        LedgerEngine engine = getEngine(diverged);
+        var results = new ResultStream();
+        results.addOutcome(engine.getOldestUndecided().position, Outcome.COMMITTED, 0, 0);
+        var message = new ByteWriter();
+        results.drainTo(message);
+        engine.applyResults(new ByteReader(message.toByteArray()));
     }
 
     /** The transfer leaves the log and the relays' windows. */
