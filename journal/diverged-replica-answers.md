@@ -66,6 +66,19 @@ id or account and another has found it later, the gateway asks both again at tha
 
 **Tests.** `ComparedAnswersTest.differentHistoriesAreRefused`; `AnswerComparisonTest`.
 
+## The cursor of an empty page
+
+A longer page does not contain the balance at the end of a shorter one that has no entries. In the simulator, a replica with an altered opening balance and no summaries ended its page first. Every replica continued from its cursor, so the
+statement had a wrong balance although all three were running.
+
+**Fix.** The gateway repeats the query with the shorter page's end as a limit, so both cursors are at one position. If a replica ends even earlier, it repeats with that limit.
+
+Refusing such a pair was not built: correct replicas differ for as long as they have different summaries or local files.
+
+**Cost.** Such a page is read at least twice, and a limit inside a segment scans that part of it. The query has one more field. Earlier releases ignore it, so their pages confirm such a cursor without a comparison.
+
+**Tests.** `AlteredSegmentTest.cursorFromAnAlteredSegmentIsOutvoted`; `AnswerComparisonTest`.
+
 ## Cut-offs
 
 **Fix.** A search by time is compared like any other query. The log has passed the time before the search starts, so correct replicas give the same position. With a ledger lost, they could differ on a probe past the end of the log,
@@ -131,5 +144,3 @@ A fix must compare before any other ledger stores an outcome, not only before th
 without its replica would need one evaluator for each remaining replica, and the [fetch of missing outcomes](../docs/recovery.md#missing-outcomes) would need two sources as well. That was not built. It is not impossible, but it too must give way to a lone survivor.
 
 The expected failure is `ComparedAnswersTest.disputedFxOutcomeWaitsForTheThirdReplica`.
-
-The cursor of an empty statement page that two replicas end at different positions also comes from one replica. The expected failure is `AnswerComparisonTest.alteredCursorOfAShorterEmptyPageIsNotConfirmed`.

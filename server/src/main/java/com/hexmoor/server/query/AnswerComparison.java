@@ -76,9 +76,45 @@ final class AnswerComparison {
                         statement.fromTimeMillis(),
                         statement.toTimeMillis(),
                         statement.cursor(),
-                        statement.limit());
+                        statement.limit(),
+                        statement.endPosition());
             default -> null;
         };
+    }
+
+    /**
+     * A longer page does not have the balance at the end of an empty one. For such a pair, returns the query whose pages end there,
+     * or otherwise null. Its endPosition is lower than this query's.
+     */
+    @Nullable
+    Query findShorterQuery() {
+        if (!(query instanceof Query.Statement statement)) {
+            return null;
+        }
+        List<StatementPage> pages = answers.stream()
+                .filter(Reply.Statement.class::isInstance)
+                .map(answer -> parsePage((Reply.Statement) answer))
+                .toList();
+        for (StatementPage page : pages) {
+            if (page.entries.isEmpty()
+                    && page.cursor != null
+                    && page.endPosition > 0
+                    && (statement.endPosition() == 0 || page.endPosition < statement.endPosition())
+                    && pages.stream()
+                            .anyMatch(other -> other.cursor == null
+                                    ? other.endPosition >= page.endPosition
+                                    : other.endPosition > page.endPosition)) {
+                return new Query.Statement(
+                        Math.max(statement.position(), page.endPosition),
+                        statement.account(),
+                        statement.fromTimeMillis(),
+                        statement.toTimeMillis(),
+                        statement.cursor(),
+                        statement.limit(),
+                        page.endPosition);
+            }
+        }
+        return null;
     }
 
     private boolean isConfirmedBy(Reply answer, Reply other) {
@@ -104,7 +140,7 @@ final class AnswerComparison {
         return new StatementPage(page.entries(), cursor == null ? page.position() : cursor.position(), cursor);
     }
 
-    private static boolean isPrefix(StatementPage page, StatementPage longer) {
+    private boolean isPrefix(StatementPage page, StatementPage longer) {
         List<Reply.Entry> expectedEntries = longer.entries.stream()
                 .filter(entry -> entry.position() <= page.endPosition)
                 .toList();
@@ -118,7 +154,15 @@ final class AnswerComparison {
         if (longer.cursor != null && longer.endPosition == page.endPosition) {
             return page.cursor.equals(longer.cursor);
         }
-        return page.entries.isEmpty() || page.entries.getLast().balanceAfter() == page.cursor.balance();
+        return page.entries.isEmpty()
+                ? ignoresEndPosition(longer)
+                : page.entries.getLast().balanceAfter() == page.cursor.balance();
+    }
+
+    /** A replica of an earlier release does that, and can confirm no cursor of a shorter page. */
+    private boolean ignoresEndPosition(StatementPage page) {
+        long endPosition = ((Query.Statement) query).endPosition();
+        return endPosition != 0 && (page.cursor == null || page.endPosition > endPosition);
     }
 
     private static Reply.Records truncatePart(Reply.Records part, long endPosition) {

@@ -39,7 +39,8 @@ sealed interface Query {
                         in.readSignedVarint(),
                         in.readSignedVarint(),
                         StatementCursor.decode(in),
-                        in.readVarintAsInt());
+                        in.readVarintAsInt(),
+                        in.hasRemaining() ? in.readVarint() : 0);
             case Accounts.KIND ->
                 new Accounts(
                         position,
@@ -69,18 +70,42 @@ sealed interface Query {
         }
     }
 
-    /** An account's entries after cursor with times in [fromTimeMillis, toTimeMillis), as of position or later. */
+    /**
+     * An account's entries after cursor with times in [fromTimeMillis, toTimeMillis), as of position or later. Unless endPosition is 0,
+     * the page ends with a cursor at that position or before. Earlier releases omit and ignore that field.
+     */
     record Statement(
-            long position, long account, long fromTimeMillis, long toTimeMillis, StatementCursor cursor, int limit)
+            long position,
+            long account,
+            long fromTimeMillis,
+            long toTimeMillis,
+            StatementCursor cursor,
+            int limit,
+            long endPosition)
             implements Query {
         private static final int KIND = 2;
+
+        Statement(
+                long position,
+                long account,
+                long fromTimeMillis,
+                long toTimeMillis,
+                StatementCursor cursor,
+                int limit) {
+            this(position, account, fromTimeMillis, toTimeMillis, cursor, limit, 0);
+        }
+
+        /** Returns the lower of otherPosition and the position at which the page must end. */
+        long clampPosition(long otherPosition) {
+            return endPosition == 0 ? otherPosition : Math.min(otherPosition, endPosition);
+        }
 
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeVarint(position).writeVarint(account);
             out.writeSignedVarint(fromTimeMillis).writeSignedVarint(toTimeMillis);
             cursor.encode(out);
-            out.writeVarint(limit);
+            out.writeVarint(limit).writeVarint(endPosition);
         }
     }
 

@@ -161,10 +161,11 @@ final class QueryRouter {
 
     private void onUnconfirmedAnswer(long requestId, Call call) {
         Query laterQuery = call.isRepeated ? null : call.answers.findLaterQuery();
-        if (laterQuery != null) {
+        Query nextQuery = laterQuery != null ? laterQuery : call.answers.findShorterQuery();
+        if (nextQuery != null) {
             cancelCall(requestId, call);
-            var repeated = new Call(call.ledger, laterQuery, call.caller, call.onReply, rankReplicas(call.ledger));
-            repeated.isRepeated = true;
+            var repeated = new Call(call.ledger, nextQuery, call.caller, call.onReply, rankReplicas(call.ledger));
+            repeated.isRepeated = call.isRepeated || laterQuery != null;
             startCall(repeated);
             return;
         }

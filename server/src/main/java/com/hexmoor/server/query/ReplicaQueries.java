@@ -295,7 +295,7 @@ public final class ReplicaQueries {
                 new StatementReader(scanner, tailFilters, summarySpace, view.getLedger(), statement, decidedPosition);
         ByteWriter message = pending.encodeAnswer(() -> reader.readPage(
                 pastAccounts != null && pending.readsArchive
-                        ? pastAccounts.findStatementStart(scanner, statement, decidedPosition)
+                        ? pastAccounts.findStatementStart(scanner, statement, statement.clampPosition(decidedPosition))
                         : statement.cursor()));
         return new StatementAnswer(message, reader.getAwaitedPosition());
     }

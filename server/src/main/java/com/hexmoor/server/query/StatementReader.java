@@ -31,6 +31,7 @@ final class StatementReader {
     private final Query.Statement query;
     private final long decidedPosition;
     private final long readPosition;
+    private final long replyPosition;
     private final RecordDecoder decoder = new RecordDecoder();
     private final List<Reply.Entry> entries = new ArrayList<>();
     private long position;
@@ -57,8 +58,9 @@ final class StatementReader {
         this.summarySpace = summarySpace;
         this.ledger = ledger;
         this.query = query;
-        this.decidedPosition = decidedPosition;
-        readPosition = Math.max(decidedPosition, query.position());
+        this.decidedPosition = query.clampPosition(decidedPosition);
+        replyPosition = Math.max(decidedPosition, query.position());
+        readPosition = query.clampPosition(replyPosition);
     }
 
     /** start is the query's cursor, or a later one that precedes its time range. The reply is a failure if {@link #getAwaitedPosition} is not 0. */
@@ -88,11 +90,15 @@ final class StatementReader {
             return new Reply.Failure(
                     ErrorCode.TIMEOUT, "the operation at position=" + awaitedPosition + " is undecided");
         }
+        if (query.endPosition() != 0 && !hasMore) {
+            position = readPosition;
+            hasMore = true;
+        }
         if (!isOpened && !hasMore) {
             return new Reply.Failure(ErrorCode.NOT_FOUND, "account=" + query.account() + " does not exist");
         }
         var cursor = new StatementCursor(position, isOpened, balance);
-        return new Reply.Statement(readPosition, entries, hasMore ? cursor.formatText(ledger, query.account()) : "");
+        return new Reply.Statement(replyPosition, entries, hasMore ? cursor.formatText(ledger, query.account()) : "");
     }
 
     /** Returns the position of the undecided operation on which the page depends, or 0. */
@@ -100,9 +106,9 @@ final class StatementReader {
         return awaitedPosition;
     }
 
-    /** Past the time range, reading continues only to learn whether the account exists. */
+    /** Past the time range, reading continues only to learn whether the account exists, or its balance at the query's endPosition. */
     private boolean isFinished() {
-        return hasMore || awaitedPosition != 0 || (isPastTimeRange && isOpened);
+        return hasMore || awaitedPosition != 0 || (isPastTimeRange && isOpened && query.endPosition() == 0);
     }
 
     private void readSegment(SegmentRange range) {

@@ -6,7 +6,6 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -44,7 +43,6 @@ class AnswerComparisonTest {
 
     /** The account has had a balance of 100 since its opening, and neither page has reached the time range. */
     @Test
-    @ExpectedFailure(CURSOR_PROMISE)
     void alteredCursorOfAShorterEmptyPageIsNotConfirmed() {
         var comparison =
                 new AnswerComparison(0, new Query.Statement(10, ACCOUNT, 1000, 2000, StatementCursor.START, 10));
@@ -53,6 +51,16 @@ class AnswerComparisonTest {
         assertThat(comparison.addAnswer(createPage(new StatementCursor(8, true, 100))))
                 .as(CURSOR_PROMISE)
                 .isNotEqualTo(altered);
+        assertThat(comparison.findShorterQuery())
+                .isEqualTo(new Query.Statement(10, ACCOUNT, 1000, 2000, StatementCursor.START, 10, 3));
+    }
+
+    @Test
+    void earlierReleaseThatIgnoresTheEndPositionFailsNoEmptyPage() {
+        var query = new Query.Statement(10, ACCOUNT, 1000, 2000, StatementCursor.START, 10, 3);
+        Reply page = createPage(new StatementCursor(3, true, 100));
+        requireConfirmed(query, page, createPage(new StatementCursor(8, true, 100)));
+        requireConfirmed(query, page, createLastPage(20));
     }
 
     @Test

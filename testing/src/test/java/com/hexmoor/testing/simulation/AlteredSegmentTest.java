@@ -116,6 +116,51 @@ class AlteredSegmentTest {
                 .isInstanceOf(Reply.Statement.class);
     }
 
+    /** Only the second replica has summaries, so the altered one ends its first page earlier, before the time range. */
+    @Test
+    void cursorFromAnAlteredSegmentIsOutvoted() {
+        var cluster = new DamageCluster(Map.of());
+        Workload workload = cluster.started.workload;
+        workload.submitOperations(
+                workload.getAdmin(),
+                List.of(new AccountOpening("USD", Divergence.ACCOUNT, Divergence.OPENING_BALANCE, 0)));
+        cluster.commitTransfers("USD", 4000);
+        Transfer debit =
+                Transfer.of(TRANSFER.id(), "USD", Divergence.ACCOUNT, AccountUniverse.FUNDED_ACCOUNTS.getLast(), 1);
+        SimulatedClient.Call call =
+                workload.submitOperations(workload.getAdmin(), List.of(debit)).getFirst();
+        cluster.runFor(5);
+        long fromTimeMillis = call.getLastResult().time().toEpochMilli();
+        List<SimulatedMachine> withoutSummaries = List.of(cluster.replicas.getFirst(), cluster.replicas.getLast());
+        withoutSummaries.forEach(SimulatedMachine::crash);
+        cluster.runFor(5);
+        List<Reply.Entry> expected = readStatement(cluster, fromTimeMillis);
+        assertThat(expected).extracting(Reply.Entry::balanceAfter).containsExactly(Divergence.OPENING_BALANCE - 1);
+
+        alterSegment(
+                cluster.replicas.getFirst().getDisk(),
+                new ByteWriter().writeSignedVarint(Divergence.OPENING_BALANCE).toByteArray());
+        withoutSummaries.forEach(machine -> machine.start(NodeFactory::createNode));
+        cluster.runFor(5);
+        assertThat(readStatement(cluster, fromTimeMillis)).isEqualTo(expected);
+    }
+
+    private static List<Reply.Entry> readStatement(DamageCluster cluster, long fromTimeMillis) {
+        var entries = new ArrayList<Reply.Entry>();
+        String cursor = "";
+        do {
+            var replies = new ArrayList<Reply>();
+            var request = new Request.ReadStatement(
+                    Request.LATEST, 0, Divergence.ACCOUNT, fromTimeMillis, Long.MAX_VALUE, cursor, 100);
+            cluster.started.workload.getAdmin().sendRequest(request, replies::add);
+            cluster.waitUntil("the page has arrived", () -> !replies.isEmpty());
+            var page = (Reply.Statement) replies.getFirst();
+            entries.addAll(page.entries());
+            cursor = page.nextCursor();
+        } while (!cursor.isEmpty());
+        return entries;
+    }
+
     @Test
     void copyOfAnAlteredSegmentIsRepairedBeforeItIsReady() {
         DamageCluster cluster = startCluster(1, Map.of());
