@@ -298,6 +298,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [stopped-deletions](stopped-deletions.md) | A replica stopped deleting archived files |
 | [submit-overtaken-lines](submit-overtaken-lines.md) | `submit` let later lines overtake one that had timed out |
 | [summaries-fill-the-disk](summaries-fill-the-disk.md) | Statements filled the disks with summaries |
+| [suspended-leader](suspended-leader.md) | Batch time was behind after the leader's clocks had stopped |
 | [systemd-unit](systemd-unit.md) | The systemd unit made the archive read-only |
 | [truncated-copy-in-a-new-store](truncated-copy-in-a-new-store.md) | A truncated object in a new store passed for a copy |
 | [two-diverged-copies](two-diverged-copies.md) | Two differently diverged copies were never rebuilt |

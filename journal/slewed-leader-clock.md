@@ -15,10 +15,9 @@ Counting it for the median was tried: sequencers that start with two wrong clock
 
 ## Why it stays open
 
-On a loaded machine, the slow slew still put batch time up to 8 ms behind. Three cases last until the next probes, at most 200 ms each time. No fix for them has been tried.
+On a loaded machine, the slow slew still put batch time up to 8 ms behind. Two cases last until the next probes, at most 200 ms each time. No fix for them has been tried.
 
 | Case | Expected failure | Fix left to try |
 |---|---|---|
 | A slow slew begins, so no rate is known yet | `ignoresTheStartOfASlewOfTheLeadersClock` | Probe at once when both peers' lower bounds exceed their upper bounds. |
 | A fast slew also moves the peers' upper bounds | `ignoresFastSlewOfTheLeadersClock` | Take upper bounds from the heartbeats' round trips. |
-| The leader's clocks stop during its pause | `ignoresSuspensionOfTheLeader` | Treat the time as stale when a peer's clock jumps ahead, until new probes decide. |

@@ -66,6 +66,21 @@ final class ClockWitnesses {
         }
     }
 
+    /** Makes the next requests due now. */
+    void expediteRequests() {
+        nextRequestNanos = 0;
+    }
+
+    /** Returns whether over half of the witnesses, if any count, have answered a request sent at or after timeMillis. */
+    boolean haveMostAnsweredSince(long timeMillis) {
+        List<WitnessClock> counted = getClocks();
+        return counted.isEmpty()
+                || counted.stream()
+                                .filter(clock -> clock.hasAnsweredSince(timeMillis))
+                                .count()
+                        > counted.size() / 2;
+    }
+
     void onReply(Link link, long epochMillis) {
         long nowMillis = runtime.getNanoTime() / 1_000_000;
         clocks.forEach(clock -> clock.onReply(link, epochMillis, nowMillis));

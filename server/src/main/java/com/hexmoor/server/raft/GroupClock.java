@@ -72,6 +72,9 @@ final class GroupClock {
     private long gapDeadlineMillis;
     private boolean hasProbedSinceGap;
 
+    /** When a peer's clock last passed its upper bound, as it also does if this node's clocks stop during a pause. */
+    private long peerJumpMillis = Long.MIN_VALUE / 2;
+
     /** Whether this node's clock had jumped or drifted away from both peers, when neither was silent. */
     private boolean isOwnClockWrong;
 
@@ -102,6 +105,11 @@ final class GroupClock {
         if (slot >= 0) {
             long nowMillis = getMonotonicMillis();
             discountGap(nowMillis);
+            if (epochMillis - nowMillis >= peerClocks[slot].getUpperOffset(nowMillis) + MIN_JUMP_MILLIS) {
+                peerClocks[slot].upperOffset = NO_UPPER_OFFSET;
+                peerJumpMillis = nowMillis;
+                witnesses.expediteRequests();
+            }
             peerClocks[slot].lowerOffset = epochMillis - nowMillis;
             peerClocks[slot].sampleMillis = nowMillis;
             updateOffset(nowMillis);
@@ -135,7 +143,9 @@ final class GroupClock {
     boolean isStale() {
         long nowMillis = getMonotonicMillis();
         discountGap(nowMillis);
-        return isGapUnresolved(nowMillis);
+        return isGapUnresolved(nowMillis)
+                || (nowMillis < peerJumpMillis + GAP_TIMEOUT_MILLIS
+                        && !witnesses.haveMostAnsweredSince(peerJumpMillis));
     }
 
     void onWitnessReply(Link link, long epochMillis) {

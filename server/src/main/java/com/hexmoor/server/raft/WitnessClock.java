@@ -22,6 +22,7 @@ final class WitnessClock {
     private final PeerLinks links;
     private @Nullable Link requestLink;
     private long requestMillis;
+    private long answeredRequestMillis = Long.MIN_VALUE;
     private long sampleMillis;
     private long lowerOffset = GroupClock.UNKNOWN_OFFSET;
     private long upperOffset = GroupClock.NO_UPPER_OFFSET;
@@ -43,6 +44,10 @@ final class WitnessClock {
     /** Returns whether the node last ran a release that does not report its clock. */
     boolean isUnsupported() {
         return isUnsupported;
+    }
+
+    boolean hasAnsweredSince(long timeMillis) {
+        return answeredRequestMillis >= timeMillis;
     }
 
     long getLowerOffset(long nowMillis) {
@@ -87,6 +92,7 @@ final class WitnessClock {
             return;
         }
         requestLink = null;
+        answeredRequestMillis = requestMillis;
         long ageMillis = nowMillis - sampleMillis;
         excessRate = 0;
         long lower = Math.max(epochMillis - nowMillis, getLowerOffset(nowMillis));

@@ -351,11 +351,25 @@ class SequencerClockTest {
 
     /** As in a suspended virtual machine, the leader's clocks do not count its pause. No follower can replace it. */
     @Test
-    @ExpectedFailure("to be between")
     void ignoresSuspensionOfTheLeader() {
+        checkBatchTimeAfterSuspension(() -> {});
+    }
+
+    /** No message shows the pause before the chunk is appended. */
+    @Test
+    @ExpectedFailure("to be between")
+    void ignoresSuspensionOfTheLeaderThatNoPeerReports() {
+        checkBatchTimeAfterSuspension(() -> {
+            group.getMachine(firstFollower).pause();
+            group.scheduler.schedule(SECOND + SECOND / 100, group.getMachine(firstFollower)::resume);
+        });
+    }
+
+    private void checkBatchTimeAfterSuspension(Runnable onSuspended) {
         group.getMachine(secondFollower).pause();
         group.scheduler.runFor(2 * SECOND);
         group.getMachine(leader).pause();
+        onSuspended.run();
         group.scheduler.runFor(SECOND);
         group.getMachine(leader).getRunningProcess().advanceClockSource(-SECOND);
         group.getMachine(leader).resume();
