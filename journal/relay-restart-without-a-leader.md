@@ -11,3 +11,8 @@
 **Cost.** One byte in the subscription, which earlier releases ignore. Such reads resume up to about 8 s after the restart.
 
 **Test.** `LeaderlessReadTest.restartedRelayServesAReadWithAMinimumPosition`.
+
+## Why it stays open
+
+A relay takes its position only from a sequencer. If none runs, it stays at 0, and if the only one has restarted too, that one does not know its last batch to be committed.
+The gateway could send the read to a replica that reports the position, whatever the relay's is. That has not been tried. The other two tests of `LeaderlessReadTest` are the expected failures.
