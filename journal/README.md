@@ -329,6 +329,10 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [forgotten-outcomes-halt-a-ledger](forgotten-outcomes-halt-a-ledger.md) | After a crash of all nodes, a lost ledger halted a healthy one |
 | [expired-window-voids-heap-credit](expired-window-voids-heap-credit.md) | A sequencer pause let a gateway spend a heap credit repeatedly |
 | [wrapped-total](wrapped-total.md) | A total was wrong by 2^64 while a transfer was undecided |
+| [standby-outage-stopped-archiving](standby-outage-stopped-archiving.md) | A standby outage stopped the archiving of copied segments |
+| [stale-relay-kept-its-vote](stale-relay-kept-its-vote.md) | A relay that had lost the sequencers kept its vote |
+| [admission-before-the-first-report](admission-before-the-first-report.md) | A starting gateway admitted without a heap credit |
+| [compared-statements-fill-the-heap](compared-statements-fill-the-heap.md) | Statements that waited for a second replica filled a gateway's heap |
 | [waiting-reads-hide-backlog](waiting-reads-hide-backlog.md) | Waiting balance reads hide the backlog |
 | [waiting-retries-lower-bound](waiting-retries-lower-bound.md) | A test of waiting retries in which none had to wait |
 | [waiting-work-admission](waiting-work-admission.md) | A lost ledger halted a third one |

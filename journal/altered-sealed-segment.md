@@ -19,7 +19,7 @@ The request is a `FETCH_SEGMENT` for a name that earlier releases answer with `U
 | Add the records' content to the state hash | Not built. It is on the path of every transfer, and misses a later change of the file. |
 
 **Cost.** The comparison reads as much as the scrub does. After a snapshot, every copy of the ledger reads its local segments once more, and `/readyz` waits for that. A catch-up from a sibling writes and syncs one more small file.
-A copied segment is archived only once two independent replicas have it, or all replicas agree, so an outage of one replica can now delay archiving.
+A copied segment is archived only once two independent replicas have it, or [all three replicas agree](standby-outage-stopped-archiving.md), so an outage of one replica can now delay archiving.
 
 **What remains.** The replica answers from the altered file until a comparison reaches it, like any [diverged replica](diverged-replica-answers.md#what-remains). One altered file, one correct file and a lost third disk are a tie,
 unless a standby or a receipt decides it. No data says which file is right, so both stay, and `status` reports them.

@@ -425,7 +425,9 @@ final class AdmissionControl {
         long maxUnansweredBytes = window.getCostInFlight() * LedgerGate.MAX_HEAP_BYTES_PER_COST;
         for (int index = 0; index < operation.participantCount; index++) {
             LedgerGate gate = gates[operation.participants[index]];
-            if (!creditPools.hasCredit(operation.participants[index], maxUnansweredBytes)) {
+            // Before the first report, an unknown credit may be an exhausted one.
+            if (lastAppliedReportNanos == 0
+                    || !creditPools.hasCredit(operation.participants[index], maxUnansweredBytes)) {
                 return isSequencerSlow ? sequencerBacklogged : gate.backlogged;
             }
         }

@@ -152,7 +152,7 @@ final class RelayViews {
         return ledgers.get(ledger);
     }
 
-    /** Returns a bit for each zone whose relay hears from its own replica of ledger, and so computes outcomes independently. */
+    /** Returns a bit for each zone whose relay follows the log and hears from its own replica of ledger, and so computes outcomes independently. */
     int getVotingZones(int ledger) {
         return votingZones.getInt(ledger);
     }
@@ -249,6 +249,9 @@ final class RelayViews {
         List<NodeConfig> nodes = runtime.getCluster().nodes();
         int zones = 0;
         for (Report report : freshReports) {
+            if (report.relayLagMillis * GatewaySettings.NANOS_PER_MILLI >= STALE_NANOS) {
+                continue;
+            }
             int zone = report.relay.config.zone();
             for (int node : report.view.liveNodes()) {
                 // A relay can know of an added node before this gateway does.

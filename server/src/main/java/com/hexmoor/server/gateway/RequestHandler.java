@@ -127,7 +127,8 @@ final class RequestHandler {
         return switch (request) {
             case Request.ReadBalances read ->
                 ReadPermits.REQUEST_OVERHEAD_ITEMS + read.accounts().size();
-            case Request.ReadStatement read -> 1 + read.limit() / 500;
+            // A statement is kept decoded until a second replica confirms it.
+            case Request.ReadStatement read -> 1 + read.limit() / 125;
             case Request.ListAccounts list -> 1 + list.limit() / 500;
             case Request.ReadLog read -> 1 + read.limit() / 1000;
             default -> 1;

@@ -215,15 +215,30 @@ class LostLedgerBacklogTest {
 
     @Test
     void dependentDebitsDuringASequencerPauseFitTheHeap() {
+        checkDependentDebitsDuringPause("sequencer-", () -> {});
+    }
+
+    @Test
+    void dependentDebitsBeforeAGatewaysFirstReportFitTheHeap() {
+        checkDependentDebitsDuringPause("relay-", () -> {
+            SimulatedMachine gateway = cluster.getMachine("gateway-0");
+            gateway.crash();
+            gateway.start(NodeFactory::createNode);
+            scheduler.runFor(300 * MILLISECOND);
+        });
+    }
+
+    private void checkDependentDebitsDuringPause(String pausedIdPrefix, Runnable onPaused) {
         int customerCount = 130 * PAYEE_COUNT;
         openCustomers("USD", customerCount);
         loseLedger();
         submitOperations(130, index -> createExchange("EUR", MAKER + 1, "USD", index * PAYEE_COUNT, PAYEE_COUNT));
         scheduler.runFor(3 * SECOND);
-        List<SimulatedMachine> sequencers =
-                cluster.context.findMachines(node -> node.id().startsWith("sequencer-"));
+        List<SimulatedMachine> paused =
+                cluster.context.findMachines(node -> node.id().startsWith(pausedIdPrefix));
 
-        sequencers.forEach(SimulatedMachine::pause);
+        paused.forEach(SimulatedMachine::pause);
+        onPaused.run();
         for (int round = 0; round < 30; round++) {
             int firstIndex = 1000 * round;
             submitOperations(
@@ -232,7 +247,7 @@ class LostLedgerBacklogTest {
                             createId(), "USD", FIRST_CUSTOMER + (firstIndex + index) % customerCount, MAKER, 1));
             scheduler.runFor(100 * MILLISECOND);
         }
-        sequencers.forEach(SimulatedMachine::resume);
+        paused.forEach(SimulatedMachine::resume);
         scheduler.runFor(10 * SECOND);
 
         requireIndependentWork();

@@ -205,8 +205,7 @@ final class SegmentComparer {
 
     private void applyTally(SegmentTally tally, @Nullable Hash receiptHash) {
         long number = tally.own().number();
-        Hash agreedHash = tally.findAgreedHash(
-                exchange.listSiblings().size(), receiptHash, number < store.archived.segmentCount());
+        Hash agreedHash = tally.findAgreedHash(receiptHash, number < store.archived.segmentCount());
         if (agreedHash == null) {
             if (tally.isContradicted()) {
                 recordTie(tally);

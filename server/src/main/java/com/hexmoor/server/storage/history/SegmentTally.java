@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** This replica's vote on a sealed segment, and those of the siblings that have answered. */
-record SegmentTally(SegmentVote own, List<SegmentVote> others) {
+/** This replica's vote on a sealed segment, and those of the siblings that have answered. hasEveryReplica ignores the standby. */
+record SegmentTally(SegmentVote own, List<SegmentVote> others, boolean hasEveryReplica) {
     private static final int MIN_VOTE_COUNT = 2;
 
     boolean isContradicted() {
@@ -21,14 +21,14 @@ record SegmentTally(SegmentVote own, List<SegmentVote> others) {
     }
 
     /**
-     * Returns the hash that every sibling has, or that has at least two independent votes and more than any other, or null.
+     * Returns the hash that every replica has and no standby contradicts, or that has at least two independent votes and more than any other, or null.
      *
      * @param receiptHash of the archive's confirmed receipt, if known
      * @param isArchived whether this replica's file once had receiptHash, which is then one more vote
      */
     @Nullable
-    Hash findAgreedHash(int siblingCount, @Nullable Hash receiptHash, boolean isArchived) {
-        if (others.size() == siblingCount && !needsReceipt()) {
+    Hash findAgreedHash(@Nullable Hash receiptHash, boolean isArchived) {
+        if (hasEveryReplica && !needsReceipt()) {
             return own.hash();
         }
         var countsByHash = new HashMap<Hash, Integer>();

@@ -3,6 +3,7 @@ package com.hexmoor.server.storage.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -163,6 +164,10 @@ final class SegmentVoteExchange {
                 votesByNode.values().stream()
                         .flatMap(List::stream)
                         .filter(vote -> vote.number() == own.number())
-                        .toList());
+                        .toList(),
+                listSiblings().stream()
+                        .filter(node -> runtime.getCluster().nodes().get(node).role() == Role.LEDGER)
+                        .allMatch(node -> votesByNode.getOrDefault(node, List.of()).stream()
+                                .anyMatch(vote -> vote.number() == own.number())));
     }
 }

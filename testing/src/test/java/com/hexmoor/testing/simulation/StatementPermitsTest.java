@@ -1,0 +1,33 @@
+package com.hexmoor.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import java.util.ArrayList;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StatementPermitsTest {
+    private static final int REQUEST_COUNT = 60;
+    private static final long DECODED_PAGE_BYTES = 10_000 * 400;
+
+    /** Half of the default gateway_max_queries, at 50 KB each, and one page that passes the limit. */
+    private static final long PRINCIPAL_BYTES = 1024 * 50_000 + DECODED_PAGE_BYTES;
+
+    @Test
+    void admittedStatementsFitTheMemoryOfTheirPermits() {
+        var cluster = new DamageCluster(Map.of());
+        var request = new Request.ReadStatement(
+                Request.LATEST, 0, AccountUniverse.FUNDED_ACCOUNTS.getFirst(), 0, Long.MAX_VALUE, "", 10_000);
+        var replies = new ArrayList<Reply>();
+        for (int index = 0; index < REQUEST_COUNT; index++) {
+            cluster.started.workload.getAdmin().sendRequest(request, replies::add);
+        }
+        cluster.waitUntil("every request has ended", () -> replies.size() == REQUEST_COUNT);
+
+        long answeredCount =
+                replies.stream().filter(Reply.Statement.class::isInstance).count();
+        assertThat(answeredCount * DECODED_PAGE_BYTES).isBetween(DECODED_PAGE_BYTES, PRINCIPAL_BYTES);
+    }
+}
