@@ -9,6 +9,8 @@
 **Fix.** A replica lists again until the last tail of the chain exists. The search for the last segment tries only listed names, and lists once more if one is unreadable.
 
 **Cost and limits.** One more request for each replica and interval. A position that is already stored stays until `end-position` is deleted.
-By reading, `ClusterBackup.estimatePosition` still trusts one listing, so a damaged one during a ledger's outage could delete the snapshot that a restore would use.
 
-**Tests.** `RestoredBackupTest.damagedListingDoesNotRaiseTheEndPosition` and `damagedListingOfTheSegmentsCostsFewRequests`.
+**The same mistake** was in `ClusterBackup.estimatePosition`, which decides which old snapshot stays during a ledger's outage. In the simulator, one damaged name made it return 118 or 0 in place of 18.
+It now takes the higher end of two listings, each of whose last tail exists. That costs three more requests for each ledger and uploaded snapshot. A name that both listings hide still lowers the estimate.
+
+**Tests.** `RestoredBackupTest.damagedListingDoesNotRaiseTheEndPosition`, `damagedListingDoesNotChangeTheEstimatedPosition` and `damagedListingOfTheSegmentsCostsFewRequests`.

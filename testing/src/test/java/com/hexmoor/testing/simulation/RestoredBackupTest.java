@@ -11,6 +11,7 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
+import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -175,6 +176,28 @@ class RestoredBackupTest {
 
         assertThat(new ArchivedHistory(oldArchive, "USD").findExtent(0).listedPosition())
                 .isEqualTo(old.started.getDecidedPosition());
+    }
+
+    /** The estimate decides which snapshots are deleted. The damage raises the end of each tail, or hides it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"$1-1$2", "$1-p$2"})
+    void damagedListingDoesNotChangeTheEstimatedPosition(String replacement) {
+        old.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::crash);
+        old.runFor(2);
+        old.submitTransfers("USD", 100);
+        old.runFor(5);
+        long expected = ClusterBackup.estimatePosition(oldArchive);
+        assertThat(expected)
+                .isPositive()
+                .isLessThan(ArchivedState.read(oldArchive).position());
+        String lastKey = oldArchive.getObjects().lowerKey("ledgers/EUR/tails0");
+        var isDamaged = new AtomicBoolean(true);
+        oldArchive.setListingDamage(name -> lastKey.endsWith("/" + name) && isDamaged.getAndSet(false)
+                ? name.replaceFirst("^([0-9a-f]{16})-0([0-9a-f]{15})$", replacement)
+                : name);
+
+        assertThat(ClusterBackup.estimatePosition(oldArchive)).isEqualTo(expected);
+        assertThat(isDamaged).isFalse();
     }
 
     @Test

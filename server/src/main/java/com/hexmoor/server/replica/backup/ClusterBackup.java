@@ -168,7 +168,7 @@ public final class ClusterBackup {
         List<String> codes = state.layout().ledgers();
         long position = state.position();
         for (int ledger = 0; ledger < codes.size(); ledger++) {
-            long endPosition = new ArchivedHistory(archive, codes.get(ledger)).findLastTailPosition();
+            long endPosition = new ArchivedHistory(archive, codes.get(ledger)).findVerifiedTailPosition();
             if (endPosition == 0) {
                 endPosition = Math.max(
                         state.getCreationBound(ledger), new RestoreImage(archive, codes.get(ledger)).findEndPosition());

@@ -11,14 +11,17 @@ import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -101,6 +104,15 @@ public final class ArchivedHistory {
     /** Returns the highest position in the name of a tail, or 0. */
     public long findLastTailPosition() {
         return getLastPosition(listTails());
+    }
+
+    /** Like {@link #findLastTailPosition()}, but one damaged listing can neither raise nor lower the result. */
+    public long findVerifiedTailPosition() {
+        return Stream.generate(() -> listTailsWithVerifiedTail(
+                        tails -> tails.stream().max(Comparator.comparingLong(Tail::lastPosition))))
+                .limit(2)
+                .mapToLong(ArchivedHistory::getLastPosition)
+                .reduce(0, Math::max);
     }
 
     /** Returns the lowest number among the segments in fileNames. */
@@ -361,10 +373,16 @@ public final class ArchivedHistory {
 
     /** Like {@link #listTails}, but the last of the chain from afterPosition exists. A listed name has no checksum. */
     List<Tail> listTailsWithVerifiedEnd(long afterPosition) {
+        return listTailsWithVerifiedTail(
+                tails -> selectChain(tails, afterPosition).reversed().stream().findFirst());
+    }
+
+    /** Lists the tails again while the one that selectTail returns does not exist. */
+    private List<Tail> listTailsWithVerifiedTail(Function<List<Tail>, Optional<Tail>> selectTail) {
         for (int count = 0; count < MAX_LISTING_COUNT; count++) {
             List<Tail> tails = listTails();
-            List<Tail> chain = selectChain(tails, afterPosition);
-            if (chain.isEmpty() || objects.getSize(getKey(chain.getLast())) != Archive.ABSENT) {
+            Optional<Tail> selected = selectTail.apply(tails);
+            if (selected.isEmpty() || objects.getSize(getKey(selected.get())) != Archive.ABSENT) {
                 return tails;
             }
         }
