@@ -267,6 +267,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [scattered-witness-clocks](scattered-witness-clocks.md) | Wrong clocks that agreed with no sequencer moved batch time |
 | [scoped-export](scoped-export.md) | An export failed with a token whose scope omits a ledger |
 | [scoped-import](scoped-import.md) | A row outside the scope left an import partly applied |
+| [segments-of-an-abandoned-log](segments-of-an-abandoned-log.md) | A replica installed segments of an abandoned log |
 | [sequencer-memory-limits](sequencer-memory-limits.md) | Three structures of the sequencers had no effective limit |
 | [shared-id-filter](shared-id-filter.md) | One principal's random ids made another's checks cold (partly open) |
 | [short-lingering-close](short-lingering-close.md) | The lingering close ended before a slow client had its response |

@@ -197,7 +197,7 @@ final class Backfill {
                 FileKind.ARCHIVED_SEGMENT,
                 HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX),
                 getSegmentKey(number),
-                copy -> SegmentRepair.installCopy(store, copy, isExpected));
+                (copy, isFromArchive) -> SegmentRepair.installCopy(store, copy, isFromArchive, isExpected));
         fetcher.startFetch(request, (result, isObjectDamaged) -> {
             switch (result) {
                 case FROM_ARCHIVE, FROM_SIBLING -> {
@@ -330,7 +330,7 @@ final class Backfill {
         String name = missingIdNames.getFirst();
         String key = idFiles.getArchiveKey(name);
         var request = new SealedFileFetcher.Request(
-                FileKind.ID_FILE, name, key, copy -> idFiles.installCopy(name, copy.file, copy.path));
+                FileKind.ID_FILE, name, key, (copy, _) -> idFiles.installCopy(name, copy.file, copy.path));
         fetcher.startFetch(request, (result, isObjectDamaged) -> {
             switch (result) {
                 case FROM_ARCHIVE, FROM_SIBLING -> completeIdFile(name, isObjectDamaged);

@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +39,14 @@ final class SealedFileFetcher {
         UNAVAILABLE
     }
 
-    /**
-     * @param archiveKey null without an archive
-     * @param installer runs in the background on a complete copy, and returns false if that is not the expected file
-     */
-    record Request(FileKind kind, String name, @Nullable String archiveKey, Predicate<SharedFile> installer) {}
+    /** @param archiveKey null without an archive */
+    record Request(FileKind kind, String name, @Nullable String archiveKey, Installer installer) {}
+
+    @FunctionalInterface
+    interface Installer {
+        /** Runs in the background on a complete copy, and returns false if that is not the expected file. */
+        boolean installCopy(SharedFile copy, boolean isFromArchive);
+    }
 
     @FunctionalInterface
     interface Listener {
@@ -189,7 +191,7 @@ final class SealedFileFetcher {
             boolean isLast = fileOffset >= fileSize;
             Supplier<Boolean> task = () -> {
                 writePiece(pieceOffset, piece, piece.length);
-                return isLast && installCopy();
+                return isLast && installCopy(false);
             };
             tasks.compute(
                     queue,
@@ -225,12 +227,12 @@ final class SealedFileFetcher {
                 }
                 throw failure;
             }
-            return installCopy();
+            return installCopy(true);
         }
 
-        private boolean installCopy() {
+        private boolean installCopy(boolean isFromArchive) {
             try (SharedFile copy = directory.openOrCreate(COPY_NAME)) {
-                boolean isInstalled = request.installer.test(copy);
+                boolean isInstalled = request.installer.installCopy(copy, isFromArchive);
                 copy.file.evict(0, copy.file.getSize());
                 directory.delete(COPY_NAME);
                 return isInstalled;

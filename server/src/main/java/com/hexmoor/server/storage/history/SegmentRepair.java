@@ -59,20 +59,32 @@ final class SegmentRepair {
     }
 
     /** Makes copy the file of its segment, and returns false instead if it is damaged or not the expected one. It blocks. */
-    static boolean installCopy(SegmentStore store, SharedFile copy, Predicate<SegmentRange> isExpected) {
+    static boolean installCopy(
+            SegmentStore store, SharedFile copy, boolean isFromArchive, Predicate<SegmentRange> isExpected) {
         SegmentFooter footer;
         try {
             footer = Segment.verifyCopy(copy.file, copy.path);
         } catch (CorruptDataException damagedCopy) {
             return false;
         }
-        if (!footer.isDecided() || !isExpected.test(footer.range())) {
+        if (!footer.isDecided()
+                || (isFromArchive && mayBeOfAnotherLog(store, footer.range()))
+                || !isExpected.test(footer.range())) {
             return false;
         }
         long number = footer.range().number();
         store.directory.replace(copy, HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX));
         store.evictSegment(number);
         return true;
+    }
+
+    /**
+     * The store of an abandoned log has the same log id and keys, and its segments can end at the same positions. So only a
+     * sibling's copy may correct a catalog entry with that end.
+     */
+    private static boolean mayBeOfAnotherLog(SegmentStore store, SegmentRange copied) {
+        SegmentRange entry = store.catalog.findRange(copied.number());
+        return entry != null && entry.lastPosition() == copied.lastPosition() && !entry.equals(copied);
     }
 
     private void startAttempt(long number) {
@@ -82,7 +94,7 @@ final class SegmentRepair {
                 FileKind.SEALED_SEGMENT,
                 HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX),
                 store.archive == null ? null : store.archive.getKey(number, HistoryFormat.SEGMENT_SUFFIX),
-                copy -> replaceSegment(number, copy));
+                (copy, isFromArchive) -> replaceSegment(number, copy, isFromArchive));
         fetcher.startFetch(request, (result, _) -> {
             if (result == Result.FROM_ARCHIVE || result == Result.FROM_SIBLING) {
                 repairedCount++;
@@ -95,14 +107,14 @@ final class SegmentRepair {
         });
     }
 
-    private boolean replaceSegment(long number, SharedFile copy) {
+    private boolean replaceSegment(long number, SharedFile copy, boolean isFromArchive) {
         ArchiveReceipts.Hash agreedHash = store.agreedHashes.get(number);
         if (agreedHash != null && !agreedHash.equals(ArchiveReceipts.hashFile(copy.path, copy.file))) {
             return false;
         }
         // The summary may have been built from wrong records.
         store.directory.delete(HistoryFormat.getFileName(number, HistoryFormat.SUMMARY_SUFFIX));
-        boolean isInstalled = installCopy(store, copy, range -> acceptRange(number, range));
+        boolean isInstalled = installCopy(store, copy, isFromArchive, range -> acceptRange(number, range));
         if (isInstalled) {
             store.agreedHashes.remove(number);
         }
