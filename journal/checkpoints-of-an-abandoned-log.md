@@ -15,3 +15,8 @@ or an operator's own copy of the store. A checkpoint therefore also has the posi
 and the first use of a checkpoint reads that record. Checkpoints of earlier builds have only the first protection. `verify --from` does not make the check, so it would report a mismatch.
 
 **Tests.** `ArchiveUrlChangeTest.checkpointsAfterTheLastArchivedSegmentAreNotCopied` and `ForeignCheckpointTest`.
+
+## Why it stays open for earlier builds
+
+Their checkpoints have only the key, the accounts and the sum of the opening balances, and name no record. Only a replay of the history can contradict one, and avoiding that replay is the checkpoint's purpose.
+Ignoring them would make each old read of an upgraded cluster start at position 0. A replay at the first use was not built. `ForeignCheckpointTest.checkpointOfAnEarlierBuildIsCheckedToo` shows the bug.

@@ -25,3 +25,8 @@ know it yet. The test now deletes the previous store and commits more transfers 
 
 **Tests.** `ArchiveUrlChangeTest.damagedListingsOfThePreviousStoreHideNoObject`, `ArchivedClustersTest`, `RestoredBackupTest.objectsThatTheOldArchivesListingsOmitAreCopiedByName`
 and `ArchiveTest.entryWhoseTypeIsUnreadableFailsTheListing`.
+
+## Why it stays open for repeated damage
+
+A listing is the only source of the clusters' ids, because `restore` writes nothing to the old cluster's directory. Listings that all omit a name equal those of a store without that cluster, so more of them only move the limit.
+Refusing each unexpected name would refuse a store that also holds other files, and miss an omitted one. `RepeatedListingDamageTest` shows the bug.
