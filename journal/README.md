@@ -248,6 +248,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restore-at-an-old-position](restore-at-an-old-position.md) | A restore succeeded at an old position |
 | [restore-by-another-user](restore-by-another-user.md) | A cluster that root had restored made no backup |
 | [restore-copies-damage](restore-copies-damage.md) | `restore` copied damaged objects |
+| [restore-ends-during-a-store-change](restore-ends-during-a-store-change.md) | A new store recorded a restore's copy as complete without its objects |
 | [restore-ends-early-without-consent](restore-ends-early-without-consent.md) | `restore` ended at an earlier position without consent |
 | [restore-of-a-misplaced-object](restore-of-a-misplaced-object.md) | `restore` executed another ledger's segment |
 | [restore-source-in-a-new-store](restore-source-in-a-new-store.md) | A restored cluster forgot its old archive in a new store |

@@ -6,7 +6,7 @@
 
 **Cause.** The replicas copied their segments and id files from the previous store, but not `cluster/restore-source`, and a restarted sequencer has no copy from which to repair it.
 
-**Fix.** Each replica of a restored cluster copies that record after its own objects, unless the new store has one that is as recent.
+**Fix.** Each replica of a restored cluster copies that record before its own objects, unless the new store has one. The first version also replaced an older record, which [lost history](restore-ends-during-a-store-change.md).
 
 **Limit.** If the previous store is gone, the warning stays until the operator puts the object back.
 

@@ -250,20 +250,63 @@ class RestoredBackupTest {
         SimulatedArchive newStore = new SimulatedArchive(restored.getScheduler().getRandom());
         restored.getCluster().addStore("file:/new", newStore);
 
-        for (SimulatedMachine machine : restored.getCluster().getMachines()) {
+        restartWithNewStore(restored, restored.getCluster().getMachines());
+
+        assertThat(listOldArchiveWarnings(restored))
+                .hasSize(isCopied ? 0 : 1)
+                .allMatch(warning -> warning.contains("file:/old"));
+        assertThat(RestoreSource.read(newStore)).isEqualTo(RestoreSource.read(previousStore));
+    }
+
+    /** The restore writes only to the previous store, and ends before the last replica of USD restarts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyThatEndsDuringAStoreChangeIsNotCompleteInTheNewStore(boolean hasOperatorCopiedObjects) {
+        commitOperations(old.context, old.started.workload, createTransfers(2200));
+        SimulationContext restored = restoreCluster();
+        SimulatedArchive previousStore = restored.getCluster().getArchive();
+        RestoreSource source = Objects.requireNonNull(RestoreSource.read(previousStore));
+        startWithoutOldArchive(restored);
+        oldArchive.setFailureProbability(0);
+        SimulatedArchive newStore = new SimulatedArchive(restored.getScheduler().getRandom());
+        if (hasOperatorCopiedObjects) {
+            newStore.getObjects().putAll(previousStore.getObjects());
+        }
+        restored.getCluster().addStore("file:/new", newStore);
+        SimulatedMachine lastReplica =
+                restored.findMachines(node -> node.ledgers().contains(0)).getLast();
+
+        restartWithNewStore(
+                restored,
+                restored.getCluster().getMachines().stream()
+                        .filter(machine -> !machine.equals(lastReplica))
+                        .toList());
+        assertThat(source.listKeys(oldArchive))
+                .allMatch(key -> RestoreSource.copyObject(key, oldArchive, previousStore));
+        source.completeCopy(previousStore);
+        restartWithNewStore(restored, List.of(lastReplica));
+
+        assertThat(source.listMissingSegments(newStore, source.ledgers().getFirst()))
+                .isNotEmpty();
+        assertThat(RestoreSource.read(newStore)).isEqualTo(source);
+        assertThat(listOldArchiveWarnings(restored)).singleElement().asString().contains("file:/old");
+    }
+
+    private static void restartWithNewStore(SimulationContext restored, List<SimulatedMachine> machines) {
+        for (SimulatedMachine machine : machines) {
             ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", "file:/new"));
             machine.crash();
             machine.start(NodeFactory::createNode);
             restored.getScheduler().runFor(5 * SECOND);
         }
         restored.getScheduler().runFor(20 * SECOND);
+    }
 
-        assertThat(restored.getCluster().getMachines().stream()
-                        .flatMap(machine -> machine.getStatus().warnings().stream())
-                        .filter(warning -> warning.contains("old archive")))
-                .hasSize(isCopied ? 0 : 1)
-                .allMatch(warning -> warning.contains("file:/old"));
-        assertThat(RestoreSource.read(newStore)).isEqualTo(RestoreSource.read(previousStore));
+    private static List<String> listOldArchiveWarnings(SimulationContext restored) {
+        return restored.getCluster().getMachines().stream()
+                .flatMap(machine -> machine.getStatus().warnings().stream())
+                .filter(warning -> warning.contains("old archive"))
+                .toList();
     }
 
     @Test

@@ -21,6 +21,11 @@ public final class ChecksummedObjects {
         writeBlock(archive, key, beginBlock(new ByteWriter()).writeBytes(payload));
     }
 
+    /** Like {@link #write}, but keeps an existing object. */
+    static void create(Archive archive, String key, ByteWriter payload) {
+        archive.create(key, sealBlock(beginBlock(new ByteWriter()).writeBytes(payload)));
+    }
+
     /** Writes an object that nothing can derive again, and throws CorruptDataException unless it can be read back. */
     public static void writeAndVerify(Archive archive, String key, ByteWriter payload) {
         retryIfDamaged(() -> {
@@ -36,8 +41,12 @@ public final class ChecksummedObjects {
     }
 
     public static void writeBlock(Archive archive, String key, ByteWriter block) {
+        archive.replace(key, sealBlock(block));
+    }
+
+    private static ArchiveContent sealBlock(ByteWriter block) {
         ChecksummedBlock.seal(block, 0, 0);
-        archive.replace(key, ArchiveContent.of(block.getArray(), 0, block.getLength()));
+        return ArchiveContent.of(block.getArray(), 0, block.getLength());
     }
 
     /** Returns the payload, or null if the object is missing or damaged. Only for objects that can be derived again. */

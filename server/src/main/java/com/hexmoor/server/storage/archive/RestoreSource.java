@@ -61,6 +61,17 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
         return source;
     }
 
+    /**
+     * Copies the record of previousStore, unless target has one. It never changes isCopied in target, because replicas that
+     * have read false there have skipped the inherited objects.
+     */
+    public static void copyRecordIfAbsent(Archive previousStore, Archive target) {
+        RestoreSource source = read(target) == null ? read(previousStore) : null;
+        if (source != null) {
+            ChecksummedObjects.create(target, KEY, source.encode());
+        }
+    }
+
     private static @Nullable RestoreSource selectLater(@Nullable RestoreSource first, @Nullable RestoreSource second) {
         return first == null || (second != null && second.isCopied) ? second : first;
     }
@@ -84,11 +95,15 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
     }
 
     private void writeCopy(Archive target, String key) {
+        ChecksummedObjects.write(target, key, encode());
+    }
+
+    private ByteWriter encode() {
         ByteWriter out = new ByteWriter().writeString(url).writeString(clusterId.toString());
         out.writeVarint(position).writeVarint(ledgers.size());
         ledgers.forEach(ledger ->
                 out.writeString(ledger.code).writeVarint(ledger.segmentCount).writeVarint(ledger.idPosition));
-        ChecksummedObjects.write(target, key, out.writeBoolean(isCopied));
+        return out.writeBoolean(isCopied);
     }
 
     /** Lazily lists the inherited objects in source. */

@@ -163,6 +163,10 @@ final class PreviousStoreCopier {
                 }
                 return true;
             }
+            if (isRestored) {
+                // This precedes the listings, because a restore may end its copy to source after them.
+                RestoreSource.copyRecordIfAbsent(source, target);
+            }
             selectObjects(store, findSegmentsEnd(store, source))
                     .listMissingKeys(source, target)
                     .filter(key -> !RestoreSource.copyObject(key, source, target))
@@ -177,17 +181,9 @@ final class PreviousStoreCopier {
             // A damaged listing omits objects, so those that the replica needs are also requested by name.
             damagedKeys.addAll(
                     listLostKeys(store, idRootNames, key -> RestoreSource.copyIfMissing(key, source, target)));
-            copyRestoreSource(source, target);
             return true;
         });
         return damagedKeys.stream().distinct().toList();
-    }
-
-    /** Only that record tells whether a restored cluster still needs its old archive, and where that is. */
-    private void copyRestoreSource(Archive source, Archive target) {
-        if (isRestored) {
-            RestoreSource.repair(target, RestoreSource.read(source));
-        }
     }
 
     /** Returns the position through which the replica has compared the history in source with its own, or 0. */
