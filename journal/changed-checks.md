@@ -145,3 +145,21 @@ changed the schedule. With the added wait the lag starts at 0, and the warning c
 
 By reading, each new test can fail. With the old `PreviousStoreCopier`, three of the four damaged-listing cases fail; the one on summaries passes. `LogCommandTest`, `AccountOpenerTest` and
 `followerFailsOnAnUntrustedCertificate` run a real client, and none asserts a duration; the last has a timeout of 60 s.
+
+## Fifth review
+
+A fifth model read the changes to existing tests in `dd8b443d..0f30a9b6`. It wrote none of them. No simulator check, seed, fixture or CI script changed.
+
+Undoing [the correction of short clock jumps](clock-source-jump.md) deleted five tests of `SequencerClockTest`. The review ran all five unchanged at `0f30a9b6`.
+
+| Deleted test | Result | Now |
+|---|---|---|
+| `schedulingJitterDelaysNoBatchBeyondThePause`, `ignoresJumpOfAGatewaysClockSource` | They pass without the correction, so deleting them weakened the suite. | Restored, with their limit of 2 ms |
+| `cutoffAfterAShortJumpDoesNotAdvanceTheTime`, `ignoresShortJumpJustBeforeAGatewayConnects` | They show the open bug through a cut-off and a new connection. The second also failed with the correction. | Restored as expected failures |
+| `everyBatchAfterAShortJumpIsWithinTheRoundingError` | All six cases fail. | Not restored: `@ExpectedFailure` takes no parameterized test, and `ignoresShortJumpOfTheLeadersClockSource` shows the same path. A fix should take it from `dd8b443d`. |
+
+| Accepted | Verdict |
+|---|---|
+| `ignoresShortJumpOfTheLeadersClockSource` | It is an expected failure and a known issue again, with the same jump and limit. |
+| `AnswerComparisonTest`, `ComparedSearchesTest` | Stricter: three expected failures must now pass, with their faults and assertions. |
+| `AdoptedOutcomeTest`, `AlteredSegmentTest`, `ForeignCheckpointTest`, `LeaderlessReadTest`, `LostLedgerBacklogTest`, `RestoredBackupTest` | The extracted methods keep their values, order and limits. Each class gains cases. |

@@ -15,6 +15,8 @@ import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SequencerClockTest {
     private static final long DAY_MILLIS = 86_400_000;
     private static final long MAX_ERROR_MILLIS = 10;
+    private static final long ROUNDING_ERROR_MILLIS = 2;
 
     /** The default maxslewrate of chrony, which also applies to the monotonic clock. */
     private static final long MAX_SLEW_PARTS_PER_MILLION = 83_333;
@@ -315,6 +318,70 @@ class SequencerClockTest {
         checkBatchTimeAfterClockSourceJump(20);
     }
 
+    @Test
+    @ExpectedFailure("to be between")
+    void ignoresShortJumpJustBeforeAGatewayConnects() {
+        SimulatedMachine machine =
+                findMachines(node -> node.role() == Role.GATEWAY).getFirst();
+        machine.crash();
+        group.scheduler.runFor(SECOND);
+        advanceLeaderClockSource(20);
+        long startMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler);
+        machine.start(runtime -> {
+            var gateway = new TestGateway(runtime);
+            gateway.appendTransfers(USD, 1);
+            group.gateways.set(0, gateway);
+            return gateway;
+        });
+        group.waitUntil(
+                "the chunk is placed",
+                () -> !group.gateways.getFirst().placements.isEmpty());
+
+        assertThat(group.gateways.getFirst().placements.getLast().timeMillis())
+                .isBetween(startMillis, SimulatedProcess.getTrueEpochMillis(group.scheduler) + MAX_ERROR_MILLIS);
+    }
+
+    @Test
+    @ExpectedFailure("to be between")
+    void cutoffAfterAShortJumpDoesNotAdvanceTheTime() {
+        group.scheduler.runFor(SECOND);
+        advanceLeaderClockSource(20);
+        long cutoffMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler) - MAX_ERROR_MILLIS;
+        var isPassed = new AtomicBoolean();
+        group.runOnGateway(
+                0, gateway -> gateway.client.advanceTimePast(cutoffMillis, refusal -> isPassed.set(refusal == null)));
+        group.waitUntil("the log has passed the cut-off", isPassed::get);
+
+        checkBatchTime();
+    }
+
+    /** Short pauses, as on a loaded machine, must neither hold up a batch nor put its time before the chunk's send. */
+    @Test
+    void schedulingJitterDelaysNoBatchBeyondThePause() {
+        var random = new Random(1);
+        for (int repeat = 0; repeat < 300; repeat++) {
+            long pauseNanos = random.nextLong(20 * SECOND / 1000);
+            group.getMachine(leader).pause();
+            group.scheduler.schedule(pauseNanos, group.getMachine(leader)::resume);
+            long startMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler);
+
+            checkBatchTime(0, ROUNDING_ERROR_MILLIS);
+
+            assertThat(SimulatedProcess.getTrueEpochMillis(group.scheduler) - startMillis)
+                    .isLessThan(pauseNanos / 1_000_000 + 15);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20, DAY_MILLIS})
+    void ignoresJumpOfAGatewaysClockSource(long jumpMillis) {
+        group.scheduler.runFor(SECOND);
+        findMachines(node -> node.role() == Role.GATEWAY)
+                .forEach(machine -> machine.getRunningProcess().advanceClockSource(jumpMillis * (SECOND / 1000)));
+
+        checkBatchTimesFor(2 * SECOND);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void ignoresSlowSlewOfTheLeadersClock(boolean areFourWitnessesDead) {
@@ -449,8 +516,20 @@ class SequencerClockTest {
 
     private void checkBatchTimeAfterClockSourceJump(long jumpMillis) {
         group.scheduler.runFor(SECOND);
-        group.getMachine(leader).getRunningProcess().advanceClockSource(jumpMillis * (SECOND / 1000));
+        advanceLeaderClockSource(jumpMillis);
         checkBatchTime();
+    }
+
+    private void advanceLeaderClockSource(long jumpMillis) {
+        group.getMachine(leader).getRunningProcess().advanceClockSource(jumpMillis * (SECOND / 1000));
+    }
+
+    private void checkBatchTimesFor(long durationNanos) {
+        long intervalNanos = SECOND / 30;
+        for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += intervalNanos) {
+            checkBatchTime(0, ROUNDING_ERROR_MILLIS);
+            group.scheduler.runFor(intervalNanos);
+        }
     }
 
     private List<SimulatedMachine> findMachines(Predicate<NodeConfig> isSelected) {
@@ -511,10 +590,14 @@ class SequencerClockTest {
     }
 
     private void checkBatchTime(long expectedOffsetMillis) {
+        checkBatchTime(expectedOffsetMillis, MAX_ERROR_MILLIS);
+    }
+
+    private void checkBatchTime(long expectedOffsetMillis, long maxErrorMillis) {
         long startMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler);
         group.commitChunks(USD, 1);
         long endMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler);
         assertThat(group.gateways.getFirst().placements.getLast().timeMillis() - expectedOffsetMillis)
-                .isBetween(startMillis - MAX_ERROR_MILLIS, endMillis + MAX_ERROR_MILLIS);
+                .isBetween(startMillis - maxErrorMillis, endMillis + maxErrorMillis);
     }
 }
