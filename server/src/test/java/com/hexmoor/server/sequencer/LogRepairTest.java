@@ -64,15 +64,14 @@ class LogRepairTest {
         group.commitChunks(USD, 4);
         group.checkAcknowledgements();
         // The leader answers the first request with nothing, so the lagging follower is asked in any order.
-        SimulatedDisk leaderDisk = group.getMachine(leader).getDisk();
-        leaderDisk.flipBit(firstSegment, 700, 3);
+        flipLeaderSegmentBit();
         disk.flipBit(firstSegment, 700, 3);
 
         group.fetchSlice(follower, USD, LogCursor.START);
         group.scheduler.runFor(2 * SECOND);
         assertThat(group.isReady(follower)).isFalse();
 
-        leaderDisk.flipBit(firstSegment, 700, 3);
+        flipLeaderSegmentBit();
         network.heal();
         group.waitUntilReady();
         group.checkSlices(follower, USD, LogCursor.START);
@@ -100,19 +99,13 @@ class LogRepairTest {
 
     @Test
     void isNotReadyWhileThePeerWithANeededSegmentFailsToReadIt() {
-        deleteFirstSegment();
-        group.getMachine(otherFollower).crash();
-        group.getMachine(otherFollower).getDisk().delete(firstSegment);
-        SimulatedDisk leaderDisk = group.getMachine(leader).getDisk();
-        leaderDisk.flipBit(firstSegment, 700, 3);
-        group.start(follower);
-        group.start(otherFollower);
+        startFollowersWithNoReadableFirstSegment();
 
         assertThat(group.scheduler.runUntil(() -> group.isReady(follower), 30 * SECOND))
                 .isFalse();
         assertThat(group.readMetric(follower, "hexmoor_raft_trusted")).isEqualTo(1);
 
-        leaderDisk.flipBit(firstSegment, 700, 3);
+        flipLeaderSegmentBit();
         group.waitUntilReady();
         group.checkSlices(follower, USD, LogCursor.START);
     }
@@ -161,17 +154,11 @@ class LogRepairTest {
 
     @Test
     void repeatsARequestToAPeerThatHasCopiedTheSegmentSince() {
-        deleteFirstSegment();
-        group.getMachine(otherFollower).crash();
-        group.getMachine(otherFollower).getDisk().delete(firstSegment);
-        SimulatedDisk leaderDisk = group.getMachine(leader).getDisk();
-        leaderDisk.flipBit(firstSegment, 700, 3);
-        group.start(follower);
-        group.start(otherFollower);
+        startFollowersWithNoReadableFirstSegment();
         group.scheduler.runFor(10 * SECOND);
 
         network.block(leader, follower);
-        leaderDisk.flipBit(firstSegment, 700, 3);
+        flipLeaderSegmentBit();
 
         group.waitUntil(
                 "the segment is copied", () -> group.listSegments(follower).contains(firstSegment));
@@ -233,5 +220,19 @@ class LogRepairTest {
         group.checkAcknowledgements();
         group.getMachine(follower).crash();
         disk.delete(firstSegment);
+    }
+
+    private void startFollowersWithNoReadableFirstSegment() {
+        deleteFirstSegment();
+        group.getMachine(otherFollower).crash();
+        group.getMachine(otherFollower).getDisk().delete(firstSegment);
+        flipLeaderSegmentBit();
+        group.start(follower);
+        group.start(otherFollower);
+    }
+
+    /** Damages the leader's firstSegment. A second call repairs it. */
+    private void flipLeaderSegmentBit() {
+        group.getMachine(leader).getDisk().flipBit(firstSegment, 700, 3);
     }
 }
