@@ -140,6 +140,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes cost in speed |
 | [damaged-archive-state](damaged-archive-state.md) | A damaged archive object counted as a missing one |
 | [damaged-common-checkpoint](damaged-common-checkpoint.md) | One damaged common checkpoint ended the reads of its range |
+| [damaged-history-listing](damaged-history-listing.md) | One damaged listing of a ledger's history blocked `restore` |
 | [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
 | [damaged-listings-of-other-stores](damaged-listings-of-other-stores.md) | One damaged listing ended a copy, or hid a cluster from `restore` |
 | [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |

@@ -34,7 +34,7 @@ replaced its history by the new log's. It now takes them only while a live relay
 version 4; a sibling of an earlier version counts as confirmed. A correct snapshot rebuilds once more if a diverged sibling contradicts it before it is confirmed. A tie that a dependent vote used to decide, rightly or wrongly,
 can now last until an operator ends it. A ledger with one confirmed replica and only snapshots of it archives no common checkpoints.
 
-**Measured.** After the first fix, with the tester's script and the checkpoint's chain checksum recomputed: the diverged replica and the target each rebuilt once, the others never, and `verify` passed on all four.
+**Measured.** After the first fix, with the reproducer and the checkpoint's chain checksum recomputed: the diverged replica and the target each rebuilt once, the others never, and `verify` passed on all four.
 After the second, on real processes with an opening altered in one journal and fetched by a sibling: those two each rebuilt once, the third never, and `verify` passed.
 
 **Tests.** `DivergencePropagationTest`; in `DivergedReplicaTest`, `copyOfADivergedReplicaDoesNotOutvoteACorrectOne`, `copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica`, `copyOfADivergedReplicaConfirmsNoCommonCheckpoint`, `laggingReplicasCopyNoSnapshotOfTheLoneSurvivor`

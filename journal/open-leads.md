@@ -3,11 +3,6 @@
 Models found these by reading the code, mostly in independent tests. None has a test, only those marked "seen once" were run, and a later change may have ended some.
 Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
-## Possible loss or wrong answer
-
-| Where | Lead |
-|---|---|
-
 ## Possible crash or hang
 
 | Where | Lead |

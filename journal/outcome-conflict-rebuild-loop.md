@@ -9,12 +9,12 @@ By reading, with a longer history it would have copied the diverged replica's sn
 **Fix.** Such a replica keeps its files. It closes, asks its siblings for their outcomes, and loads the files again. If the conflict recurs, it notifies each sibling that has the
 excluded outcome. Whichever copy conflicts with two others rebuilds. All reopenings and rebuilds back off to 5 s.
 
-The tester suggested stopping before the position, and reporting the hash there. The diverged replica has passed that position and has no hash for it, so the vote is on the outcome.
+The model that found it suggested stopping before the position, and reporting the hash there. The diverged replica has passed that position and has no hash for it, so the vote is on the outcome.
 A replica that stayed open would have to undo half of a plan and the records that its workers had appended; loading the last sync does that with existing code.
 
 **Cost.** With the third replica down and no standby, neither of two conflicting replicas rebuilds, and the ledger refuses transfers. One new message, sent only on links of protocol version 3.
 
-**Measured.** The tester's script, with the checkpoint's checksums recomputed so that the standby still diverges: the standby rebuilt once, and no replica did.
+**Measured.** The reproducer, with the checkpoint's checksums recomputed so that the standby still diverges: the standby rebuilt once, and no replica did.
 
 **Tests.** In `DivergedReplicaTest`: `replicasThatReceiveAWrongOutcomeOutvoteItsSender`, `oneReplicaThatReceivesAWrongOutcomeKeepsItsStateUntilTheThirdReturns`,
 `divergedReplicaThatReceivesTheRightOutcomeRebuilds` and `wrongOutcomeOnAnotherLedgerDestroysNoCorrectState`.

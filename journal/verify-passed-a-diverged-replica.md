@@ -10,6 +10,6 @@ and compares the replicas before it checks the ids. A [first attempt](account-pa
 
 **Cost.** A query that names a node takes time in proportion to its position's age, and the oldest are now refused.
 
-**Measured.** The tester's script, with the checkpoint's chain checksum recomputed: `verify` exits 1 under load, and lists both accounts.
+**Measured.** The reproducer, with the checkpoint's chain checksum recomputed: `verify` exits 1 under load, and lists both accounts.
 
 **Tests.** `DivergedReplicaTest.namedNodeAnswersFromItsOwnAccountsAtAnOldPosition`; `QueryAnswersTest.aNamedNodeAnswersFromItsOwnAccountsAfterManyCheckpoints`.
