@@ -15,4 +15,4 @@ If the record is `false`, `status` warns until `restore --resume` has copied the
 
 **Cost.** Such a change needs a `restore --resume`, and the old archive until then. The first `restore` does not notice the change, so its last message is true only of the previous store; [recovery](../docs/recovery.md) says so.
 
-**Test.** `RestoredBackupTest.copyThatEndsDuringAStoreChangeIsNotCompleteInTheNewStore`.
+**Test.** `RestoredBackupTest.copyThatEndsDuringAStoreChangeIsNotCompleteInTheNewStore`. Its first version failed with the fix too, because the simulated new store lacked the fallback that a real one has.

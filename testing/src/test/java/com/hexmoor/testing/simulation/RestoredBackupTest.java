@@ -272,7 +272,7 @@ class RestoredBackupTest {
         if (hasOperatorCopiedObjects) {
             newStore.getObjects().putAll(previousStore.getObjects());
         }
-        restored.getCluster().addStore("file:/new", newStore);
+        restored.getCluster().addStore("file:/new", new RestoredArchive(newStore, _ -> oldArchive));
         SimulatedMachine lastReplica =
                 restored.findMachines(node -> node.ledgers().contains(0)).getLast();
 
