@@ -15,6 +15,9 @@ The only check for shifted fields was a surplus field that is not empty. An igno
 Any shift moves a number past the last numeric column. `ShiftDetector` refuses such a row if the header or any other row has fewer
 fields, or if a short number is followed by three digits with a leading zero. The first version matched only `000`, and a second model's test then opened 1 for `1,050`.
 
+A third test opened 250 for `USD,2,250,000,`, whose blank limit took the second group, and for `250,000-`. So the premise was wrong: a shift can stay within the
+numeric columns, or move text that is no bare number. A row is now also suspect if a numeric field and the next read as one number, and a padded group is always refused.
+
 Two simpler rules were considered and dropped. Refusing every row with surplus empty fields refuses ordinary files with trailing
 separators, and misses rows that omit their last field. Refusing leading zeros refuses zero-padded exports.
 
@@ -23,8 +26,8 @@ written. Nothing distinguishes it from a correct file.
 
 ## Cost
 
-A file with rows of unequal length and a numeric ignored column is now refused, with the cause.
+A file with rows of unequal length and a numeric ignored column is now refused, with the cause. So is a row such as `USD,7,100,0,` with a separator that its header lacks.
 
 ## Test
 
-`AccountFileTest.ignoredColumnHidesNoAmountAndNoRow`. Its seven cases of split amounts fail without the fix.
+`AccountFileTest.ignoredColumnHidesNoAmountAndNoRow`. Its seven cases of split amounts fail without the fix, as do the six of `emptyLastFieldHidesNoSplitAmount`.

@@ -136,6 +136,23 @@ class AccountFileTest {
                 .withMessageContaining(expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    balance,overdraft_limit       | USD,1002,250,000,
+                    balance,overdraft_limit       | USD,1002,250,000
+                    balance,overdraft_limit       | USD,1002,2500,50,
+                    balance,overdraft_limit,state | USD,1002,1,500,,
+                    overdraft_limit,balance,notes | USD,1002,0,250,500-,
+                    overdraft_limit,balance,notes | USD,1002,0,250,000 USD
+                    """)
+    void emptyLastFieldHidesNoSplitAmount(String columns, String row) {
+        String text = "ledger,account," + columns + "\n" + row + "\n";
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readOpenings(new StringReader(text)))
+                .withMessageStartingWith("line 2: ")
+                .withMessageContaining("write amounts without separators");
+    }
+
     @Test
     void stateMayBeOmittedUnlessTheFileEndsThere() throws IOException {
         assertThat(readOpenings(new StringReader(HEADER + "USD,1,100,50\n")))
