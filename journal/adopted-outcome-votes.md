@@ -22,15 +22,35 @@ lasting overload, stays unconfirmed, which can delay archiving and skip common c
 
 **Tests.** `AdoptedOutcomeTest`.
 
-## Why it stays open
+## Through a relay
 
-An outcome that arrives through a relay still counts as a vote. In the simulator, EUR was paused and one USD replica recorded a wrong commit. Its root shared that outcome, and a sibling in another zone had it within 130 ms, without
-becoming unconfirmed. The two then outvoted the third replica, which had EUR's rejection. The expected failure is `AdoptedOutcomeTest.outcomeThroughARelayOutvotesNoCorrectReplica`.
+In the simulator, EUR was paused and one USD replica recorded a wrong commit. Its root shared that outcome, and a sibling in another zone had it within 130 ms, without
+becoming unconfirmed. The two then outvoted the third replica, which had EUR's rejection.
 
-No fix has been tried yet. An outcome in a relay's stream does not name its source, so the sibling cannot tell it from one that its own root computed from each ledger's reads.
+**Cause.** A relay took a replica's outcome as its zone's, although that outcome includes the results of other ledgers' checks.
 
-| Option | Obstacle |
+**Fix.** A root decides a multi-ledger operation from the participants' reads, or from another root's outcome. A replica's outcome resolves only that replica's chain links, and is routed to the gateway. A leaf
+waits for its root. With `relay_evaluation=off`, the root takes a replica's outcome if the reads give the same. A relay that has evicted an operation no longer knows its participants, so it keeps no outcome
+there for a joining replica. A replica used to omit the reads of an operation that it had decided by the time of the publication, and now publishes them if they decided it.
+
+| Option | Result |
 |---|---|
-| Mark the outcomes that a root took from a replica or another root, and audit those like adopted ones | It changes the result stream between replicas, leaves and roots, and needs a protocol version. |
-| Make a replica unconfirmed after any outcome from a relay | That is nearly every FX outcome, so no replica would vote under load. |
-| Let a root ignore the multi-ledger outcomes that replicas publish | A root that has missed a ledger's reads depends on them. |
+| Mark the outcomes that a root took from a replica or another root, and audit those like adopted ones | Not built. It needs a protocol version. |
+| Make a replica unconfirmed after any outcome from a relay | Not built. No replica would vote under load. |
+| Let a root ignore the multi-ledger outcomes that replicas publish | Not built. The chains of a root that has missed a ledger's reads would stall. |
+
+**Cost.** No message or format changes, and a commit whose checks all pass at once does the same work. An operation that a replica decides from reads after a wait or a failed check adds one reads record.
+If a root has missed reads, its replicas wait 100 ms for a shared outcome or 300 ms for their own fetch. During an upgrade, that also applies to the reads that an earlier build omits.
+Simulator seeds 7000 to 7399 had 9,523 repair rounds instead of 9,274. No latency was measured on real processes.
+
+**Tests.** In `AdoptedOutcomeTest`: `outcomeThroughARelayOutvotesNoCorrectReplica`, and its variants with leaves and without evaluation. In `EvaluatorTest`: `publishedOutcomeResolvesOnlyThePublishersLinks` and
+`publishedOutcomeMustEqualTheReadsWithEvaluationOff`. `LedgerEngineTest.readsThatDecideATransferArePublishedWithItsOutcome`. The rule for evicted operations has no test of its own.
+
+## What stays open
+
+| Path | Obstacle | Expected failure in `AdoptedOutcomeTest` |
+|---|---|---|
+| The wrong outcome is `id_conflict` | It names no ledger, and one replica's id check decides it alone, so relays must pass it on and no sibling can exclude it. | `idConflictThroughARelayOutvotesNoCorrectReplica` |
+| A third participant fetches the wrong outcome, and supplies it to the siblings | While a ledger is lost, that fetch can be the only source of a correct outcome. With [two sources for each fetch](diverged-replica-answers.md#an-attempt-to-compare-before-storing), the correct replica got the rejection but was still outvoted. | `outcomeThroughAThirdLedgerReachesNoCorrectReplica` |
+
+By reading, a gateway also accepts the wrong outcome from a fetch, because no zone can contradict it while the other ledger is silent.

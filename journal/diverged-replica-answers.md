@@ -141,6 +141,47 @@ With the third USD replica down, the vote withheld a disputed single-ledger outc
 stored the commit. They outvoted the correct EUR replica, which rebuilt, and the client's retry got `committed`. By reading, a zone whose replica is over 100 ms behind also borrows a publisher, and keeps its vote.
 
 A fix must compare before any other ledger stores an outcome, not only before the client sees it. Relays cannot compare reads, because correct replicas publish different ones: a bound, an exact margin or a chain, by what each has decided. A zone
-without its replica would need one evaluator for each remaining replica, and the [fetch of missing outcomes](../docs/recovery.md#missing-outcomes) would need two sources as well. That was not built. It is not impossible, but it too must give way to a lone survivor.
+without its replica would need one evaluator for each remaining replica, and the [fetch of missing outcomes](../docs/recovery.md#missing-outcomes) would need two sources as well. It too must give way to a lone survivor.
 
 The expected failure is `ComparedAnswersTest.disputedFxOutcomeWaitsForTheThirdReplica`.
+
+### An attempt to compare before storing
+
+This was built and measured, and is not in the product. It compared the other zones' outcomes instead of running more evaluators:
+
+1. A root held another zone's replica's publications for 150 ms while two such replicas kept up, and its zone had no vote meanwhile.
+2. It took a shared outcome at once if both other roots agreed, after 100 ms if one was silent, and never if they differed.
+3. A replica took a fetched multi-ledger outcome from two zones, or from one that no other had contradicted for 100 ms.
+4. A gateway recorded no vote of a zone that was not voting at that time.
+
+The first version still failed, because the root accepted a disputed outcome once the borrowed reads matched it. The second passed `disputedFxOutcomeWaitsForTheThirdReplica` and 400 simulator seeds.
+
+The same overdraft then ran once in each of 32 cases: four faults, with and without a standby, and with the correct USD copies' messages delayed by 5, 30, 80 or 200 ms. A node that was down returned after 5 s.
+Each cell counts the four delays, before and with the attempt.
+
+| Fault in the third zone | Standby | The client got `committed` | An EUR replica had the commit 60 s later |
+|---|---|---|---|
+| USD replica down | no | 4, 1 | 4, 1 |
+| | yes | 1, 1 | 2, 4 |
+| USD replica delayed by 400 ms | no | 4, 3 | 4, 1 |
+| | yes | 4, 1 | 4, 4 |
+| Relay down | no | 1, 1 | 4, 4 |
+| | yes | 1, 1 | 4, 4 |
+| Every node down | no | 2, 1 | 2, 2 |
+| | yes | 1, 1 | 4, 4 |
+| Total | | 18, 10 | 28, 24 |
+
+| Cost in the simulator, without any divergence | Before | With the attempt |
+|---|---|---|
+| Median time until every running replica has decided an FX transfer, with replicas of two of its ledgers down in different zones | 4 ms | 103 ms |
+| Median latency of a three-ledger transfer, with one of its replicas down in each zone | 3 ms | 162 ms |
+| Repair rounds in seeds 7000 to 7399 | 9,523 | 12,640 |
+
+It was rejected because it slowed ordinary faults, left most cases wrong, and made the case of one replica down with a standby worse. `AdoptedOutcomeTest.outcomeRequestedFromASiblingOutvotesNoCorrectReplica` also failed with it.
+
+The wrong guess was that another ledger's replica gets a second copy of one zone's outcome only through its own root or a fetch. It also does when another zone's relay feeds it, when it is a standby, and when it executes a sibling's history.
+Each such copy votes on hashes as if it were independent. With one relay down, the client thus got the rejection while all three EUR replicas kept the commit, and every replica was ready. The expected failure is
+`ComparedAnswersTest.rejectedFxTransferChangesNoOtherLedgerWhileARelayIsDown`.
+
+Two designs remain untried. Every replica could wait for two zones before it stores any multi-ledger outcome, which adds a hop between zones to every FX transfer and still needs a timeout.
+Or an outvoted replica could make the other ledgers audit and replace the outcomes that they took from it, which would repair their state but not an answer already sent.

@@ -91,7 +91,7 @@ public final class LedgerEngine {
         int hashRangeBits = settings.getInt("hash_range_bits", 20);
         long hashRangePositions = 1L << hashRangeBits;
 
-        recorder = new OutcomeRecorder(history, accounts, new OutcomeHash(hashRangeBits));
+        recorder = new OutcomeRecorder(ledger, history, accounts, new OutcomeHash(hashRangeBits));
         graph = new DependencyGraph(accounts.queues, recorder);
         captures = new AccountCaptures(accounts, graph);
         stalledAccounts = new StalledAccounts(graph);

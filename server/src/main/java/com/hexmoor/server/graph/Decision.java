@@ -113,6 +113,11 @@ public final class Decision extends ReadSet {
         return pendingIdRank;
     }
 
+    /** Returns whether the outcome was supplied, instead of following from the reads. */
+    public boolean hasKnownOutcome() {
+        return knownOutcome != Outcome.UNDECIDED;
+    }
+
     public boolean hasEntries() {
         return firstEntry != null;
     }

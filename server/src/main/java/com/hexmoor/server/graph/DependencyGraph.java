@@ -385,7 +385,7 @@ public final class DependencyGraph {
 
     private void update(Decision decision) {
 
-        boolean hasKnownOutcome = decision.knownOutcome != Outcome.UNDECIDED;
+        boolean hasKnownOutcome = decision.hasKnownOutcome();
         boolean dependsOnChecks = !hasKnownOutcome || Outcome.isFirstUse(decision.knownOutcome);
         if (dependsOnChecks) {
             settleChecksAtCursors(decision);

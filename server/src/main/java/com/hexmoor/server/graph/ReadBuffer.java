@@ -22,7 +22,7 @@ final class ReadBuffer {
         return bytes;
     }
 
-    /** Omits the operations that are decided by now, because their outcomes are published instead. */
+    /** Omits the operations that are decided by now, because their outcomes are published with any reads that a relay still needs. */
     void drainTo(ResultStream out, int ledger, DependencyGraph graph) {
         offsets.addInt(bytes.getLength());
         for (int index = 0; index < positions.size(); index++) {

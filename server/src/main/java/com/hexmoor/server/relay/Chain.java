@@ -12,12 +12,12 @@ import java.util.function.IntConsumer;
  * decided, its amount widens the bounds.
  */
 final class Chain extends Bounds {
+    final ChainSet publisherChains;
     boolean isScheduled;
     boolean isWatched;
     boolean isDiscarded;
 
     private final ChainLinks links;
-    private final ChainSet publisherChains;
     private long truncatedPosition = Long.MAX_VALUE;
     private int head = NONE;
     private int tail = NONE;

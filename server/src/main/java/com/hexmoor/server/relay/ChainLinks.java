@@ -3,6 +3,8 @@ package com.hexmoor.server.relay;
 import com.hexmoor.server.graph.Bounds;
 import com.hexmoor.server.graph.Entry;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /**
  * The legs and conditions of all chains. A link is in its chain's queue, in its operation's list, or in both, and is
@@ -78,12 +80,17 @@ final class ChainLinks extends RecordPool {
 
     /** Releases the links of operation whose chains are discarded. */
     void removeDiscardedLinks(int operation) {
+        removeLinks(operation, chain -> chain.isDiscarded, this::releaseRecord);
+    }
+
+    /** Removes the links whose chains satisfy isSelected from the list of operation, and passes each to onRemoved. */
+    void removeLinks(int operation, Predicate<Chain> isSelected, IntConsumer onRemoved) {
         int link = operations.getFirstLink(operation);
         operations.setFirstLink(operation, NONE);
         for (int next; link != NONE; link = next) {
             next = getNextOfOperation(link);
-            if (getChain(link).isDiscarded) {
-                releaseRecord(link);
+            if (isSelected.test(getChain(link))) {
+                onRemoved.accept(link);
             } else {
                 addToOperation(link, operation);
             }

@@ -122,9 +122,20 @@ final class Evaluator extends Exchange {
         int operation = table.findOperation(position);
         if (operation == NONE) {
             table.setOutcome(position, outcome);
+            table.clearOutcomeIfEvicted(position);
+        } else if (source != Source.OTHER_ZONE
+                && dependsOnOtherLedgers(operation, outcome)
+                && operations.computeOutcome(operation) != outcome) {
+            // The publisher's later links presuppose its outcome, and the missing reads may never arrive.
+            links.removeLinks(
+                    operation,
+                    chain -> chain.publisherChains == chains,
+                    link -> finishLink(link, outcome == Outcome.COMMITTED));
+            answerRepeats(position, operation, outcome);
         } else {
             forwardOutcome(operation, outcome);
             finishOperation(operation, outcome, originalPosition, originalTimeMillis);
+            table.clearOutcomeIfEvicted(position);
         }
         if (source != Source.LEAF) {
             router.routeOutcome(position, outcome, originalPosition, originalTimeMillis);
@@ -140,6 +151,7 @@ final class Evaluator extends Exchange {
             return;
         }
         if (!evaluates) {
+            operations.addPassedReads(operation, added);
             forwardPassedReads(operation, added);
         } else if (operations.getPendingParticipants(operation) == 0) {
             long mergedRead = operations.getTightestRead(operation);
@@ -170,10 +182,6 @@ final class Evaluator extends Exchange {
             return;
         }
         operations.addLedger(operation, ledger);
-        if (!evaluates) {
-            forwardReads(operation, ledger, bytes, offset, length);
-            return;
-        }
         boolean hasFailure = false;
         for (reader.wrap(bytes, offset, length); reader.hasRemaining(); ) {
             int rank = reader.readByte();
@@ -182,10 +190,12 @@ final class Evaluator extends Exchange {
             operations.addRead(operation, rank, read);
         }
         // The outcome follows, and only a failure is worth knowing sooner: it releases bounds.
-        if (hasFailure) {
+        if (hasFailure || !evaluates) {
             forwardReads(operation, ledger, bytes, offset, length);
         }
-        updateOperation(operation);
+        if (evaluates) {
+            updateOperation(operation);
+        }
     }
 
     @Override
@@ -262,14 +272,19 @@ final class Evaluator extends Exchange {
                 link = next) {
             next = links.getNextOfOperation(link);
             operations.setFirstLink(operation, next);
-            resolveLink(link, committed);
-            if (links.getState(link) == ChainLinks.QUEUED) {
-                links.setDecided(link, committed);
-            } else {
-                links.releaseRecord(link);
-            }
+            finishLink(link, committed);
         }
         super.recordOutcome(position, operation, outcome);
+    }
+
+    /** Applies an outcome to link, which has left the list of its operation. */
+    private void finishLink(int link, boolean committed) {
+        resolveLink(link, committed);
+        if (links.getState(link) == ChainLinks.QUEUED) {
+            links.setDecided(link, committed);
+        } else {
+            links.releaseRecord(link);
+        }
     }
 
     private void resolveLink(int link, boolean committed) {

@@ -117,15 +117,26 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
         return outcome != Outcome.UNDECIDED && outcome != Outcome.REPEAT;
     }
 
+    /**
+     * Returns whether outcome, as one replica publishes it, includes the results of other ledgers' checks. The replica's siblings
+     * cannot detect an error in those, so they must not get such an outcome from a relay.
+     */
+    final boolean dependsOnOtherLedgers(int operation, int outcome) {
+        return operation != NONE && operations.getParticipantCount(operation) > 1 && Outcome.isFirstUse(outcome);
+    }
+
     /** Stores an outcome, removes its operation if the table has it, and answers the repeats that wait for it. */
     void recordOutcome(long position, int operation, int outcome) {
-        LongArrayList repeats = null;
         if (operation != NONE) {
-            repeats = table.removeRepeats(operation);
+            answerRepeats(position, operation, outcome);
             table.removeOperation(operation);
             hasDecidedExpired |= !table.isInWindow(position);
         }
         table.setOutcome(position, outcome);
+    }
+
+    final void answerRepeats(long position, int operation, int outcome) {
+        LongArrayList repeats = table.removeRepeats(operation);
         for (int index = 0; repeats != null && index < repeats.size(); index += 2) {
             router.routeOutcome(
                     repeats.getLong(index), Outcome.resolveRepeat(outcome), position, repeats.getLong(index + 1));

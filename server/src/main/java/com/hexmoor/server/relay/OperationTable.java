@@ -94,6 +94,13 @@ final class OperationTable {
         }
     }
 
+    /** Forgets the outcome at position if an eviction may have removed its participants. The table must have no operation there. */
+    void clearOutcomeIfEvicted(long position) {
+        if (position <= evictedPosition) {
+            setOutcome(position, Outcome.UNDECIDED);
+        }
+    }
+
     /** Returns the operation at position, or NONE. */
     int findOperation(long position) {
         return isInWindow(position) ? Math.max(slots[getSlot(position)], NONE) : (int) expiredOperations.get(position);

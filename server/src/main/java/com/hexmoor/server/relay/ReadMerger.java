@@ -43,10 +43,15 @@ final class ReadMerger extends Exchange {
         if (!isFinal(position)) {
             forwarded.addOutcome(position, outcome, originalPosition, originalTimeMillis);
             int operation = table.findOperation(position);
-            if (operation != NONE && operations.getParticipantCount(operation) > 1) {
-                feeds.forwardOutcome(operations, operation, outcome);
+            if (dependsOnOtherLedgers(operation, outcome)) {
+                answerRepeats(position, operation, outcome);
+            } else {
+                if (operation != NONE && operations.getParticipantCount(operation) > 1) {
+                    feeds.forwardOutcome(operations, operation, outcome);
+                }
+                recordOutcome(position, operation, outcome);
+                table.clearOutcomeIfEvicted(position);
             }
-            recordOutcome(position, operation, outcome);
             router.routeOutcome(position, outcome, originalPosition, originalTimeMillis);
         }
     }

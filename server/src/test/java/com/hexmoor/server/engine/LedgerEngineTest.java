@@ -8,6 +8,9 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.graph.LegRead;
+import com.hexmoor.server.graph.Rank;
+import com.hexmoor.server.graph.ReadSet;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.Collections;
@@ -52,6 +55,34 @@ class LedgerEngineTest {
 
         assertThat(harness.engine.getDecidedCount()).isEqualTo(decidedCount + 1);
         assertThat(harness.readStoredOutcome(4)).isEqualTo(Outcome.REPEAT);
+    }
+
+    /** The other ledger needs the result of this ledger's debit, which settles only just before the decision. */
+    @Test
+    void readsThatDecideATransferArePublishedWithItsOutcome() {
+        var harness = new EngineHarness(Map.of());
+        harness.executeSlice(
+                List.of(createOpening(1, 100), createOpening(2, 0), createExchange(3, 60), createExchange(4, 60)));
+        harness.engine.collectPublication(false).clear();
+        var idRead = new ByteWriter().writeByte(1).writeSignedVarint(LegRead.PASSED);
+        var results = new ResultStream();
+        results.addReads(4, 1, idRead.getArray(), 0, idRead.getLength());
+        results.addOutcome(3, Outcome.COMMITTED, 0, 0);
+        var bytes = new ByteWriter();
+        results.drainTo(bytes);
+
+        harness.engine.applyResults(new ByteReader(bytes.toByteArray()));
+
+        assertThat(harness.engine.getUndecidedCount()).isZero();
+        harness.engine.collectPublication(false).drainTo(bytes.clear());
+        var published = new ReadSet();
+        ResultStream.decode(new ByteReader(bytes.toByteArray()), new ResultStream.Handler() {
+            @Override
+            public void onReads(long position, int ledger, byte[] reads, int offset, int length) {
+                published.addReads(new ByteReader().wrap(reads, offset, length));
+            }
+        });
+        assertThat(published.getFailedRank()).isEqualTo(Rank.FIRST_LEG);
     }
 
     @Test

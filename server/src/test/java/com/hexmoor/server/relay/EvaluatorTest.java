@@ -103,6 +103,39 @@ class EvaluatorTest {
     }
 
     @Test
+    void publishedOutcomeResolvesOnlyThePublishersLinks() {
+        sliceTransfers(2);
+        addLink(1, 0, 100, 60, true);
+        addLink(2, 0, 0, 60, false);
+        publish(first);
+        stream.addPassed(2, 1, 0);
+        publish(second);
+
+        stream.addOutcome(1, FAILED_ON_SECOND, 0, 0);
+        publish(new ChainSet());
+        assertThat(getOutcomes(1, 2)).containsOnly(Outcome.UNDECIDED);
+
+        stream.addOutcome(1, Outcome.COMMITTED, 0, 0);
+        publish(first);
+        assertThat(getOutcomes(1, 2)).containsExactly(Outcome.UNDECIDED, FAILED_ON_FIRST);
+    }
+
+    @Test
+    void publishedOutcomeMustEqualTheReadsWithEvaluationOff() {
+        evaluator = createEvaluator(false);
+        sliceTransfers(1);
+        stream.addPassed(1, 0, 0);
+        addLink(1, 1, 100, 1, true);
+        stream.addOutcome(1, FAILED_ON_SECOND, 0, 0);
+        publish(first);
+        assertThat(evaluator.sharedOutcomes.isEmpty()).isTrue();
+
+        stream.addOutcome(1, Outcome.COMMITTED, 0, 0);
+        publish(second);
+        assertThat(getOutcomes(1, 1)).containsExactly(Outcome.COMMITTED);
+    }
+
+    @Test
     void linksOfAnOperationThatProvesToBeARepeatHaveNoEffect() {
         sliceTransfers(2);
         addLink(1, 0, 100, 60, true);

@@ -11,6 +11,7 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
  */
 class AdoptedOutcomeTest {
     private static final String PROMISE = "the correct replica keeps its state";
+    private static final String REJECTION_PROMISE = "the restarted replica records the rejection";
     private static final long ACCOUNT = 4_000_000;
     private static final long BALANCE = 1000;
     private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
@@ -37,10 +39,14 @@ class AdoptedOutcomeTest {
             new Leg("EUR", ACCOUNT, -2 * BALANCE),
             new Leg("EUR", PAYEE, 2 * BALANCE));
 
-    private final DamageCluster cluster = new DamageCluster(Map.of());
-    private final SimulatedMachine diverged = cluster.replicas.getFirst();
-    private final SimulatedMachine correct = cluster.replicas.get(1);
-    private final SimulatedMachine lagging = cluster.replicas.getLast();
+    private DamageCluster cluster;
+    private SimulatedMachine diverged;
+    private SimulatedMachine correct;
+    private SimulatedMachine lagging;
+
+    AdoptedOutcomeTest() {
+        setCluster(new DamageCluster(Map.of()));
+    }
 
     @Test
     void outcomeFromAFetchedHistoryOutvotesNoCorrectReplica() {
@@ -67,22 +73,60 @@ class AdoptedOutcomeTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void outcomeThroughARelayOutvotesNoCorrectReplica() {
+        requireCorrectStateAfterPublication(FX_OVERDRAFT, Outcome.COMMITTED);
+    }
+
+    @Test
+    void outcomeThroughALeafOutvotesNoCorrectReplica() {
+        setCluster(new DamageCluster(new Topology(List.of("USD", "EUR"), 2, 1, 0, 2), Map.of()));
+        requireCorrectStateAfterPublication(FX_OVERDRAFT, Outcome.COMMITTED);
+    }
+
+    @Test
+    void outcomeThroughARelayWithoutEvaluationOutvotesNoCorrectReplica() {
+        setCluster(new DamageCluster(Map.of("relay_evaluation", "off")));
+        requireCorrectStateAfterPublication(FX_OVERDRAFT, Outcome.COMMITTED);
+    }
+
+    @Test
+    @ExpectedFailure(PROMISE)
+    void idConflictThroughARelayOutvotesNoCorrectReplica() {
+        requireCorrectStateAfterPublication(FX_OVERDRAFT, Outcome.ID_CONFLICT);
+    }
+
+    @Test
+    @ExpectedFailure(REJECTION_PROMISE)
+    void outcomeThroughAThirdLedgerReachesNoCorrectReplica() {
+        setCluster(new DamageCluster(new Topology(List.of("USD", "EUR", "GBP"), 3, 1, 0, 0), Map.of()));
+        requireCorrectStateAfterPublication(
+                Transfer.of(
+                        FX_OVERDRAFT.id(),
+                        new Leg("USD", ACCOUNT, -500),
+                        new Leg("USD", PAYEE, 500),
+                        new Leg("EUR", ACCOUNT, -2 * BALANCE),
+                        new Leg("EUR", PAYEE, 2 * BALANCE),
+                        new Leg("GBP", AccountUniverse.FUNDED_ACCOUNTS.getFirst(), -1),
+                        new Leg("GBP", PAYEE, 1)),
+                Outcome.COMMITTED);
+    }
+
+    /** The diverged replica publishes wrongOutcome while EUR is paused. */
+    private void requireCorrectStateAfterPublication(Transfer overdraft, int wrongOutcome) {
         openAccounts();
         List<SimulatedMachine> otherLedger = findOtherLedger();
         otherLedger.forEach(SimulatedMachine::pause);
-        submitOverdraft();
+        submitOverdraft(overdraft);
         correct.crash();
         cluster.runFor(5);
-        applyWrongOutcome();
+        applyWrongOutcome(wrongOutcome);
         cluster.runFor(5);
         // The correct replica takes the outcome from EUR.
         List.of(diverged, lagging).forEach(SimulatedMachine::pause);
         otherLedger.forEach(SimulatedMachine::resume);
         correct.start(NodeFactory::createNode);
         cluster.runFor(10);
-        assertThat(getBalance(correct)).isEqualTo(BALANCE);
+        assertThat(getBalance(correct)).as(REJECTION_PROMISE).isEqualTo(BALANCE);
         List.of(diverged, lagging).forEach(SimulatedMachine::resume);
         cluster.runFor(60);
         requireCorrectState();
@@ -97,10 +141,10 @@ class AdoptedOutcomeTest {
             lagging.crash();
         }
         otherLedger.forEach(SimulatedMachine::pause);
-        submitOverdraft();
+        submitOverdraft(FX_OVERDRAFT);
         cluster.replicas.stream().skip(1).filter(SimulatedMachine::isActive).forEach(SimulatedMachine::crash);
         relays.forEach(SimulatedMachine::crash);
-        applyWrongOutcome();
+        applyWrongOutcome(Outcome.COMMITTED);
         cluster.runFor(5);
         diverged.crash();
         otherLedger.forEach(SimulatedMachine::resume);
@@ -108,6 +152,13 @@ class AdoptedOutcomeTest {
         correct.start(NodeFactory::createNode);
         cluster.runFor(10);
         assertThat(getBalance(correct)).isEqualTo(BALANCE);
+    }
+
+    private void setCluster(DamageCluster newCluster) {
+        cluster = newCluster;
+        diverged = newCluster.replicas.getFirst();
+        correct = newCluster.replicas.get(1);
+        lagging = newCluster.replicas.getLast();
     }
 
     private void openAccounts() {
@@ -124,16 +175,16 @@ class AdoptedOutcomeTest {
         return cluster.context.findMachines(node -> node.ledgers().contains(1));
     }
 
-    private void submitOverdraft() {
+    private void submitOverdraft(Transfer overdraft) {
         Workload workload = cluster.started.workload;
-        workload.submitOperations(workload.getAdmin(), List.of(FX_OVERDRAFT));
+        workload.submitOperations(workload.getAdmin(), List.of(overdraft));
         cluster.runFor(2);
     }
 
-    private void applyWrongOutcome() {
+    private void applyWrongOutcome(int outcome) {
         LedgerEngine engine = getEngine(diverged);
         var results = new ResultStream();
-        results.addOutcome(engine.getOldestUndecided().position, Outcome.COMMITTED, 0, 0);
+        results.addOutcome(engine.getOldestUndecided().position, outcome, 0, 0);
         var message = new ByteWriter();
         results.drainTo(message);
         engine.applyResults(new ByteReader(message.toByteArray()));

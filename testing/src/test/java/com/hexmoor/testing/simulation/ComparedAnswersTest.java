@@ -12,6 +12,7 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.AccountTable;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ComparedAnswersTest {
     private static final String PROMISE = "a balance equals serial execution";
     private static final String OUTCOME_PROMISE = "an overdraft is rejected";
+    private static final String ATOMICITY_PROMISE = "a rejected transfer changes no balance";
     private static final long OVERDRAFT_ID = 9_000_001;
     private static final long PAYER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
     private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
@@ -141,6 +143,32 @@ class ComparedAnswersTest {
     @ExpectedFailure(OUTCOME_PROMISE)
     void disputedFxOutcomeWaitsForTheThirdReplica() {
         requireRejectionAfterDispute(FX_OVERDRAFT);
+    }
+
+    /** The diverged replica's relay also feeds the EUR replica of the zone whose relay is down. */
+    @Test
+    @ExpectedFailure(ATOMICITY_PROMISE)
+    void rejectedFxTransferChangesNoOtherLedgerWhileARelayIsDown() {
+        startThirdReplica();
+        cluster.context
+                .findMachines(node -> node.role() == Role.RELAY && node.zone() == 2)
+                .forEach(SimulatedMachine::crash);
+        cluster.runFor(5);
+        openAccount();
+        List<Long> expectedBalances = readEurPayeeBalances();
+        delayCorrectReplicas();
+        alterAccountTable();
+        Call call = submitOperation(FX_OVERDRAFT);
+        cluster.runFor(60);
+        assertThat(call.getLastResult().code()).as(OUTCOME_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+        assertThat(readEurPayeeBalances()).as(ATOMICITY_PROMISE).isEqualTo(expectedBalances);
+    }
+
+    private List<Long> readEurPayeeBalances() {
+        return cluster.context.findMachines(node -> node.ledgers().contains(1)).stream()
+                .map(DivergedReplicaTest::getAccountTable)
+                .map(table -> table.getBalance(table.find(PAYEE)))
+                .toList();
     }
 
     private void requireRejectionAfterDispute(Transfer overdraft) {

@@ -28,6 +28,10 @@ final class DamageCluster {
     }
 
     DamageCluster(int standbyNodeCount, Map<String, String> overrides) {
+        this(new Topology(List.of("USD", "EUR"), 2, 1, standbyNodeCount, 0), overrides);
+    }
+
+    DamageCluster(Topology topology, Map<String, String> overrides) {
         var settings = new HashMap<>(Map.of(
                 "checkpoint_interval_millis", "1000",
                 "history_segment_bytes", "4096",
@@ -36,8 +40,7 @@ final class DamageCluster {
                 "relay_window_positions", "256",
                 "snapshot_min_lag_bytes", "10000"));
         settings.putAll(overrides);
-        started = new StartedCluster(
-                new Topology(List.of("USD", "EUR"), 2, 1, standbyNodeCount, 0), settings, Link.MAX_MESSAGE_BYTES);
+        started = new StartedCluster(topology, settings, Link.MAX_MESSAGE_BYTES);
         context = started.context;
         replicas = context.findMachines(node -> node.ledgers().contains(0));
     }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.engine.plan;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.engine.state.OutcomeHash;
@@ -15,6 +16,8 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     /** The outcomes, reads and chains that are not yet published. */
     public final ResultStream results = new ResultStream();
 
+    private final int ledger;
+    private final ByteWriter ownReads = new ByteWriter();
     private final History history;
     private final Accounts accounts;
     private long decidedCount;
@@ -23,7 +26,8 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
 
     private int deferredCount;
 
-    public OutcomeRecorder(History history, Accounts accounts, OutcomeHash outcomeHash) {
+    public OutcomeRecorder(int ledger, History history, Accounts accounts, OutcomeHash outcomeHash) {
+        this.ledger = ledger;
         this.history = history;
         this.accounts = accounts;
         this.outcomeHash = outcomeHash;
@@ -35,6 +39,11 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
 
     @Override
     public void onDecided(Decision decision, int outcome) {
+        if (decision.getParticipantCount() > 0 && !decision.hasKnownOutcome()) {
+            // A relay decides from reads alone, and a publication otherwise omits those of a decided operation.
+            decision.writeOwnReads(ownReads.clear());
+            results.addReads(decision.position, ledger, ownReads.getArray(), 0, ownReads.getLength());
+        }
         // A repeat was recorded when its id check completed, and passed through the graph only to release its amounts.
         if (outcome != Outcome.REPEAT) {
             recordOutcome(decision.position, outcome);
