@@ -21,6 +21,7 @@ import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
+import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.ArrayList;
 import java.util.List;
@@ -184,6 +185,23 @@ class OldRetryTest {
                             gateway.getConfig().index(), replica.getConfig().index()));
             gateway.start(NodeFactory::createNode);
             scheduler.schedule(3 * SECOND, network::heal);
+        });
+    }
+
+    @Test
+    void laggingReplicaAdmitsNoArchivedRetry() {
+        SimulatedMachine lagging = cluster.getMachine("ledger-usd-0");
+        lagging.crash();
+        checkDebitAfterRetry(2000, 3 * SECOND, () -> {
+            archive.setFailureProbability(1);
+            lagging.start(NodeFactory::createNode);
+            // The replica stays behind, because each reply to its catch-up becomes a message without effect.
+            List<Integer> droppedTypes = List.of(MessageType.SLICE, MessageType.HISTORY, MessageType.SNAPSHOT_MANIFEST);
+            lagging.getRunningProcess().setMessageInterceptor(message -> {
+                if (droppedTypes.contains((int) message.getArray()[message.getOffset()])) {
+                    message.getArray()[message.getOffset()] = MessageType.CLOSE_SNAPSHOT;
+                }
+            });
         });
     }
 

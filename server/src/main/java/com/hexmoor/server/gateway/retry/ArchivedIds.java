@@ -45,6 +45,11 @@ final class ArchivedIds {
         return status.isArchiveStalled();
     }
 
+    /** Returns the position through which an original may be only in the archive. */
+    long getCoverPosition() {
+        return Math.max(status.coverPosition(), cover.position());
+    }
+
     boolean coversId(long domain, long high, long low) {
         return !isCoverKnown || cover.intervals().contains(domain, high, low);
     }

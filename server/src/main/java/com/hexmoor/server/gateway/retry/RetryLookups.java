@@ -104,6 +104,9 @@ public final class RetryLookups {
         boolean isSilent;
         boolean hasAnsweredLookup;
 
+        /** Whether the replica had not executed all records that its siblings may have only in the archive. */
+        boolean isBehindCover;
+
         /** Whether this replica or an earlier one was too busy for some of the lookups. */
         boolean wasRejected;
 
@@ -501,6 +504,14 @@ public final class RetryLookups {
     private void applyStatus(
             Request request, RetryLookup lookup, ByteReader message, List<RetryLookup> unconfirmed, long nowNanos) {
         int status = message.readByte();
+        if (status == RetryProtocol.EXECUTED_POSITION) {
+            long coverPosition = ledgers.get(request.ledger).archivedIds.getCoverPosition();
+            request.isBehindCover = message.readVarint() < coverPosition;
+            return;
+        }
+        if (status == RetryProtocol.ADMIT && request.isBehindCover) {
+            return;
+        }
         Original original = status == RetryProtocol.DUPLICATE
                 ? new Original(
                         Outcome.markDuplicate(message.readVarintAsInt()), message.readVarint(), message.readVarint())
