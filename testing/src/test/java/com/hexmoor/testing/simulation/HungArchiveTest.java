@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.commons.support.ReflectionSupport;
@@ -56,6 +60,67 @@ class HungArchiveTest {
     void queryLeavesAReplicaWhoseArchiveFails() {
         applyFault = () -> archive.setFailureProbability(1);
         requireArchivedPage();
+    }
+
+    @Test
+    void confirmationLeavesAReplicaWhoseArchiveHangs() {
+        List<LedgerOperation> originals = archiveUsdTransfers();
+        delayConfirmingReplica(originals.getFirst(), 60 * SECOND);
+
+        Call retry = submitRetry(originals.get(500));
+
+        assertThat(scheduler.runUntil(retry::isFinished, SECOND / 4))
+                .as("another sibling confirms the original")
+                .isTrue();
+        assertThat(retry.getLastResult().duplicate()).isTrue();
+    }
+
+    @Test
+    void hedgedConfirmationAwaitsTheOnlySiblingThatCanAnswer() {
+        List<LedgerOperation> originals = archiveUsdTransfers();
+        cluster.context
+                .findMachines(node -> node.ledgers().contains(0)
+                        && !List.of("ledger-usd-0", "ledger-usd-1").contains(node.id()))
+                .forEach(SimulatedMachine::crash);
+        scheduler.runFor(5 * SECOND);
+        delayConfirmingReplica(originals.getFirst(), SECOND);
+
+        Call retry = submitRetry(originals.get(500));
+
+        assertThat(scheduler.runUntil(retry::isFinished, SECOND * 9 / 10))
+                .as("an original is not returned while a sibling still searches")
+                .isFalse();
+        cluster.requireFinished(5 * SECOND);
+    }
+
+    /** Returns the transfers, oldest first. They have no leg on EUR, whose replicas would confirm them too. */
+    private List<LedgerOperation> archiveUsdTransfers() {
+        List<LedgerOperation> originals = Stream.<LedgerOperation>generate(() -> cluster.workload
+                        .getGenerator()
+                        .createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS))
+                .limit(2000)
+                .toList();
+        for (int start = 0; start < originals.size(); start += 100) {
+            cluster.workload.submitOperations(cluster.workload.getAdmin(), originals.subList(start, start + 100));
+            scheduler.runFor(SECOND / 4);
+        }
+        scheduler.runFor(15 * SECOND);
+        return originals;
+    }
+
+    /** A failed lookup makes the gateway prefer a sibling, so that ledger-usd-0 is the first to be asked for confirmations. */
+    private void delayConfirmingReplica(LedgerOperation original, long callNanos) {
+        applyFault = () -> archive.setFailureProbability(1);
+        submitRetry(original);
+        cluster.requireFinished(5 * SECOND);
+        applyFault = () -> archive.setCallNanos(callNanos);
+        scheduler.runFor(3 * SECOND);
+    }
+
+    private Call submitRetry(LedgerOperation original) {
+        return cluster.workload
+                .submitOperations(cluster.workload.getAdmin(), List.of(original))
+                .getFirst();
     }
 
     /** The reply must precede the client's timeout of 3 s. */

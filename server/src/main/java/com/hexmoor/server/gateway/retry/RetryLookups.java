@@ -48,6 +48,7 @@ public final class RetryLookups {
     private static final long STATUS_INTERVAL_NANOS = 20_000_000;
     private static final long SILENCE_TIMEOUT_NANOS = 100_000_000;
     private static final long HEDGE_DELAY_NANOS = 8_000_000;
+    private static final long CONFIRMATION_HEDGE_DELAY_NANOS = 100_000_000;
     private static final long PREFERENCE_NANOS = 10_000_000_000L;
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
@@ -100,7 +101,9 @@ public final class RetryLookups {
         final int ledger;
         long timeoutNanos;
         long hedgeNanos = Long.MAX_VALUE;
+        int successorIndex;
         boolean hasSuccessor;
+        boolean hasLastReply;
         boolean isSilent;
         boolean hasAnsweredLookup;
 
@@ -113,11 +116,29 @@ public final class RetryLookups {
         /** Whether a sibling has already found the original of each lookup. */
         boolean isConfirmation;
 
+        /** In a confirmation, the request that passed its lookups on to this one. */
+        @Nullable
+        Request predecessor;
+
         Request(int ledger, List<RetryLookup> lookups, List<Route> replicas, int replicaIndex) {
             this.ledger = ledger;
             this.lookups = lookups;
             this.replicas = replicas;
             this.replicaIndex = replicaIndex;
+            successorIndex = replicaIndex + 1;
+        }
+
+        /** Leaves the lookups, which have no route left, to a hedged predecessor. Returns false if none still searches. */
+        boolean tryDeferToPredecessor() {
+            for (Request earlier = predecessor; earlier != null; earlier = earlier.predecessor) {
+                if (!earlier.hasLastReply && !earlier.isSilent) {
+                    earlier.hasSuccessor = false;
+                    earlier.successorIndex = replicaIndex;
+                    earlier.wasRejected |= wasRejected;
+                    return true;
+                }
+            }
+            return false;
         }
 
         boolean awaitsLookup(RetryLookup lookup) {
@@ -242,6 +263,7 @@ public final class RetryLookups {
             return;
         }
         requests.remove(requestId);
+        request.hasLastReply = true;
         // A hedge says nothing about the first replica's files.
         if (!askNextReplica(request, nowNanos)
                 && !request.isConfirmation
@@ -416,7 +438,9 @@ public final class RetryLookups {
 
     private void sendRequest(Request request, long nowNanos) {
         if (request.replicaIndex == request.replicas.size()) {
-            awaitLateReplies(request, nowNanos);
+            if (!request.tryDeferToPredecessor()) {
+                awaitLateReplies(request, nowNanos);
+            }
             return;
         }
         out.clear()
@@ -428,11 +452,13 @@ public final class RetryLookups {
         Link link = findLink(request.replicas.get(request.replicaIndex), request.ledger);
         if (link != null) {
             request.timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
-            // During an outage fresh transfers wait for lookups, and one slow replica must not delay them.
-            request.hedgeNanos =
-                    request.replicaIndex == 0 && request.replicas.size() > 1 && isArchiveStalled(request.ledger)
-                            ? nowNanos + HEDGE_DELAY_NANOS
-                            : Long.MAX_VALUE;
+            if (request.replicaIndex == 0 && request.replicas.size() > 1 && isArchiveStalled(request.ledger)) {
+                // During an outage fresh transfers wait for lookups, and one slow replica must not delay them.
+                request.hedgeNanos = nowNanos + HEDGE_DELAY_NANOS;
+            } else if (request.isConfirmation) {
+                // A sibling has read the original, so a delay may be in this replica's own path to the archive.
+                request.hedgeNanos = nowNanos + CONFIRMATION_HEDGE_DELAY_NANOS;
+            }
             askedNodes.set(link.getPeer());
             MessageFragments.sendMessage(link, out);
         }
@@ -492,9 +518,10 @@ public final class RetryLookups {
                 : request.lookups.stream().filter(request::awaitsLookup).toList();
         request.hasSuccessor = true;
         if (!unanswered.isEmpty()) {
-            var next = new Request(request.ledger, unanswered, request.replicas, request.replicaIndex + 1);
+            var next = new Request(request.ledger, unanswered, request.replicas, request.successorIndex);
             next.wasRejected = request.wasRejected;
             next.isConfirmation = request.isConfirmation;
+            next.predecessor = request.isConfirmation ? request : null;
             sendRequest(next, nowNanos);
         }
         return !unanswered.isEmpty();
