@@ -133,6 +133,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [colliding-relay-chains](colliding-relay-chains.md) | Colliding account numbers stalled every relay |
 | [command-after-a-pause](command-after-a-pause.md) | A command after a pause appended chunks with a stale time |
 | [command-failures](command-failures.md) | Commands that failed wrongly, or hid a failure |
+| [confirmation-on-a-hung-replica](confirmation-on-a-hung-replica.md) | One replica's hung archive path delayed or refused every old retry |
 | [contradictions-in-the-manual](contradictions-in-the-manual.md) | Statements of the manual that contradicted each other |
 | [copy-confirmed-an-altered-segment](copy-confirmed-an-altered-segment.md) | A copy of a replica confirmed its altered segment in the archive |
 | [copy-of-a-diverged-replica](copy-of-a-diverged-replica.md) | Copies of a diverged replica outvoted the correct ones |
@@ -194,6 +195,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [journal-without-its-outcomes](journal-without-its-outcomes.md) | A journal without its last outcomes passed as intact |
 | [jumped-follower-clock](jumped-follower-clock.md) | The leader adopted a follower's clock jump |
 | [large-snapshot-files](large-snapshot-files.md) | An id run above 5 GB stopped its replica |
+| [lagging-replica-admitted-a-retry](lagging-replica-admitted-a-retry.md) | A lagging replica let an old retry be sequenced during an archive outage |
 | [largest-heap-set-the-credit](largest-heap-set-the-credit.md) | One replica's large heap let waiting work halt the other two |
 | [late-backup-warning](late-backup-warning.md) | A backup could be two minutes old without a warning |
 | [leader-without-archive](leader-without-archive.md) | A leader without an archive stopped the backup unnoticed |
