@@ -29,7 +29,7 @@ once its funds are decided. The hold ends 200 ms after the frame's arrival, when
 
 **Cost.** While probes are strict, a refusal and the connection's later operations can be 200 ms late, and a frame can be probed ten times.
 
-`LostLedgerBacklogTest.fullNodeTakesATransferFundedByOneInFlightJustAfterAStall` failed before.
+`LostLedgerBacklogTest.fullNodeTakesATransferFundedByOneInFlightJustAfterAStall` failed before. A [later debit](later-debit-refused-a-held-one.md) could still defeat the hold.
 
 ## Why it stays open
 

@@ -224,6 +224,12 @@ public final class LedgerEngine {
         return strictPredictor.predictWait(operation, nowNanos);
     }
 
+    /** Calls {@link WaitPredictor#releaseDebit} of both predictors. */
+    public void releaseDebit(long idHigh, long idLow, long account) {
+        predictor.releaseDebit(idHigh, idLow, account);
+        strictPredictor.releaseDebit(idHigh, idLow, account);
+    }
+
     /** Returns whether an operation stalled in the second before the last {@link #startWaitProbe}. */
     public boolean hasRecentStall() {
         return stalledAccounts.hasRecentStall();

@@ -11,10 +11,12 @@ import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.MessageType;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Asks the replicas whether the operations on a saturated ledger or account would wait, so that admission refuses only those.
@@ -34,6 +36,7 @@ final class WaitProbes {
 
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_REQUEST_COUNT = 16_384;
+    private static final int RELEASE_PROTOCOL_VERSION = 4;
 
     /** The answers for the items of one frame, by item index. */
     final class Probe {
@@ -100,6 +103,8 @@ final class WaitProbes {
 
     private record UnsentRequest(long id, BitSet items, ByteWriter message, List<Link> links) {}
 
+    private record AccountKey(int ledger, long account) {}
+
     private final NodeRuntime runtime;
     private final AdmissionControl admission;
     private final RelayViews relayViews;
@@ -139,6 +144,9 @@ final class WaitProbes {
         QueuedFrame first = connection.queuedFrames.getFirst();
         if (first.probe != null && first.probe.coversItem(first.nextItemIndex, nowNanos)) {
             return;
+        }
+        if (first.probe != null && first.probe.isHeld(first.nextItemIndex, nowNanos)) {
+            releaseCompetingDebits(connection, decoder);
         }
         first.probe = null;
         while (!requests.isEmpty() && nowNanos >= requests.firstEntry().getValue().probe.expiryNanos) {
@@ -182,13 +190,72 @@ final class WaitProbes {
         }
     }
 
+    /**
+     * Ends the reservations of the queued debits on the accounts whose funds the held next item of connection needs, and
+     * invalidates the probes of their frames. Those debits are admitted after that item, so they must not count against it.
+     */
+    private void releaseCompetingDebits(ClientConnection connection, RetryFilter.ItemDecoder decoder) {
+        Operation held = decoder.decodeItem(
+                createItemReader(connection.queuedFrames.getFirst()).readSection(), connection.getToken());
+        if (held == null || held.type != Operation.TRANSFER) {
+            return;
+        }
+        var accounts = new HashSet<AccountKey>();
+        forEachDebit(held, accounts::add);
+        for (int index = 0; index < held.conditionCount; index++) {
+            accounts.add(new AccountKey(held.conditionLedgers[index], held.conditionAccounts[index]));
+        }
+        var messagesByLedger = new TreeMap<Integer, ByteWriter>();
+        for (QueuedFrame frame : connection.queuedFrames) {
+            if (frame.probe == null) {
+                continue;
+            }
+            ByteReader items = createItemReader(frame);
+            for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
+                Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
+                if (operation == null || operation.type != Operation.TRANSFER) {
+                    continue;
+                }
+                forEachDebit(operation, key -> {
+                    if (accounts.contains(key)) {
+                        frame.probe = null;
+                        messagesByLedger
+                                .computeIfAbsent(
+                                        key.ledger,
+                                        ledger -> new ByteWriter()
+                                                .writeByte(MessageType.RELEASE_DEBITS)
+                                                .writeVarint(ledger))
+                                .writeLong(operation.idHigh)
+                                .writeLong(operation.idLow)
+                                .writeLong(key.account);
+                    }
+                });
+            }
+        }
+        messagesByLedger.forEach((ledger, message) -> findUsableLinks(ledger, RELEASE_PROTOCOL_VERSION)
+                .forEach(link -> MessageFragments.sendMessage(link, message)));
+    }
+
+    private static void forEachDebit(Operation transfer, Consumer<AccountKey> action) {
+        for (int leg = 0; leg < transfer.legCount; leg++) {
+            if (transfer.legAmounts[leg] < 0) {
+                action.accept(new AccountKey(transfer.legLedgers[leg], transfer.legAccounts[leg]));
+            }
+        }
+    }
+
+    /** Returns a reader of the items of frame from its next one. */
+    private static ByteReader createItemReader(QueuedFrame frame) {
+        return new ByteReader().wrap(frame.items.getArray(), frame.items.getOffset(), frame.items.getRemaining());
+    }
+
     /** Returns whether the requests were sent. */
     private boolean probeFrame(
             ClientConnection connection, QueuedFrame frame, RetryFilter.ItemDecoder decoder, long nowNanos) {
         var probe = new Probe(frame, nowNanos);
         frame.probe = probe;
         var requestsByLedger = new TreeMap<Integer, UnsentRequest>();
-        var items = new ByteReader().wrap(frame.items.getArray(), frame.items.getOffset(), frame.items.getRemaining());
+        ByteReader items = createItemReader(frame);
         for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
             int offset = items.getOffset();
             Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
@@ -221,13 +288,17 @@ final class WaitProbes {
                 .writeByte(MessageType.PROBE_WAITS)
                 .writeVarint(ledger)
                 .writeVarint(++lastRequestId);
+        return new UnsentRequest(
+                lastRequestId, new BitSet(), message, findUsableLinks(ledger, HeapCredit.PROTOCOL_VERSION));
+    }
+
+    private List<Link> findUsableLinks(int ledger, int minProtocolVersion) {
         // A new link has its protocol version only after the peer's greeting.
-        List<Link> usableLinks = relayViews.findLiveNodes(ledger).stream()
+        return relayViews.findLiveNodes(ledger).stream()
                 .map(links::getLink)
                 .filter(link -> link.isOpen()
                         && link.getQueuedBytes() <= MAX_QUEUED_BYTES
-                        && runtime.getProtocolVersion(link) >= HeapCredit.PROTOCOL_VERSION)
+                        && runtime.getProtocolVersion(link) >= minProtocolVersion)
                 .toList();
-        return new UnsentRequest(lastRequestId, new BitSet(), message, usableLinks);
     }
 }

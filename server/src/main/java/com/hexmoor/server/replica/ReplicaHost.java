@@ -271,6 +271,7 @@ final class ReplicaHost {
                         current.input.onProbeWaits(link, message, nowNanos);
                     }
                 }
+                case MessageType.RELEASE_DEBITS -> current.input.onReleaseDebits(message);
                 case MessageType.FIND_ORIGINALS ->
                     current.retryServer.onFindOriginals(link, runtime.getProtocolVersion(link), message, nowNanos);
                 case MessageType.FETCH_ID_INTERVALS -> current.retryServer.onFetchIntervals(link);

@@ -57,6 +57,12 @@ public final class MessageType {
      */
     public static final int WAITS = 56;
 
+    /**
+     * Gateway to ledger node, from protocol version 4: varint ledger, then the longs idHigh, idLow and account of each probed debit
+     * that will not be admitted without another probe.
+     */
+    public static final int RELEASE_DEBITS = 57;
+
     /** Gateway to gateway: the varint number of a principal that has just made a call. */
     public static final int ACTIVE_PRINCIPAL = 58;
 

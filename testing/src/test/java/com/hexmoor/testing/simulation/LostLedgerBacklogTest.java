@@ -23,7 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * While EUR has no running copy, whatever waits for it does not stop USD and GBP. Each of their nodes has 8 MiB for undecided
@@ -121,6 +124,32 @@ class LostLedgerBacklogTest {
     @Test
     void fullNodeTakesATransferFundedByOneInFlightLaterInAStall() {
         checkTransferFundedInFlight(3 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void laterDebitDoesNotReserveTheFundsOfAHeldOne(int itemsPerFrame) {
+        long idle = fillBudget(700 * MILLISECOND);
+        SimulatedClient.Call funding = submitOperations(1, _ -> Transfer.of(createId(), "USD", MAKER, idle, 100))
+                .getFirst();
+        assertThat(scheduler.runUntil(funding::isFinished, 100 * MILLISECOND)).isTrue();
+        var codes = new ArrayList<ResultCode>();
+        List<Connection.Item> items = Stream.of(
+                        Transfer.of(createId(), "USD", MAKER, idle, 50),
+                        Transfer.of(createId(), "USD", idle, MAKER, 150),
+                        Transfer.of(createId(), "USD", MAKER, idle, 100),
+                        Transfer.of(createId(), "USD", idle, MAKER, 100))
+                .map(transfer -> new Connection.Item(transfer, result -> codes.add(result.code())))
+                .toList();
+        int gatewayIndex = cluster.getMachine("gateway-0").getConfig().index();
+        var connection = new FrameConnection(cluster.context, gatewayIndex, ClusterGenerator.ADMIN_TOKEN);
+
+        for (int start = 0; start < items.size(); start += itemsPerFrame) {
+            connection.submitItems(items.subList(start, start + itemsPerFrame), 10_000);
+        }
+        scheduler.runFor(SECOND);
+
+        assertThat(codes).as(INDEPENDENCE_PROMISE).hasSize(items.size()).containsOnly(ResultCode.COMMITTED);
     }
 
     @Test

@@ -207,6 +207,13 @@ public final class InputRunner {
         link.send(reply.writeBoolean(needsStrictProbes(nowNanos)));
     }
 
+    /** Handles a RELEASE_DEBITS message, after its ledger. */
+    public void onReleaseDebits(ByteReader message) {
+        while (message.hasRemaining()) {
+            engine.releaseDebit(message.readLong(), message.readLong(), message.readLong());
+        }
+    }
+
     /** While the backlog still grows, the limits are lower, so that it stops before the probes become strict for the whole stall. */
     private boolean needsStrictProbes(long nowNanos) {
         // The engine samples ages, so it notices the first stall later.
