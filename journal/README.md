@@ -198,6 +198,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [lagging-replica-admitted-a-retry](lagging-replica-admitted-a-retry.md) | A lagging replica let an old retry be sequenced during an archive outage |
 | [largest-heap-set-the-credit](largest-heap-set-the-credit.md) | One replica's large heap let waiting work halt the other two |
 | [late-backup-warning](late-backup-warning.md) | A backup could be two minutes old without a warning |
+| [later-debit-refused-a-held-one](later-debit-refused-a-held-one.md) | A later debit reserved the funds of a held one |
 | [leader-without-archive](leader-without-archive.md) | A leader without an archive stopped the backup unnoticed |
 | [ledger-added-to-a-full-node](ledger-added-to-a-full-node.md) | `ledger add` accepted a node whose accounts filled its heap |
 | [log-page-heap](log-page-heap.md) | Log pages exhausted a gateway's heap |
