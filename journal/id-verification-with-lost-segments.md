@@ -15,6 +15,14 @@ The first fix missed a segment that is present but damaged. All of its records a
 
 **Tests.** In `IdVerificationTest`, `verificationEndsAlthoughArchivedSegmentsAreLost`, `verificationEndsAlthoughArchivedSegmentsAreDamaged`, `verificationEndsWithEverySecondSegmentLost` and `verificationSkipsNoRecordOfAnUnavailableArchive`.
 
+## Another ledger's segment
+
+A model's independent test of the archive put EUR's segment at USD's key. No replica was ready 180 s after the upgrade: reads rejected the object, but the test for a loss
+checked only its checksums. It now also compares the object with its confirmed receipt, and opens it as a read does, which compares it with the catalog. That costs one more read of
+an object that has stopped the verification. The finder's script now passes.
+
+**Test.** `IdVerificationTest.verificationEndsAlthoughAnArchivedSegmentIsAnotherLedgers`.
+
 ## Why it stays open
 
 The misplaced page is the expected failure `Version2IdsTest.foreignPageThatDiffersOnlyInALostRecordMakesNoRepeatFresh`. A replica cannot detect it: the page has no file id, its entry count and positions are right,

@@ -81,6 +81,22 @@ class IdVerificationTest {
         assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
     }
 
+    /** Without receipts only the catalog contradicts the object, and without the adjacent segment only its receipt does. */
+    @ParameterizedTest
+    @ValueSource(strings = {".*\\.segment\\.(receipt|confirmation)", "ledgers/USD/.*1\\.segment"})
+    void verificationEndsAlthoughAnArchivedSegmentIsAnotherLedgers(String lostKeyPattern) {
+        String key = "ledgers/USD/history/00000000/0000000000000000.segment";
+        objects.putAll(removedSegments);
+        objects.put(key, removedSegments.get(key.replace("USD", "EUR")));
+        assertThat(objects.keySet().removeIf(name -> name.matches(lostKeyPattern)))
+                .isTrue();
+        context.getScheduler().runFor(60 * SECOND);
+        assertThat(listVerificationProblems()).isNotEmpty();
+
+        context.getScheduler().runFor(90 * SECOND);
+        assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void verificationSkipsNoRecordOfAnUnavailableArchive(boolean isUnmounted) {

@@ -198,15 +198,18 @@ final class SegmentStore {
         String key = archive.getSegmentKey(number);
         boolean isLost = !isCopyPending.test(key)
                 && !objects.isInherited(key)
-                && objects.verifyPermanentCopy(() -> objects.getSize(key) == Archive.ABSENT || isDamaged(objects, key));
+                && objects.verifyPermanentCopy(
+                        () -> objects.getSize(key) == Archive.ABSENT || isDamaged(objects, key, number));
         return isLost ? readRange.apply(number).lastPosition() : 0;
     }
 
-    /** Reads the whole object, and again if the response is damaged. */
-    private static boolean isDamaged(Archive objects, String key) {
+    /** Reads the whole object, and again if the response is damaged. An object that contradicts its receipt or the catalog counts as damaged. */
+    private boolean isDamaged(Archive objects, String key, long number) {
         try {
             return ChecksummedObjects.retryIfDamaged(() -> {
                 ArchivedHistory.verifySegment(objects, key);
+                ArchivedHistory.verifySegmentIdentity(objects, key);
+                openVerifiedFile(number).close();
                 return false;
             });
         } catch (CorruptDataException damage) {
