@@ -143,6 +143,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [damaged-common-checkpoint](damaged-common-checkpoint.md) | One damaged common checkpoint ended the reads of its range |
 | [damaged-history-listing](damaged-history-listing.md) | One damaged listing of a ledger's history blocked `restore` |
 | [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
+| [damaged-id-partition-in-a-restore](damaged-id-partition-in-a-restore.md) | A damaged id partition failed `restore`, although the history was intact |
 | [damaged-listings-of-other-stores](damaged-listings-of-other-stores.md) | One damaged listing ended a copy, or hid a cluster from `restore` |
 | [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |
 | [deleted-directory-marker](deleted-directory-marker.md) | A replica that repaired an emptied data directory could not restart |

@@ -153,7 +153,10 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "the archive " + source.url() + " no longer holds cluster " + source.clusterId());
         }
-        lostKeys.addAll(ClusterBackup.copyUnlistedObjects(source, old, target));
+        // A rebuild needs the partition's summaries in target, also unlisted ones.
+        List<String> missingKeys = ClusterBackup.copyUnlistedObjects(source, old, target);
+        lostKeys.removeIf(key -> ClusterBackup.rebuildIdPartition(key, source, old, target));
+        lostKeys.addAll(missingKeys);
         if (!lostKeys.isEmpty()) {
             String loss = "the objects "
                     + lostKeys.stream().limit(MAX_PRINTED_KEY_COUNT).toList()

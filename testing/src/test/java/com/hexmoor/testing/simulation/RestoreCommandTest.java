@@ -104,13 +104,42 @@ class RestoreCommandTest {
         byte[] original = Files.readAllBytes(getOldPath(key));
         byte[] damaged = original.clone();
         damaged[40] ^= 1;
+        // With an intact first segment, the first partition would be rebuilt.
+        Path segment = getOldPath(listSegmentKeys().getFirst());
+        byte[] originalSegment = Files.readAllBytes(segment);
+        flipBit(segment);
         Files.write(getOldPath(key), damaged);
 
         assertThat(runRestore(1, "old", "first")).contains(key).doesNotContain("no longer needs");
 
+        Files.write(segment, originalSegment);
         Files.write(getOldPath(key), original);
         assertThat(runCommand(0, "first", List.of("--resume"))).contains("no longer needs");
         assertThat(getNewPath("first", key)).hasBinaryContent(original);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostIdPartitionsAreRebuiltFromTheHistory(boolean isMissing) throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        List<String> keys = listKeys("ledgers/USD/ids/.*\\.partition").subList(0, 10);
+        for (String key : keys) {
+            if (isMissing) {
+                Files.delete(getOldPath(key));
+            } else {
+                flipBit(getOldPath(key));
+            }
+        }
+
+        assertThat(runCommand(0, "first", List.of("--resume"))).contains("no longer needs");
+
+        keys.forEach(key -> assertThat(getNewPath("first", key)).hasBinaryContent(OBJECTS.get(key)));
+    }
+
+    private static void flipBit(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        content[40] ^= 1;
+        Files.write(file, content);
     }
 
     @Test
@@ -121,6 +150,7 @@ class RestoreCommandTest {
                 .findFirst()
                 .orElseThrow();
         Files.delete(getOldPath(key));
+        flipBit(getOldPath(listSegmentKeys().getFirst()));
 
         assertThat(runCommand(1, "first", List.of("--resume"))).contains(key);
         assertThat(runCommand(0, "first", List.of("--resume", "--accept-data-loss")))

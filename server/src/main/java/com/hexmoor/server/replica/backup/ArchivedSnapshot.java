@@ -95,13 +95,16 @@ record ArchivedSnapshot(Archive archive, String directory) {
     /** Returns the key of a lost id file that this snapshot omits, or null. Throws CorruptDataException if it is damaged. */
     @Nullable
     String findLostIdFile(SnapshotManifest manifest, String ledgerCode) {
+        return createIdCheck(manifest, ledgerCode).findLostKey();
+    }
+
+    ArchivedIdCheck createIdCheck(SnapshotManifest manifest, String ledgerCode) {
         byte[] idManifest = SnapshotVerifier.readIdManifest(directory, getOwner(), manifest, this::openFile);
         return new ArchivedIdCheck(
-                        archive,
-                        ledgerCode,
-                        idManifest,
-                        name -> archive.readAll(getKey(new FileEntry(ReplicaPart.IDS, name, 0, false))))
-                .findLostKey();
+                archive,
+                ledgerCode,
+                idManifest,
+                name -> archive.readAll(getKey(new FileEntry(ReplicaPart.IDS, name, 0, false))));
     }
 
     /** openObject takes the key of an id file that this snapshot omits. */

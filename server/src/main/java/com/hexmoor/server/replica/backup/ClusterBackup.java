@@ -7,6 +7,7 @@ import com.hexmoor.server.sequencer.RestoredState;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
+import com.hexmoor.server.storage.ids.ArchivedIdCheck;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -192,13 +193,26 @@ public final class ClusterBackup {
         List<String> lostIdKeys = listLostIdFiles(target, source);
         // A ledger names its next lost file only once it has the previous one.
         while (triedKeys.addAll(lostIdKeys)) {
-            lostIdKeys.forEach(key -> RestoreSource.copyIfMissing(key, old, target));
+            lostIdKeys.stream()
+                    .filter(key -> !RestoreSource.copyIfMissing(key, old, target))
+                    .forEach(key -> rebuildIdPartition(key, source, old, target));
             lostIdKeys = listLostIdFiles(target, source);
         }
         Stream<String> lostSegmentKeys = source.ledgers().stream()
                 .flatMap(ledger -> source.listMissingSegments(target, ledger).stream())
                 .filter(key -> !RestoreSource.copyIfMissing(key, old, target));
         return Stream.concat(lostIdKeys.stream(), lostSegmentKeys).toList();
+    }
+
+    /** Returns whether key is an id partition that it has built from the history in old, and written to target. */
+    public static boolean rebuildIdPartition(String key, RestoreSource source, Archive old, Archive target) {
+        String code = key.split("/", 3)[1];
+        int ledger = source.ledgers().stream()
+                .map(RestoreSource.LedgerExtent::code)
+                .toList()
+                .indexOf(code);
+        return ArchivedIdCheck.isIdFile(key)
+                && new LedgerBackup(old, ledger, code).rebuildIdPartition(key, target, source.clusterId());
     }
 
     /** Returns the key of an inherited id file that the restored cluster's own archive lacks, for each ledger that lacks any. */

@@ -3,14 +3,20 @@ package com.hexmoor.server.replica.backup;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.ids.ArchivedIdCheck;
+import com.hexmoor.server.storage.ids.IdKey;
+import com.hexmoor.server.storage.ids.IdPartitionBuilder;
+import com.hexmoor.server.storage.ids.Version2Hash;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -146,6 +152,59 @@ final class LedgerBackup {
             }
         }
         return null;
+    }
+
+    /**
+     * Builds the id partition at key from the history, and writes it to target, which has this ledger's image. Returns false if
+     * key is no partition of that image, or if the history does not yield the hash in its name.
+     */
+    boolean rebuildIdPartition(String key, Archive target, UUID sourceId) {
+        ArchivedSnapshot snapshot = new RestoreImage(target, ledgerCode).getSnapshot();
+        SnapshotManifest manifest = snapshot.readManifest();
+        try {
+            IdPartitionBuilder builder = manifest == null
+                    ? null
+                    : snapshot.createIdCheck(manifest, ledgerCode)
+                            .createPartitionBuilder(key, new Version2Hash(sourceId.getLeastSignificantBits()));
+            if (builder == null) {
+                return false;
+            }
+            addClaims(builder);
+            ByteWriter content = builder.buildContent();
+            if (content == null) {
+                return false;
+            }
+            target.replace(key, ArchiveContent.of(content.getArray(), 0, content.getLength()));
+            return ArchivedIdCheck.matchesName(target, key);
+        } catch (LostHistoryException loss) {
+            return false;
+        } catch (CorruptDataException | ArchiveException unusable) {
+            ArchiveException.rethrowIfUnavailable(unusable);
+            return false;
+        }
+    }
+
+    private void addClaims(IdPartitionBuilder builder) {
+        ArchivedHistory reader = createReader();
+        var records = new ByteWriter();
+        var record = new HistoryRecord();
+        var operation = new Operation();
+        IdKey key = null;
+        for (long afterPosition = builder.getFirstPosition() - 1; afterPosition < builder.getLastPosition(); ) {
+            afterPosition =
+                    readRecords(reader, afterPosition, builder.getLastPosition(), SCAN_PIECE_BYTES, records.clear());
+            for (int offset = 0; offset < records.getLength(); ) {
+                offset = record.parse(records.getArray(), offset);
+                key = record.isMark() ? key : ArchivedOriginals.decodeKey(record, operation);
+                // An operation whose id is in use only on another ledger claims it on this one.
+                boolean isClaim = record.isMark()
+                        ? record.isIdResult() && record.getIdResult().isEmpty()
+                        : Outcome.isFirstUse(record.outcome);
+                if (isClaim && key != null) {
+                    builder.addClaim(key, record.position);
+                }
+            }
+        }
     }
 
     /** The last mark is the start of the new log, in place of the old log's. */

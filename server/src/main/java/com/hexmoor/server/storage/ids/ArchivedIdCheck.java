@@ -7,6 +7,7 @@ import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that an archive has the sealed id files which a snapshot omits. It reads summaries, and lists partitions. */
@@ -43,10 +44,41 @@ public final class ArchivedIdCheck {
     /** Returns the key of a missing file or a damaged summary, or null. It blocks, and throws ArchiveException. */
     public @Nullable String findLostKey() {
         return manifest.openSummaryNames.reversed().stream()
-                .map(name -> checkChildren(IdSummary.decode(readSnapshotFile.apply(name), name)))
+                .map(name -> checkChildren(readSnapshotSummary(name)))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns null unless a summary lists a partition at key. It blocks, and throws ArchiveException or CorruptDataException. */
+    public @Nullable IdPartitionBuilder createPartitionBuilder(String key, Version2Hash version2Hash) {
+        var name = new SealedName(getFileName(key));
+        return manifest.openSummaryNames.stream()
+                .flatMap(summaryName -> findLayouts(readSnapshotSummary(summaryName), name))
+                .findFirst()
+                .map(layout -> new IdPartitionBuilder(
+                        name, layout, layout.isKeyed ? manifest.hasher::hashLongs : version2Hash::hashKey))
+                .orElse(null);
+    }
+
+    private Stream<IdLayout> findLayouts(IdSummary summary, SealedName partition) {
+        return summary.children().stream()
+                .filter(child -> child.name().getFirstPosition() <= partition.getFirstPosition()
+                        && partition.getLastPosition() <= child.name().getLastPosition())
+                .flatMap(child -> child.name().isPartition()
+                        ? Stream.ofNullable(child.name().equals(partition) ? child.layout() : null)
+                        : findLayouts(readSummary(child.name()), partition));
+    }
+
+    private IdSummary readSummary(SealedName name) {
+        return manifest.progress.isArchived(name)
+                ? ChecksummedObjects.retryIfDamaged(
+                        () -> IdSummary.decode(archive.readAll(IdArchive.getKey(ledgerCode, name)), name.text()))
+                : readSnapshotSummary(name.text());
+    }
+
+    private IdSummary readSnapshotSummary(String name) {
+        return IdSummary.decode(readSnapshotFile.apply(name), name);
     }
 
     private @Nullable String checkChildren(IdSummary summary) {
@@ -59,9 +91,7 @@ public final class ArchivedIdCheck {
 
     private @Nullable String checkFile(SealedName name) {
         if (!manifest.progress.isArchived(name)) {
-            return name.isPartition()
-                    ? null
-                    : checkChildren(IdSummary.decode(readSnapshotFile.apply(name.text()), name.text()));
+            return name.isPartition() ? null : checkChildren(readSummary(name));
         }
         String key = IdArchive.getKey(ledgerCode, name);
         String directory = key.substring(0, key.lastIndexOf('/') + 1);
@@ -74,10 +104,7 @@ public final class ArchivedIdCheck {
             return listedNames.contains(name.text()) || archive.getSize(key) != Archive.ABSENT ? null : key;
         }
         try {
-            return archive.getSize(key) == Archive.ABSENT
-                    ? key
-                    : checkChildren(ChecksummedObjects.retryIfDamaged(
-                            () -> IdSummary.decode(archive.readAll(key), name.text())));
+            return archive.getSize(key) == Archive.ABSENT ? key : checkChildren(readSummary(name));
         } catch (CorruptDataException damage) {
             return key;
         }
