@@ -256,6 +256,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restore-ends-during-a-store-change](restore-ends-during-a-store-change.md) | A new store recorded a restore's copy as complete without its objects |
 | [restore-ends-early-without-consent](restore-ends-early-without-consent.md) | `restore` ended at an earlier position without consent |
 | [restore-of-a-misplaced-object](restore-of-a-misplaced-object.md) | `restore` executed another ledger's segment |
+| [restore-of-unverified-id-runs](restore-of-unverified-id-runs.md) | A cluster restored from a snapshot of format version 2 needs its old history to become ready |
 | [restore-source-in-a-new-store](restore-source-in-a-new-store.md) | A restored cluster forgot its old archive in a new store |
 | [restore-to-small-heaps](restore-to-small-heaps.md) | `restore` accepted heaps that were too small |
 | [restored-cluster-without-backup](restored-cluster-without-backup.md) | A restored cluster had no backup |
