@@ -10,7 +10,10 @@
 
 That alone began a new cluster's first leases up to 200 ms after it was ready, which `TokenLeaseTest` showed. A sequencer therefore answers the last check again once it can confirm it.
 
-**Limits.** The token can still read status and metrics, without state hashes. It is the only token that the new log knows, and the operator needs the status.
+A model's test of that fix found a gap: without an archive, one ledger node on an empty disk agreed with the new log, and the token read balances again.
+A new log now needs reports from two zones, as the admission of operations already did. The first attempt tested for position 0, but the ledgers' creations take positions. The second covered only leases, so fresh reads of the new log still answered.
+
+**Limits.** The token can still read status and metrics, without state hashes, and create tokens in the new log, which can do no more. It is the only token that the new log knows, and the operator needs the status.
 
 **Cost.** Reads with `min_position` end with the lease for every token while the log is known to have lost operations.
 

@@ -91,14 +91,18 @@ final class RollbackCheck {
                 .filter(index -> index != runtime.getSelf().index())
                 .toList();
         // A log with just the ledgers' creations is not the disk that the operator has vouched for.
-        boolean isOverridden = log.getLastPosition()
-                        > Math.max(
-                                restoredPosition, runtime.getCluster().ledgers().size())
+        boolean isOverridden = !isLogNew()
                 && runtime.getCluster()
                         .settings()
                         .getTrustedSequencers()
                         .contains(runtime.getSelf().id());
         overrideNanos = isOverridden ? runtime.getNanoTime() + OVERRIDE_TIMEOUT_NANOS : Long.MAX_VALUE;
+    }
+
+    /** Returns whether the log has no operation after the ledgers' creations or the restored position. */
+    boolean isLogNew() {
+        return log.getLastPosition()
+                <= Math.max(restoredPosition, runtime.getCluster().ledgers().size());
     }
 
     /** Must precede a new leader's first entry. */

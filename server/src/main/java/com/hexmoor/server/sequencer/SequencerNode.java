@@ -179,7 +179,7 @@ public final class SequencerNode implements Node {
                 Math.min(deadlineNanos, raft.sendOutput(nowNanos, proposer != null && proposer.getPendingBytes() > 0));
         deadlineNanos = Math.min(deadlineNanos, batchFeed.sendOutput(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, assembler.doWork(nowNanos));
-        gateways.sendOutput(nowNanos, !mayLogBeLost());
+        gateways.sendOutput(nowNanos, !mayLogBeLost() && !isNewLogUnconfirmed());
         slices.startScans();
         answerLogEndRequests();
         // The successor may need this node's vote, so it stays until that election has ended.
@@ -258,6 +258,11 @@ public final class SequencerNode implements Node {
         return raft.hasCommittedInTerm() && retention.hasInformativeReport() && !mayLogBeLost();
     }
 
+    /** One ledger node on an empty disk agrees with a new log, so that needs two zones. */
+    private boolean isNewLogUnconfirmed() {
+        return rollbackCheck.isLogNew() && !retention.hasReportsFromTwoZones();
+    }
+
     private boolean mayLogBeLost() {
         return isLogBehindReplica() || (proposer != null && rollbackCheck.mayLogBeLost());
     }
@@ -270,6 +275,7 @@ public final class SequencerNode implements Node {
         return !raft.hasRecentRoundTrip()
                 || rollbackCheck.mayLackRevocation(committedState)
                 || !retention.hasInformativeReport()
+                || isNewLogUnconfirmed()
                 || Math.max(retention.getHighestReportedPosition(), rollbackCheck.getArchivedPosition())
                         > log.getLastPosition();
     }

@@ -15,13 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** All sequencers return on empty disks, and their new log has the token of admin_token_hash again. */
 class EmptySequencersTest {
     @ParameterizedTest
-    @ValueSource(strings = {"file:/archive", ""})
-    void revokedFirstTokenReadsNoBalance(String archiveUrl) {
+    @CsvSource({"file:/archive, false", "'', false", "'', true"})
+    void revokedFirstTokenReadsNoBalance(String archiveUrl, boolean isEmptyReplicaFirst) {
         var cluster = new StartedCluster(Map.of("archive_url", archiveUrl));
         Scheduler scheduler = cluster.context.getScheduler();
         var replies = new ArrayList<Reply>();
@@ -31,8 +31,15 @@ class EmptySequencersTest {
             scheduler.runFor(15 * SECOND);
         }
         assertThat(replies).hasSize(2).noneMatch(Reply.Failure.class::isInstance);
-        List<SimulatedMachine> restarted =
-                cluster.context.findMachines(node -> node.role() == Role.SEQUENCER || node.role() == Role.GATEWAY);
+        var restarted = new ArrayList<>(
+                cluster.context.findMachines(node -> node.role() == Role.SEQUENCER || node.role() == Role.GATEWAY));
+        if (isEmptyReplicaFirst) {
+            List<SimulatedMachine> replicaHosts =
+                    cluster.context.findMachines(node -> node.role().hostsReplicas());
+            replicaHosts.stream().skip(1).forEach(SimulatedMachine::crash);
+            restarted.add(replicaHosts.getFirst());
+            restarted.addAll(cluster.context.findMachines(node -> node.role() == Role.RELAY));
+        }
         for (SimulatedMachine machine : restarted) {
             machine.crash();
             machine.setDisk(new SimulatedDisk(scheduler.getRandom()));
