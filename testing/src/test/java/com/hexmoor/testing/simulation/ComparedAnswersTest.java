@@ -2,6 +2,7 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -160,8 +161,11 @@ class ComparedAnswersTest {
         alterAccountTable();
         Call call = submitOperation(FX_OVERDRAFT);
         cluster.runFor(60);
-        assertThat(call.getLastResult().code()).as(OUTCOME_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
-        assertThat(readEurPayeeBalances()).as(ATOMICITY_PROMISE).isEqualTo(expectedBalances);
+        // The timing decides whether the client gets the wrong outcome too.
+        assertSoftly(softly -> {
+            softly.assertThat(call.getLastResult().code()).as(OUTCOME_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+            softly.assertThat(readEurPayeeBalances()).as(ATOMICITY_PROMISE).isEqualTo(expectedBalances);
+        });
     }
 
     private List<Long> readEurPayeeBalances() {
