@@ -29,6 +29,7 @@ public final class CapacityWarnings {
     record LedgerFigures(
             String code,
             long archiveLagNanos,
+            long confirmationWaitNanos,
             int unarchivedIdFileCount,
             long damagedObjectCount,
             long checkDelayNanos,
@@ -62,6 +63,12 @@ public final class CapacityWarnings {
                 && (ledger.archiveLagNanos > MAX_ARCHIVE_LAG_NANOS
                         || ledger.unarchivedIdFileCount > MAX_UNARCHIVED_ID_FILES);
         addWarning(warnings, "the archive lags, so the backup ages and the disk grows", ledgers, lags);
+        Predicate<LedgerFigures> awaitsConfirmation = ledger -> ledger.confirmationWaitNanos > MAX_ARCHIVE_LAG_NANOS;
+        addWarning(
+                warnings,
+                "uploaded segments wait for a second replica's confirmation, so the disk grows; records copied from a sibling may need all three replicas to run and agree",
+                ledgers,
+                awaitsConfirmation);
         addWarning(
                 warnings,
                 "the archive has had missing or damaged objects",
@@ -78,11 +85,9 @@ public final class CapacityWarnings {
                 ledgers,
                 ledger -> ledger.checkDelayNanos > MAX_CHECK_DELAY_NANOS);
         if (diskDaysLeft < MIN_DISK_DAYS && (!hasArchive || ledgers.stream().anyMatch(lags))) {
-            warnings.add(String.format(
-                    Locale.ROOT,
-                    "its disk will be full in %.1f days unless %s",
-                    diskDaysLeft,
-                    hasArchive ? "the archive catches up" : "archive_url is set"));
+            warnings.add(formatDiskWarning(diskDaysLeft, hasArchive ? "the archive catches up" : "archive_url is set"));
+        } else if (diskDaysLeft < MIN_DISK_DAYS && ledgers.stream().anyMatch(awaitsConfirmation)) {
+            warnings.add(formatDiskWarning(diskDaysLeft, "a second replica confirms its segments"));
         }
         if (accountHeapRatio > MAX_ACCOUNT_HEAP_RATIO) {
             warnings.add("accounts take " + Math.round(100 * accountHeapRatio)
@@ -97,6 +102,10 @@ public final class CapacityWarnings {
                 .flatMap(warning -> ACCOUNT_HEAP_WARNING.matcher(warning).results())
                 .mapToLong(match -> Long.parseLong(match.group(1)))
                 .reduce(0, Math::max);
+    }
+
+    private static String formatDiskWarning(double diskDaysLeft, String remedy) {
+        return String.format(Locale.ROOT, "its disk will be full in %.1f days unless %s", diskDaysLeft, remedy);
     }
 
     private static void addWarning(

@@ -399,6 +399,7 @@ final class ReplicaHost {
         return new CapacityWarnings.LedgerFigures(
                 code,
                 replica.maintenance.getArchiveLagNanos(),
+                replica.maintenance.getConfirmationWaitNanos(),
                 ids.unarchivedFileCount(),
                 replica.maintenance.getDamagedObjectCount()
                         + ids.damagedCount()

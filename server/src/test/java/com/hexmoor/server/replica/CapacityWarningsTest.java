@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CapacityWarningsTest {
-    private static final LedgerFigures HEALTHY = new LedgerFigures("EUR", 50 * SECOND, 2, 0, SECOND, 0, 0);
+    private static final LedgerFigures HEALTHY = new LedgerFigures("EUR", 50 * SECOND, 0, 2, 0, SECOND, 0, 0);
 
     private final CapacityWarnings warnings = new CapacityWarnings(true);
 
@@ -19,10 +19,20 @@ class CapacityWarningsTest {
                 .isEmpty();
         assertThat(new CapacityWarnings(false).listWarnings(List.of(HEALTHY), 2, 0.5))
                 .containsExactly("its disk will be full in 2.0 days unless archive_url is set");
-        assertThat(warnings.listWarnings(List.of(HEALTHY, new LedgerFigures("USD", 200 * SECOND, 0, 0, 0, 0, 0)), 2, 0))
+        assertThat(warnings.listWarnings(
+                        List.of(HEALTHY, new LedgerFigures("USD", 200 * SECOND, 0, 0, 0, 0, 0, 0)), 2, 0))
                 .containsExactly(
                         "the archive lags, so the backup ages and the disk grows: USD",
                         "its disk will be full in 2.0 days unless the archive catches up");
+    }
+
+    @Test
+    void missingConfirmationIsNotReportedAsArchiveLag() {
+        assertThat(warnings.listWarnings(List.of(new LedgerFigures("USD", 0, 90 * SECOND, 0, 0, 0, 0, 0)), 2, 0))
+                .satisfiesExactly(
+                        warning -> assertThat(warning).startsWith("uploaded segments wait"),
+                        warning ->
+                                assertThat(warning).endsWith("2.0 days unless a second replica confirms its segments"));
     }
 
     @Test
@@ -39,7 +49,7 @@ class CapacityWarningsTest {
 
     @Test
     void namesDamageStalledChecksAndAFullHeap() {
-        assertThat(warnings.listWarnings(List.of(new LedgerFigures("USD", 0, 0, 1, 6 * SECOND, 0, 0)), 100, 0.85))
+        assertThat(warnings.listWarnings(List.of(new LedgerFigures("USD", 0, 0, 0, 1, 6 * SECOND, 0, 0)), 100, 0.85))
                 .satisfiesExactly(
                         warning -> assertThat(warning).contains("damaged objects"),
                         warning -> assertThat(warning).contains("has waited over 5 s"),
@@ -48,7 +58,7 @@ class CapacityWarningsTest {
 
     @Test
     void warnsOfABackupThatIsOverAMinuteOld() {
-        assertThat(warnings.listWarnings(List.of(new LedgerFigures("USD", 90 * SECOND, 0, 0, 0, 0, 0)), 100, 0))
+        assertThat(warnings.listWarnings(List.of(new LedgerFigures("USD", 90 * SECOND, 0, 0, 0, 0, 0, 0)), 100, 0))
                 .as("the warnings about a backup that is 90 s old")
                 .anyMatch(warning -> warning.startsWith("the archive lags"));
     }
@@ -60,7 +70,8 @@ class CapacityWarningsTest {
     }
 
     private List<String> sampleChecks(long checkCount, long decidedCount) {
-        List<LedgerFigures> ledgers = List.of(HEALTHY, new LedgerFigures("USD", 0, 0, 0, 0, checkCount, decidedCount));
+        List<LedgerFigures> ledgers =
+                List.of(HEALTHY, new LedgerFigures("USD", 0, 0, 0, 0, 0, checkCount, decidedCount));
         warnings.addSample(ledgers);
         return warnings.listWarnings(ledgers, 100, 0);
     }

@@ -2,14 +2,24 @@ package com.hexmoor.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopiedSegmentArchivingTest {
+    private static final Map<String, String> SETTINGS =
+            Map.of("archive_url", "file:/archive", "archive_interval_millis", "1000");
+
     @Test
     void threeEqualReplicasArchiveWhileTheStandbyIsDown() {
-        var cluster = new DamageCluster(1, Map.of("archive_url", "file:/archive", "archive_interval_millis", "1000"));
+        var cluster = new DamageCluster(1, SETTINGS);
         cluster.replicas.getLast().crash();
         for (SimulatedMachine copy : cluster.replicas.subList(1, 3)) {
             cluster.commitTransfers("USD", 5);
@@ -17,9 +27,110 @@ class CopiedSegmentArchivingTest {
             cluster.restartWithEmptyDisk(copy);
             cluster.waitUntilReady(copy);
         }
+        requireArchiving(cluster, cluster.replicas.subList(0, 3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void survivorsArchiveAfterARollingRestart(int standbyNodeCount) {
+        var cluster = new DamageCluster(standbyNodeCount, SETTINGS);
+        for (SimulatedMachine machine : cluster.replicas) {
+            machine.crash();
+            cluster.commitTransfers("USD", 2);
+            startWithCatchUp(cluster, machine);
+        }
+        cluster.runFor(2);
+        assertThat(cluster.replicas)
+                .noneMatch(machine ->
+                        cluster.findEvents(machine, "fetched_history_confirmed").isEmpty());
+        cluster.replicas.getFirst().crash();
+        requireArchiving(cluster, cluster.replicas.subList(1, cluster.replicas.size()));
+    }
+
+    @Test
+    void survivorsArchiveAfterADiskReplacement() {
+        var cluster = new DamageCluster(SETTINGS);
+        cluster.commitTransfers("USD", 4000);
+        SimulatedMachine copy = cluster.replicas.getLast();
+        cluster.restartWithEmptyDisk(copy);
+        cluster.waitUntilReady(copy);
+        cluster.runFor(2);
+        cluster.replicas.getFirst().crash();
+        requireArchiving(cluster, cluster.replicas.subList(1, 3));
+    }
+
+    @Test
+    void statusNamesTheMissingConfirmationOfACopyOfTheOnlySibling() {
+        var cluster = new DamageCluster(SETTINGS);
+        List<SimulatedMachine> survivors = cluster.replicas.subList(1, 3);
+        cluster.replicas.subList(0, 2).forEach(SimulatedMachine::crash);
+        cluster.commitTransfers("USD", 2);
+        startWithCatchUp(cluster, survivors.getFirst());
+        cluster.commitTransfers("USD", 500);
+        cluster.runFor(70);
+        for (SimulatedMachine machine : survivors) {
+            assertThat(machine.getStatus().warnings())
+                    .anyMatch(warning -> warning.contains("wait for a second replica's confirmation"))
+                    .noneMatch(warning -> warning.contains("the archive"));
+        }
+        cluster.replicas.getFirst().start(NodeFactory::createNode);
+        requireArchiving(cluster, survivors);
+        assertThat(survivors).allMatch(machine -> machine.getStatus().warnings().isEmpty());
+    }
+
+    /** No state hash covers a reference, so the copy's state is confirmed although its record is wrong. */
+    @Test
+    void copyOfAnAlteredActiveSegmentHasNoVote() {
+        var cluster = new DamageCluster(SETTINGS);
+        SimulatedMachine source = cluster.replicas.getFirst();
+        SimulatedMachine copy = cluster.replicas.get(1);
+        SimulatedMachine correct = cluster.replicas.getLast();
+        String reference = "invoice 4711";
+        copy.crash();
+        source.getRunningProcess().setMessageInterceptor(message -> {
+            int offset = new String(message.getArray(), StandardCharsets.ISO_8859_1).indexOf(reference);
+            if (offset >= 0) {
+                message.getArray()[offset] ^= 2;
+            }
+        });
+        Transfer transfer = Transfer.of(
+                        TransferId.of(9_000_001),
+                        "USD",
+                        AccountUniverse.FUNDED_ACCOUNTS.getFirst(),
+                        AccountUniverse.FUNDED_ACCOUNTS.getLast(),
+                        1)
+                .withReference(reference);
+        cluster.started.workload.submitOperations(cluster.started.workload.getAdmin(), List.of(transfer));
+        cluster.runFor(5);
+        correct.crash();
+        startWithCatchUp(cluster, copy);
+        correct.start(NodeFactory::createNode);
+        cluster.runFor(40);
+        assertThat(cluster.findEvents(copy, "fetched_history_confirmed")).isNotEmpty();
+
+        correct.crash();
+        cluster.commitTransfers("USD", 500);
+        cluster.runFor(30);
+        assertThat(List.of(source, copy)).allMatch(machine -> getArchivedPosition(machine) == 0);
+    }
+
+    /** The transfers on EUR move the relays' windows, so that machine fetches its missing records from a sibling. */
+    private static void startWithCatchUp(DamageCluster cluster, SimulatedMachine machine) {
+        cluster.commitTransfers("EUR", 2000);
+        machine.start(NodeFactory::createNode);
+        cluster.waitUntilReady(machine);
+    }
+
+    private static void requireArchiving(DamageCluster cluster, List<SimulatedMachine> machines) {
+        long startPosition = machines.getFirst().getStatus().position();
         cluster.commitTransfers("USD", 4000);
         cluster.runFor(30);
-        assertThat(cluster.replicas.subList(0, 3))
-                .allMatch(machine -> machine.getRunningProcess().sumMetric("hexmoor_replica_archived_position") > 0);
+        for (SimulatedMachine machine : machines) {
+            assertThat(getArchivedPosition(machine)).isGreaterThan(startPosition);
+        }
+    }
+
+    private static long getArchivedPosition(SimulatedMachine machine) {
+        return (long) machine.getRunningProcess().sumMetric("hexmoor_replica_archived_position");
     }
 }

@@ -32,7 +32,8 @@ class UnconfirmedReceiptsTest {
         cluster.runFor(70);
         for (SimulatedMachine machine : List.of(source, copy)) {
             assertThat(getArchivedPosition(machine)).isLessThan(alteredPosition);
-            assertThat(machine.getStatus().warnings()).anyMatch(warning -> warning.contains("the archive lags"));
+            assertThat(machine.getStatus().warnings())
+                    .anyMatch(warning -> warning.contains("wait for a second replica's confirmation"));
         }
 
         // An operator ends the tie.

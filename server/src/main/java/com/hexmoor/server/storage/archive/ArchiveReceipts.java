@@ -35,6 +35,8 @@ public final class ArchiveReceipts {
     public enum State {
         /** No second node has confirmed an object yet. */
         PENDING,
+        /** Two nodes agree on the file's hash, but the store returns another object even after its replacement. */
+        OBJECT_MISMATCH,
         /** Two nodes agree on the file's hash, and one has read the object back. */
         CONFIRMED,
         /** Two nodes agree on another hash than the file's. */
@@ -58,7 +60,7 @@ public final class ArchiveReceipts {
         }
     }
 
-    private static final class Hasher implements Archive.PieceConsumer {
+    public static final class Hasher implements Archive.PieceConsumer {
         private final CRC32C high = new CRC32C();
         private final CRC32 low = new CRC32();
         private long size;
@@ -70,7 +72,7 @@ public final class ArchiveReceipts {
             size += length;
         }
 
-        Hash getHash() {
+        public Hash getHash() {
             return new Hash(size, high.getValue() << Integer.SIZE | low.getValue());
         }
     }
@@ -114,6 +116,7 @@ public final class ArchiveReceipts {
                 onConfirmed.run();
                 return State.CONFIRMED;
             }
+            return State.OBJECT_MISMATCH;
         } else if (prepareUpload.getAsBoolean()) {
             archive.create(key, ArchiveContent.of(file));
             // An upload can take long enough for two other nodes to finish.

@@ -47,6 +47,11 @@ final class CopiedSegments {
         return isReplicaConfirmed && !contains(number);
     }
 
+    /** Returns whether firstNumber and all later segments have a vote. Any thread may call it. */
+    boolean hasVotesFrom(long firstNumber) {
+        return isReplicaConfirmed && nextNumber == NONE && sealedNumbers.ceiling(firstNumber) == null;
+    }
+
     /** Adds the segments from firstNumber through the one that will hold copiedPosition. */
     void addRange(long firstNumber, long copiedPosition) {
         lowerStoredNumber(firstNumber);
@@ -62,6 +67,20 @@ final class CopiedSegments {
 
     void removeSegment(long number) {
         sealedNumbers.remove(number);
+    }
+
+    /** Returns the position through which unsealed records may be copied, or 0 if none is. */
+    long getUnsealedEndPosition() {
+        return nextNumber == NONE ? 0 : endPosition;
+    }
+
+    /** Removes the unsealed segments, unless records after verifiedPosition have been copied. */
+    void removeUnsealedSegments(long verifiedPosition) {
+        // Segments that were sealed during the comparison remain copied.
+        doWork();
+        if (verifiedPosition >= endPosition) {
+            nextNumber = NONE;
+        }
     }
 
     void doWork() {

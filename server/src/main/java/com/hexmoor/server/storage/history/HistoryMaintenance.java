@@ -174,6 +174,11 @@ public final class HistoryMaintenance {
                         archiveJobs.segments.getStallNanos(runtime.getNanoTime()));
     }
 
+    /** See {@link SegmentUploader#getConfirmationWaitNanos}. */
+    public long getConfirmationWaitNanos() {
+        return archiveJobs == null ? 0 : archiveJobs.segments.getConfirmationWaitNanos();
+    }
+
     public long getDamagedObjectCount() {
         return archiveJobs == null ? 0 : archiveJobs.scrubber.getDamagedCount();
     }

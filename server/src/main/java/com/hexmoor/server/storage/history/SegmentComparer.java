@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the hashes of the local sealed segments with the siblings' and the archive's, which finds a file that is wrong
  * although its checksums are valid. An outvoted file is no longer read, and the {@link SegmentRepair} replaces it. Copied
- * segments are compared at once, suspect ones until they are decided, and all in each pass of the scrub.
+ * segments are compared at once, suspect ones until they are decided, and all in each pass of the scrub. The copied
+ * prefix of the active segment is compared at once too, because a sibling may be lost before that segment is sealed.
  */
 final class SegmentComparer {
     private static final long MAX_STEP_BYTES = 8 << 20;
@@ -44,6 +45,11 @@ final class SegmentComparer {
     private long lastSuspectNumber = -1;
     private long retryIntervalNanos = MIN_RETRY_INTERVAL_NANOS;
     private long nextRetryNanos;
+
+    // The end position of the last compared prefix, and the backoff of its comparisons.
+    private long lastPrefixPosition;
+    private long prefixIntervalNanos;
+    private long lastPrefixNanos;
 
     // A pass covers the segments in [passStartNumber, passEndNumber), and wraps around.
     private long passStartNumber;
@@ -89,6 +95,8 @@ final class SegmentComparer {
         if (isBusy) {
             return deadline;
         }
+        // That sibling's vote may be the missing one, so the backoff restarts.
+        lastPrefixPosition = exchange.pollNewSiblingPrefix() ? 0 : lastPrefixPosition;
         if (!copies.uncomparedNumbers.isEmpty()) {
             List<Long> numbers =
                     copies.uncomparedNumbers.stream().limit(stepSegmentCount).toList();
@@ -96,6 +104,8 @@ final class SegmentComparer {
                 numbers.forEach(copies.uncomparedNumbers::remove);
                 scheduleRetry(true);
             });
+        } else if (nowNanos >= getPrefixDeadlineNanos()) {
+            comparePrefix();
         } else if (!store.suspectNumbers.isEmpty() && nowNanos >= nextRetryNanos) {
             compareSuspects();
         } else if (schedule.startStepIfDue(nowNanos)) {
@@ -104,7 +114,41 @@ final class SegmentComparer {
         return isBusy
                 ? Long.MAX_VALUE
                 : Math.min(
-                        schedule.getDeadlineNanos(), store.suspectNumbers.isEmpty() ? Long.MAX_VALUE : nextRetryNanos);
+                        Math.min(schedule.getDeadlineNanos(), getPrefixDeadlineNanos()),
+                        store.suspectNumbers.isEmpty() ? Long.MAX_VALUE : nextRetryNanos);
+    }
+
+    /** Full segments are sealed first and compared as files, which also covers their indexes and footers. */
+    private long getPrefixDeadlineNanos() {
+        long endPosition = copies.getUnsealedEndPosition();
+        if (endPosition == 0
+                || !exchange.isDecidedThrough(endPosition)
+                || store.sealed.segmentCount() < history.tail.getWritten().fullCount()) {
+            return Long.MAX_VALUE;
+        }
+        return lastPrefixNanos + (endPosition == lastPrefixPosition ? prefixIntervalNanos : MIN_RETRY_INTERVAL_NANOS);
+    }
+
+    /** A prefix that differs stays copied, and is repaired after its segment is sealed. */
+    private void comparePrefix() {
+        long endPosition = copies.getUnsealedEndPosition();
+        isBusy = true;
+        exchange.collectPrefixVotes(store.sealed.lastPosition(), endPosition, tallies -> {
+            for (SegmentTally tally : tallies) {
+                Hash agreedHash = tally.findAgreedHash(null, false);
+                if (agreedHash != null && agreedHash.equals(tally.own().hash())) {
+                    copies.removeUnsealedSegments(endPosition);
+                }
+            }
+            prefixIntervalNanos = computeRetryInterval(prefixIntervalNanos, endPosition != lastPrefixPosition);
+            lastPrefixPosition = endPosition;
+            lastPrefixNanos = runtime.getNanoTime();
+            isBusy = false;
+        });
+    }
+
+    private static long computeRetryInterval(long previousNanos, boolean hasProgressed) {
+        return hasProgressed ? MIN_RETRY_INTERVAL_NANOS : Math.min(2 * previousNanos, MAX_RETRY_INTERVAL_NANOS);
     }
 
     /** The suspects take turns, so that none blocks the others. */
@@ -118,8 +162,7 @@ final class SegmentComparer {
     }
 
     private void scheduleRetry(boolean hasProgressed) {
-        retryIntervalNanos =
-                hasProgressed ? MIN_RETRY_INTERVAL_NANOS : Math.min(2 * retryIntervalNanos, MAX_RETRY_INTERVAL_NANOS);
+        retryIntervalNanos = computeRetryInterval(retryIntervalNanos, hasProgressed);
         nextRetryNanos = runtime.getNanoTime() + retryIntervalNanos;
     }
 

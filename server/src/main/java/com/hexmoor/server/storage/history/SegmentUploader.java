@@ -18,7 +18,8 @@ final class SegmentUploader {
         LOST_LAST_COPY
     }
 
-    private record Step(SegmentPrefix uploaded, SegmentPrefix archived, Finding finding) {}
+    /** isPending is whether the first unconfirmed segment was uploaded earlier, and lacks only a second vote. */
+    private record Step(SegmentPrefix uploaded, SegmentPrefix archived, Finding finding, boolean isPending) {}
 
     private final ArchiveContext context;
     private final SegmentStore store;
@@ -32,8 +33,11 @@ final class SegmentUploader {
     /** The segments that this replica has seen confirmed. It confirms them again alone, as its siblings may have deleted them. */
     private volatile long agreedCount;
 
-    /** When no segment waited, or the last one was confirmed. */
+    /** When no segment waited, the last one was confirmed, or the next one lacked only a second vote. */
     private long lastProgressNanos;
+
+    private long lastStepNanos;
+    private long confirmationWaitNanos;
 
     private boolean isBusy;
     private long nextStepNanos;
@@ -60,9 +64,14 @@ final class SegmentUploader {
         return uploaded;
     }
 
-    /** Returns for how long sealed segments have waited without any confirmation. */
+    /** Returns for how long sealed segments have waited for anything but a second vote. */
     long getStallNanos(long nowNanos) {
         return wasIdle ? 0 : nowNanos - lastProgressNanos;
+    }
+
+    /** Returns for how long the first unconfirmed segment has lacked only a second vote. */
+    long getConfirmationWaitNanos() {
+        return wasIdle ? 0 : confirmationWaitNanos;
     }
 
     long doWork(long nowNanos) {
@@ -70,6 +79,7 @@ final class SegmentUploader {
         long sealedCount = store.sealed.segmentCount();
         waitStartNanos = wasIdle ? nowNanos : waitStartNanos;
         lastProgressNanos = wasIdle ? nowNanos : lastProgressNanos;
+        lastStepNanos = wasIdle ? nowNanos : lastStepNanos;
         nextStepNanos = wasIdle && archived.segmentCount() < sealedCount ? 0 : nextStepNanos;
         wasIdle = archived.segmentCount() == sealedCount;
         if (isBusy || sealedCount == 0) {
@@ -84,6 +94,7 @@ final class SegmentUploader {
         context.compute(
                 queue, scanner -> runStep(scanner, known, archived, sealedCount, mayUpload), this::finishStep, () -> {
                     isBusy = false;
+                    lastStepNanos = context.runtime.getNanoTime();
                     nextStepNanos = context.drawPollDeadline();
                 });
         return Long.MAX_VALUE;
@@ -104,6 +115,9 @@ final class SegmentUploader {
             context.history.setArchived(step.archived);
             lastProgressNanos = nowNanos;
         }
+        confirmationWaitNanos = step.isPending ? confirmationWaitNanos + nowNanos - lastStepNanos : 0;
+        lastProgressNanos = step.isPending ? nowNanos : lastProgressNanos;
+        lastStepNanos = nowNanos;
         switch (step.finding) {
             case NONE -> {}
             case UPLOADED_BY_OTHER -> waitStartNanos = nowNanos;
@@ -128,16 +142,17 @@ final class SegmentUploader {
             HistoryScanner scanner, SegmentPrefix known, SegmentPrefix archived, long sealedCount, boolean mayUpload) {
         Finding finding = checkLastArchived(archived);
         if (finding == Finding.LOST_RECEIPT) {
-            return new Step(known, archived, finding);
+            return new Step(known, archived, finding, false);
         }
         ArchiveReceipts.State state = archived.segmentCount() < known.segmentCount()
                 ? advanceReceipt(scanner, archived.segmentCount(), mayUpload)
                 : ArchiveReceipts.State.PENDING;
         if (state == ArchiveReceipts.State.CONFLICT) {
-            return new Step(archived, archived, Finding.CONFLICT);
+            return new Step(archived, archived, Finding.CONFLICT, false);
         }
         SegmentPrefix newArchived = state == ArchiveReceipts.State.CONFIRMED ? extendPrefix(archived) : archived;
         long number = known.segmentCount();
+        boolean isPending = state == ArchiveReceipts.State.PENDING && archived.segmentCount() < number;
         if (number < sealedCount && context.receipts.isUploaded(getKey(number))) {
             // No tail or new segment is uploaded until this prefix has caught up, so it must not wait for the
             // confirmations.
@@ -146,13 +161,14 @@ final class SegmentUploader {
             while (listed.segmentCount() < Math.min(sealedCount, number + listedCount)) {
                 listed = extendPrefix(listed);
             }
-            return new Step(listed, newArchived, finding == Finding.NONE ? Finding.UPLOADED_BY_OTHER : finding);
+            return new Step(
+                    listed, newArchived, finding == Finding.NONE ? Finding.UPLOADED_BY_OTHER : finding, isPending);
         }
         if (number < sealedCount && mayUpload) {
             advanceReceipt(scanner, number, true);
-            return new Step(extendPrefix(known), newArchived, finding);
+            return new Step(extendPrefix(known), newArchived, finding, isPending);
         }
-        return new Step(known, newArchived, finding);
+        return new Step(known, newArchived, finding, isPending);
     }
 
     /** Detects a store that was emptied or replaced, which the scrub would take hours to notice. */
@@ -202,7 +218,7 @@ final class SegmentUploader {
                 }
                 // Its pages are better used for new writes.
                 case CONFIRMED -> file.evict(0, file.getSize());
-                case PENDING -> {}
+                case PENDING, OBJECT_MISMATCH -> {}
             }
             return state;
         });

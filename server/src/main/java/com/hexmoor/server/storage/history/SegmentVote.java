@@ -10,12 +10,35 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one replica has as a sealed segment.
+ * What one replica has as a sealed segment, or as a prefix of the requester's active segment.
  *
+ * @param number the segment's, or for a prefix, {@link #PREFIX_NUMBER_BASE} plus its end position
  * @param hash null if the replica has deleted the file, and so relies on the archive's receipt
  * @param isCopied whether the file may repeat a sibling's error; see {@link CopiedSegments#hasVote}
  */
 record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
+    /** Exceeds every segment's number, so a build that compares only sealed segments omits the vote. */
+    static final long PREFIX_NUMBER_BASE = 1L << 62;
+
+    /** Hashes every stored field of the records in (afterPosition, endPosition], which must be decided. It blocks. */
+    static SegmentVote readPrefixVote(
+            HistoryScanner scanner, CopiedSegments copies, long afterPosition, long endPosition) {
+        var hasher = new ArchiveReceipts.Hasher();
+        var out = new ByteWriter();
+        HistoryRecord record = scanner.record;
+        boolean isFound = scanner.seekPosition(afterPosition + 1);
+        for (; isFound && record.position <= endPosition; isFound = scanner.next()) {
+            out.clear();
+            record.encode(out);
+            out.writeLong(record.previousTerms)
+                    .writeLong(record.originalPosition)
+                    .writeLong(record.originalTimeMillis);
+            hasher.acceptPiece(0, out.getArray(), out.getLength());
+        }
+        boolean hasVote = copies.hasVotesFrom(scanner.store.findSegment(afterPosition + 1));
+        return new SegmentVote(PREFIX_NUMBER_BASE + endPosition, hasher.getHash(), !hasVote);
+    }
+
     /** Reads the files, and omits the segments that are unsealed or damaged. It blocks. */
     static List<SegmentVote> readVotes(SegmentStore store, CopiedSegments copies, List<Long> numbers) {
         return numbers.stream()
@@ -41,6 +64,10 @@ record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
         } catch (HistoryUnavailableException damaged) {
             return null;
         }
+    }
+
+    boolean isPrefix() {
+        return number >= PREFIX_NUMBER_BASE;
     }
 
     /** Returns whether both replicas have the file, with different content. */

@@ -13,6 +13,7 @@ import com.hexmoor.server.storage.history.SealedFileServer.Status;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ final class SegmentVoteExchange {
     private List<SegmentVote> ownVotes = List.of();
     private @Nullable Consumer<List<SegmentTally>> onCollected;
 
+    /** By node index, the number of each sibling's last requested prefix. */
+    private final Map<Integer, Long> prefixNumbersByNode = new TreeMap<>();
+
+    private boolean hasNewSiblingPrefix;
+
     SegmentVoteExchange(NodeRuntime runtime, int ledger, History history, CopiedSegments copies, PeerLinks peers) {
         this.runtime = runtime;
         this.ledger = ledger;
@@ -71,14 +77,23 @@ final class SegmentVoteExchange {
 
     /** Passes to listener a tally for each of numbers whose local file is intact. One call may run at a time. */
     void collectVotes(List<Long> numbers, Consumer<List<SegmentTally>> listener) {
-        history.tasks.compute(queue, () -> SegmentVote.readVotes(history.store, copies, numbers), votes -> {
-            ownVotes = votes.stream().filter(vote -> vote.hash() != null).toList();
-            onCollected = listener;
-            votesByNode.clear();
-            if (!ownVotes.isEmpty()) {
-                listSiblings().forEach(this::sendRequest);
-            }
-        });
+        readVotes(numbers, votes -> requestVotes(votes, 0, listener));
+    }
+
+    /** Like {@link #collectVotes}, with at most one tally, for the records in (afterPosition, endPosition]. */
+    void collectPrefixVotes(long afterPosition, long endPosition, Consumer<List<SegmentTally>> listener) {
+        readPrefixVote(afterPosition, endPosition, votes -> requestVotes(votes, afterPosition, listener));
+    }
+
+    /** Returns whether a sibling has asked about a new prefix since the last call, as it does after an outage. */
+    boolean pollNewSiblingPrefix() {
+        boolean isNew = hasNewSiblingPrefix;
+        hasNewSiblingPrefix = false;
+        return isNew;
+    }
+
+    boolean isDecidedThrough(long position) {
+        return position <= Math.min(history.tail.decidedPosition, history.getEndPosition());
     }
 
     long doWork(long nowNanos) {
@@ -106,21 +121,27 @@ final class SegmentVoteExchange {
     void onRequest(Link link, ByteReader request) {
         request.readString();
         request.readString();
-        request.readVarint();
+        long afterPosition = request.readVarint();
         List<SegmentVote> received = SegmentVote.decodeVotes(request);
         if (servedLinksByNode.putIfAbsent(link.getPeer(), link) != null) {
             link.send(startReply(Status.UNAVAILABLE));
             return;
         }
         link.send(startReply(Status.ABSENT));
-        List<Long> numbers = received.stream().map(SegmentVote::number).toList();
-        history.tasks.compute(queue, () -> SegmentVote.readVotes(history.store, copies, numbers), votes -> {
+        Consumer<List<SegmentVote>> onRead = votes -> {
             servedLinksByNode.remove(link.getPeer());
             link.send(SegmentVote.encodeVotes(votes, startReply(Status.PRESENT)));
             votes.stream()
-                    .filter(vote -> received.stream().anyMatch(vote::contradicts))
+                    .filter(vote -> !vote.isPrefix() && received.stream().anyMatch(vote::contradicts))
                     .forEach(vote -> history.store.suspectNumbers.add(vote.number()));
-        });
+        };
+        if (received.size() == 1 && received.getFirst().isPrefix()) {
+            long number = received.getFirst().number();
+            hasNewSiblingPrefix |= !Objects.equals(prefixNumbersByNode.put(link.getPeer(), number), number);
+            readPrefixVote(afterPosition, number - SegmentVote.PREFIX_NUMBER_BASE, onRead);
+        } else {
+            readVotes(received.stream().map(SegmentVote::number).toList(), onRead);
+        }
     }
 
     /** Handles a reply whose id has been read. Votes name their segments, so a late reply misleads no later request. */
@@ -143,7 +164,34 @@ final class SegmentVoteExchange {
         servedLinksByNode.values().forEach(link -> link.send(startReply(Status.UNAVAILABLE)));
     }
 
-    private void sendRequest(int node) {
+    private void readVotes(List<Long> numbers, Consumer<List<SegmentVote>> onRead) {
+        history.tasks.compute(queue, () -> SegmentVote.readVotes(history.store, copies, numbers), onRead);
+    }
+
+    /** Passes no vote to onRead unless the records are decided, local and intact. */
+    private void readPrefixVote(long afterPosition, long endPosition, Consumer<List<SegmentVote>> onRead) {
+        if (afterPosition < history.getLocalPosition() || !isDecidedThrough(endPosition)) {
+            onRead.accept(List.of());
+            return;
+        }
+        history.scan(
+                queue,
+                scanner -> List.of(SegmentVote.readPrefixVote(scanner, copies, afterPosition, endPosition)),
+                onRead,
+                _ -> onRead.accept(List.of()));
+    }
+
+    private void requestVotes(List<SegmentVote> votes, long afterPosition, Consumer<List<SegmentTally>> listener) {
+        ownVotes = votes.stream().filter(vote -> vote.hash() != null).toList();
+        onCollected = listener;
+        votesByNode.clear();
+        if (!ownVotes.isEmpty()) {
+            listSiblings().forEach(node -> sendRequest(node, afterPosition));
+        }
+    }
+
+    /** The request's file offset carries afterPosition, which only a prefix uses. */
+    private void sendRequest(int node, long afterPosition) {
         Link link = peers.getLink(node);
         if (!silentNodes.get(node)) {
             requestsByNode.put(node, new Request(link, runtime.getNanoTime() + ACKNOWLEDGEMENT_TIMEOUT_NANOS));
@@ -151,7 +199,9 @@ final class SegmentVoteExchange {
             return;
         }
         link.send(SegmentVote.encodeVotes(
-                ownVotes, SealedFileFetcher.encodeRequest(ledger, REQUEST_ID, FileKind.SEALED_SEGMENT, FILE_NAME, 0)));
+                ownVotes,
+                SealedFileFetcher.encodeRequest(
+                        ledger, REQUEST_ID, FileKind.SEALED_SEGMENT, FILE_NAME, afterPosition)));
     }
 
     private ByteWriter startReply(Status status) {

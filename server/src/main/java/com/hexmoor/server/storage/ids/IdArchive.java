@@ -95,7 +95,8 @@ final class IdArchive {
                     if (state == ArchiveReceipts.State.CONFLICT) {
                         checkFile(name, file);
                     }
-                    if (state == ArchiveReceipts.State.PENDING && mayUpload) {
+                    if ((state == ArchiveReceipts.State.PENDING || state == ArchiveReceipts.State.OBJECT_MISMATCH)
+                            && mayUpload) {
                         pendingNames.add(name);
                     } else {
                         pendingNames.remove(name);
