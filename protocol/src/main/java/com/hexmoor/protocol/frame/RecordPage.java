@@ -28,6 +28,10 @@ public final class RecordPage {
         return recordCount;
     }
 
+    public int getByteCount() {
+        return bytes.length;
+    }
+
     /** Returns a cursor that stands before the first record. */
     public Cursor openCursor() {
         return new Cursor(bytes);

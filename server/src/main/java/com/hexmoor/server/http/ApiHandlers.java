@@ -9,6 +9,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.ReplyMapper;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -16,6 +17,7 @@ import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.json.OperationJson;
 import com.hexmoor.protocol.json.ParsedOperation;
 import com.hexmoor.protocol.json.RequestJson;
+import com.hexmoor.protocol.model.AccessToken;
 import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.HexmoorException;
@@ -24,6 +26,7 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.StatementPage;
 import com.hexmoor.protocol.model.StatementQuery;
 import com.hexmoor.protocol.model.Texts;
 import com.hexmoor.protocol.model.TransferId;
@@ -84,6 +87,11 @@ final class ApiHandlers {
     /** The result, message and JSON of an invalid element, which can have as few as 2 bytes in the body. */
     private static final long REFUSAL_BYTES = 768;
 
+    private static final long SCOPE_RANGE_BYTES = 48;
+
+    /** Holds the largest page of two-leg transfers. An entry with 64 legs takes over ten times as much. */
+    private static final int MAX_LOG_PAGE_BYTES = 4 << 20;
+
     private static final int DEFAULT_LIMIT = 1000;
     private static final byte[] OPENAPI = loadResource("openapi.json");
 
@@ -124,6 +132,7 @@ final class ApiHandlers {
 
     private static CompletableFuture<FullHttpResponse> readBalances(ApiRequest request, byte[] body) {
         RequestJson.BalancesRequest read = RequestJson.parseBalancesRequest(body);
+        request.exchange().markReadOnly();
         return request.respondWithElements(
                 read.accounts().size(),
                 request.client().readBalances(read.accounts(), read.minPosition()),
@@ -179,11 +188,21 @@ final class ApiHandlers {
                 request.findTime("to"),
                 request.findString("cursor"),
                 getLimit(request));
-        return request.respondWithPage(query.limit(), () -> request.client().readStatement(query), (json, page) -> {
-            json.writeLongField("position", page.position());
-            json.writeArrayField("entries", page.entries(), JsonOutput::writeStatementEntry);
-            json.writeOptionalField("next_cursor", page.nextCursor());
-        });
+        return request.respondWithPage(
+                query.limit(),
+                () -> request.reserveResult(request.client().readStatement(query), ApiHandlers::estimateStatementBytes),
+                (json, page) -> {
+                    json.writeLongField("position", page.position());
+                    json.writeArrayField("entries", page.entries(), JsonOutput::writeStatementEntry);
+                    json.writeOptionalField("next_cursor", page.nextCursor());
+                });
+    }
+
+    private static long estimateStatementBytes(StatementPage page) {
+        return page.entries().stream()
+                .map(entry -> Objects.requireNonNullElse(entry.reference(), ""))
+                .mapToLong(reference -> ApiRequest.ELEMENT_BYTES + (long) Character.BYTES * reference.length())
+                .sum();
     }
 
     /** The cursor is "POSITION-ACCOUNT", so every page is of the first page's position. */
@@ -256,12 +275,29 @@ final class ApiHandlers {
         // The page stays encoded until it reaches a worker.
         var read = new Request.ReadLog(firstPosition, limit);
         return request.respondWithPage(
-                limit, () -> request.client().sendRequest(read, Reply.Records.class), (json, records) -> {
-                    var entries = ReplyMapper.createLogEntries(
-                            records, request.client().getLedgers());
-                    json.writeArrayField("entries", entries, JsonOutput::writeLogEntry);
-                    json.writeLongField("next_position", Math.max(1, firstPosition) + entries.size());
+                limit,
+                () -> request.reserveResult(
+                        request.client().sendRequest(read, Reply.Records.class),
+                        records -> records.page().getByteCount()),
+                (json, records) -> {
+                    int entryCount = writeLogEntries(request, json, records);
+                    json.writeLongField("next_position", Math.max(1, firstPosition) + entryCount);
                 });
+    }
+
+    /** Decodes and writes one entry at a time until the JSON reaches MAX_LOG_PAGE_BYTES, and returns their count. */
+    private static int writeLogEntries(ApiRequest request, JsonOutput json, Reply.Records records) throws IOException {
+        LedgerCodes ledgers = request.client().getLedgers();
+        var cursor = records.page().openCursor();
+        var scratch = new Operation();
+        int entryCount = 0;
+        json.getGenerator().writeArrayFieldStart("entries");
+        while (request.exchange().getJsonBytes() < MAX_LOG_PAGE_BYTES && cursor.readNext()) {
+            json.writeLogEntry(ReplyMapper.createLogEntry(cursor, records.principals(), ledgers, scratch));
+            entryCount++;
+        }
+        json.getGenerator().writeEndArray();
+        return entryCount;
     }
 
     private static CompletableFuture<FullHttpResponse> createToken(ApiRequest request, byte[] body) {
@@ -276,8 +312,15 @@ final class ApiHandlers {
     private static CompletableFuture<FullHttpResponse> listTokens(ApiRequest request) {
         return request.respondWithElements(
                 FrameLimits.MAX_ITEMS,
-                request.client().listTokens(),
+                request.reserveResult(request.client().listTokens(), ApiHandlers::estimateTokenBytes),
                 (json, tokens) -> json.writeArrayField("tokens", tokens, JsonOutput::writeToken));
+    }
+
+    private static long estimateTokenBytes(List<AccessToken> tokens) {
+        return tokens.stream()
+                .mapToLong(token -> ApiRequest.ELEMENT_BYTES
+                        + SCOPE_RANGE_BYTES * token.scope().size())
+                .sum();
     }
 
     private static CompletableFuture<FullHttpResponse> revokeToken(ApiRequest request) {

@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,8 @@ record ApiRequest(HexmoorClient client, Map<String, String> parameters, HttpExch
     /** A smaller document takes less time on the I/O thread than its handoff to a worker would. */
     private static final int MAX_INLINE_BYTES = 2048;
 
-    /** The typical size of a page's element in JSON. */
-    private static final int ELEMENT_BYTES = 256;
+    /** The typical size of a page's element, in JSON or as objects. */
+    static final int ELEMENT_BYTES = 256;
 
     /** Returns the client for a call that follows another, with only the rest of the request's timeout. */
     HexmoorClient getClientForNextCall() {
@@ -63,8 +64,16 @@ record ApiRequest(HexmoorClient client, Map<String, String> parameters, HttpExch
     <T> CompletableFuture<FullHttpResponse> respondWithElements(
             int elementCount, CompletableFuture<T> call, ValueWriter<T> writer) {
         return call.thenApplyAsync(
-                value -> JsonResponses.createObject(value, writer),
+                value -> JsonResponses.createObject(value, writer, exchange::reserveJsonChunk),
                 selectExecutor((long) ELEMENT_BYTES * elementCount));
+    }
+
+    /** Reserves the result of call as soon as it arrives, because it may then wait for a worker. */
+    <T> CompletableFuture<T> reserveResult(CompletableFuture<T> call, ToLongFunction<T> getByteCount) {
+        return call.thenApply(result -> {
+            exchange.reserveResult(getByteCount.applyAsLong(result));
+            return result;
+        });
     }
 
     private Executor selectExecutor(long byteCount) {

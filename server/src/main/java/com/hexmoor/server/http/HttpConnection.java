@@ -324,12 +324,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         try {
             answered.setResponseBytes(response.content().readableBytes());
         } catch (HexmoorException e) {
-            if (request.method().equals(HttpMethod.GET)) {
-                respond(JsonResponses.createProblem(e));
-                return;
-            }
-            // A refusal would say that nothing was submitted; a lost connection leaves the results unknown.
-            channel.close();
+            respond(JsonResponses.createProblem(e));
+            return;
         }
         state = State.WRITING;
         idleTicks = 0;

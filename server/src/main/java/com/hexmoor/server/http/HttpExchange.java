@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -61,13 +62,19 @@ public final class HttpExchange {
     private String principal = ConnectionTable.ANONYMOUS;
     private long chargedResponseBytes;
     private boolean isBodyReserved;
+    private boolean isReadOnly;
     private long reservedBytes;
+    /** The size of the query's result, which stays in memory while its JSON is written. */
+    private long resultBytes;
+
+    private long jsonBytes;
 
     HttpExchange(Channel channel, HttpRequest request, HttpResources resources, Runnable onBodyRequested) {
         this.channel = channel;
         this.request = request;
         this.resources = resources;
         this.onBodyRequested = onBodyRequested;
+        isReadOnly = request.method().equals(HttpMethod.GET);
         reservation = resources.budget.createReservation(MONITORING_OWNER);
     }
 
@@ -80,6 +87,11 @@ public final class HttpExchange {
         this.principal = principal;
         ConnectionTable.setOwner(channel, principal);
         reservation = resources.budget.createReservation(principal);
+    }
+
+    /** Records that the request changes nothing, so it can be refused after it has run. */
+    void markReadOnly() {
+        isReadOnly = true;
     }
 
     boolean isAnonymous() {
@@ -99,6 +111,38 @@ public final class HttpExchange {
     /** Adds to the request's memory, or throws with overloaded. The thread that parses the body may call it. */
     void reserveAdditionalBytes(long byteCount) {
         reserveBytes(reservedBytes + byteCount);
+    }
+
+    /** Reserves a query's result, or throws with overloaded. */
+    void reserveResult(long byteCount) {
+        resultBytes = byteCount;
+        reserveJsonChunk(0);
+    }
+
+    /** Reserves byteCount more of JSON, or throws with overloaded. The thread that writes the JSON may call it. */
+    void reserveJsonChunk(long byteCount) {
+        jsonBytes += byteCount;
+        reserveResponse(Math.max(reservedBytes, resultBytes + jsonBytes));
+    }
+
+    long getJsonBytes() {
+        return jsonBytes;
+    }
+
+    private void reserveResponse(long byteCount) {
+        try {
+            reserveBytes(byteCount);
+        } catch (HexmoorException e) {
+            // The response is discarded, so concurrent ones must not be refused for its memory.
+            reserveBytes(0);
+            resultBytes = 0;
+            jsonBytes = 0;
+            if (!isReadOnly) {
+                // A refusal would say that nothing was submitted; a lost connection leaves the results unknown.
+                channel.close();
+            }
+            throw e;
+        }
     }
 
     /** Charges the principal's bandwidth, and returns how long to wait before the next transfer of bytes. */
@@ -135,7 +179,7 @@ public final class HttpExchange {
 
     /** Returns the bytes to charge to the bandwidth. */
     private long resizeResponse(long byteCount) {
-        reserveBytes(byteCount);
+        reserveResponse(byteCount);
         long changeBytes = (byteCount > BufferBudget.UNRESERVED_BYTES ? byteCount : 0) - chargedResponseBytes;
         chargedResponseBytes += changeBytes;
         return changeBytes;

@@ -2,6 +2,7 @@ package com.hexmoor.server.http;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -16,7 +17,11 @@ public final class HttpResponses {
     private HttpResponses() {}
 
     public static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, byte[] body) {
-        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        return createResponse(status, contentType, Unpooled.wrappedBuffer(body));
+    }
+
+    static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, ByteBuf body) {
+        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
         response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
         return response;
     }

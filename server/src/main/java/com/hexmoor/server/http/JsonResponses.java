@@ -4,15 +4,16 @@ import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.json.JsonOutput.ValueWriter;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
-/** Builds the API's responses. */
+/** Builds the API's responses. The respondWith methods are for small ones, which are reserved once complete. */
 final class JsonResponses {
     static final String CONTENT_TYPE = "application/json";
 
@@ -20,21 +21,22 @@ final class JsonResponses {
 
     /** Responds with the JSON value that writer produces. */
     static <T> CompletableFuture<FullHttpResponse> respondWithValue(CompletableFuture<T> call, ValueWriter<T> writer) {
-        return call.thenApply(
-                value -> HttpResponses.createResponse(HttpResponseStatus.OK, CONTENT_TYPE, encode(value, writer)));
+        return call.thenApply(value ->
+                HttpResponses.createResponse(HttpResponseStatus.OK, CONTENT_TYPE, encode(value, writer, _ -> {})));
     }
 
     /** Responds with a JSON object whose fields writer produces. */
     static <T> CompletableFuture<FullHttpResponse> respondWithFields(CompletableFuture<T> call, ValueWriter<T> writer) {
-        return call.thenApply(value -> createObject(value, writer));
+        return call.thenApply(value -> createObject(value, writer, _ -> {}));
     }
 
-    static <T> FullHttpResponse createObject(T value, ValueWriter<T> fieldWriter) {
-        return HttpResponses.createResponse(HttpResponseStatus.OK, CONTENT_TYPE, encode(value, (json, _) -> {
+    static <T> FullHttpResponse createObject(T value, ValueWriter<T> fieldWriter, LongConsumer reserveChunk) {
+        ValueWriter<T> writer = (json, _) -> {
             json.getGenerator().writeStartObject();
             fieldWriter.write(json, value);
             json.getGenerator().writeEndObject();
-        }));
+        };
+        return HttpResponses.createResponse(HttpResponseStatus.OK, CONTENT_TYPE, encode(value, writer, reserveChunk));
     }
 
     static FullHttpResponse createProblem(HexmoorException error) {
@@ -59,14 +61,14 @@ final class JsonResponses {
         };
     }
 
-    private static <T> byte[] encode(T value, ValueWriter<T> writer) {
-        var bytes = new ByteArrayOutputStream(256);
+    private static <T> ByteBuf encode(T value, ValueWriter<T> writer, LongConsumer reserveChunk) {
+        var bytes = new ResponseBuffer(reserveChunk);
         try (JsonOutput json = new JsonOutput(bytes)) {
             writer.write(json, value);
             json.writeNewline();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return bytes.toByteArray();
+        return bytes.wrapChunks();
     }
 }

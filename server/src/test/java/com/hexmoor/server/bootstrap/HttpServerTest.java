@@ -185,6 +185,24 @@ class HttpServerTest {
     }
 
     @Test
+    void balanceReadWhoseResponseExceedsTheBudgetIsRefused() throws Exception {
+        RecordingNode gateway = nodes.start(TestNodes.GATEWAY);
+        int accountCount = 855;
+        String body = "{\"accounts\":["
+                + String.join(",", Collections.nCopies(accountCount, "{\"ledger\":\"USD\",\"account\":1}")) + "]}";
+        String head = formatHead(TestNodes.VALID_TOKEN, "Connection: close\r\nContent-Length: " + body.length());
+        try (Socket socket = sendText(TestNodes.GATEWAY, head.replace("transfers", "balances") + body)) {
+            TestNodes.Event read = takeRequest(gateway);
+            var accounts = Collections.nCopies(accountCount, new Reply.Account(1, -Long.MAX_VALUE, Long.MAX_VALUE, 0));
+            var reply = new ByteWriter();
+            new ReplyFrame(decodeRequest(read).requestId(), new Reply.Balances(1, accounts)).encode(reply);
+            gateway.process.getLoop().post(() -> read.link().send(reply));
+
+            assertThat(listStatusCodes(readText(socket))).containsExactly("429");
+        }
+    }
+
+    @Test
     void droppedRequestsDoNotResetTheConnection() throws Exception {
         nodes.start(TestNodes.GATEWAY);
         String nextHead = formatHead(TestNodes.VALID_TOKEN, "Content-Length: 4000000");

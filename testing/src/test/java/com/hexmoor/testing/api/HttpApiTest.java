@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -239,6 +240,30 @@ class HttpApiTest {
 
         assertThat(ledgers.findValuesAsText("ledger")).containsExactly("USD", "EUR", "GBP");
         assertThat(ledgers.findValuesAsText("total")).isEqualTo(ledgers.findValuesAsText("issued"));
+    }
+
+    @Test
+    void logPagesOfLargeTransfersAreBoundedAndContiguous() {
+        String credits = Stream.generate(SharedCluster::allocateAccount)
+                .limit(63)
+                .map(",{'ledger':'USD','account':%d,'amount':1}"::formatted)
+                .collect(Collectors.joining());
+        JsonNode results = ADMIN.submitTransfers(Stream.generate(UUID::randomUUID)
+                .limit(1600)
+                .map(id -> "{'id':'%s','legs':[{'ledger':'USD','account':%d,'amount':-63}%s]}"
+                        .formatted(id, payer, credits))
+                .toArray(String[]::new));
+
+        JsonNode first = ADMIN.get(
+                "/v1/log?limit=10000&from=" + results.at("/0/position").asLong());
+        long nextPosition = first.get("next_position").asLong();
+
+        assertThat(first.toString().length()).isLessThan((4 << 20) + (32 << 10));
+        assertThat(first.findValues("position").getLast().asLong()).isEqualTo(nextPosition - 1);
+        assertThat(ADMIN.get("/v1/log?limit=1&from=" + nextPosition)
+                        .at("/entries/0/position")
+                        .asLong())
+                .isEqualTo(nextPosition);
     }
 
     @Test
