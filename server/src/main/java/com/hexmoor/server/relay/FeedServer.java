@@ -123,7 +123,7 @@ final class FeedServer {
                 case FeedProtocol.PUBLISH -> onPublication(replica, Publication.decode(ledger, body), nowNanos);
                 case FeedProtocol.BALANCES -> ResultStream.decode(body, balances.votes.createHandler(nowNanos));
                 case FeedProtocol.REPORT ->
-                    peers.getOrCreateMonitor(ledger).onReport(replica, ReplicaReport.decode(body), window, nowNanos);
+                    peers.onReport(replica, ReplicaReport.decodeSection(body), window, nowNanos);
                 case FeedProtocol.HEAP_CREDIT -> replica.credit = HeapCredit.decode(body);
                 case FeedProtocol.SUBSCRIBE -> feeds.subscribe(replica, body.readVarint(), LogCursor.decode(body));
                 case FeedProtocol.REQUEST_INPUT_CHECKSUMS -> peers.requestInputChecksums(ledger);

@@ -44,6 +44,9 @@ final class LedgerMonitor {
     private final List<ReplicaPeer> live = new ArrayList<>();
     private final List<ReplicaPeer> readers = new ArrayList<>();
 
+    /** The fewest free accounts of the ledger's nodes that are down, or have not caught up since their return. */
+    private long absentFreeAccountCount = Long.MAX_VALUE;
+
     LedgerMonitor(NodeRuntime runtime, long servedSincePosition) {
         this.runtime = runtime;
         this.servedSincePosition = servedSincePosition;
@@ -73,9 +76,20 @@ final class LedgerMonitor {
             replica.progressNanos = nowNanos;
         }
         replica.report = report;
+        replica.hasServed |= report.serving();
         replica.reportNanos = nowNanos;
         replica.lagAtReportNanos = window.getLagNanos(report.executedPosition(), nowNanos);
         divergence.onHashes(replica, report.hashes());
+    }
+
+    void clearAccountLimit() {
+        absentFreeAccountCount = Long.MAX_VALUE;
+    }
+
+    void limitAccountsIfAbsent(int node, long freeCount) {
+        if (live.stream().noneMatch(replica -> replica.node.config.index() == node && replica.hasServed)) {
+            absentFreeAccountCount = Math.min(absentFreeAccountCount, freeCount);
+        }
     }
 
     /** Updates the lag estimates and the choice of publishers, and returns the ledger's health. */
@@ -219,7 +233,7 @@ final class LedgerMonitor {
                 ? ClusterHealth.Load.NONE
                 : new ClusterHealth.Load(
                         (int) backlogMillis,
-                        fullest.freeAccountCount(),
+                        Math.min(fullest.freeAccountCount(), absentFreeAccountCount),
                         Objects.requireNonNullElse(fullestExecuting, fullest).executedPosition(),
                         unstalledCount >= 2 ? new IdStatus(ids.coverPosition(), false) : ids,
                         live.stream()

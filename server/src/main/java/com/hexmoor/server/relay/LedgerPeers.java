@@ -8,6 +8,7 @@ import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.RelayHealth;
+import com.hexmoor.server.wire.ReplicaReport;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -36,6 +37,7 @@ final class LedgerPeers {
     /** By served ledger. */
     private final Int2ObjectHashMap<LedgerMonitor> monitors = new Int2ObjectHashMap<>();
 
+    private final AccountLimits accountLimits = new AccountLimits();
     private final BitSet assignedLedgers = new BitSet();
 
     /** Replaced on each change, because the slicer's thread reads it. */
@@ -136,6 +138,14 @@ final class LedgerPeers {
         }
     }
 
+    void onReport(ReplicaPeer replica, ReplicaReport report, BatchWindow window, long nowNanos) {
+        getOrCreateMonitor(replica.ledger).onReport(replica, report, window, nowNanos);
+        if (report.accountCount() != ReplicaReport.UNKNOWN_COUNT) {
+            accountLimits.onReport(
+                    replica.node.config.index(), replica.ledger, report.accountCount(), report.freeAccountCount());
+        }
+    }
+
     void requestInputChecksums(int ledger) {
         LedgerMonitor monitor = monitors.get(ledger);
         if (monitor != null) {
@@ -168,6 +178,7 @@ final class LedgerPeers {
     /** Updates each ledger's lag estimates and publishers, and stops serving the ledgers that need it no longer. */
     RelayHealth updateHealth(BatchWindow window, long nowNanos) {
         discountOwnPause(nowNanos);
+        updateAccountLimits();
         var ledgers = new TreeMap<Integer, ClusterHealth.Ledger>();
         servedLedgers.stream().forEach(ledger -> {
             LedgerMonitor monitor = getOrCreateMonitor(ledger);
@@ -179,6 +190,19 @@ final class LedgerPeers {
             }
         });
         return new RelayHealth(window.getHead().position(), servedLedgers, ledgers);
+    }
+
+    private void updateAccountLimits() {
+        monitors.values().forEach(LedgerMonitor::clearAccountLimit);
+        for (NodeConfig node : runtime.getCluster().nodes()) {
+            long freeCount = accountLimits.estimateFreeCount(runtime.getCluster(), node);
+            for (int ledger : node.ledgers()) {
+                LedgerMonitor monitor = monitors.get(ledger);
+                if (monitor != null) {
+                    monitor.limitAccountsIfAbsent(node.index(), freeCount);
+                }
+            }
+        }
     }
 
     /** The reports that the replicas sent during a pause may still be unread, so it does not count as their silence. */

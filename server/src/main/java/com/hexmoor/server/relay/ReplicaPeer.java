@@ -69,6 +69,9 @@ final class ReplicaPeer {
     @Nullable
     ReplicaReport report;
 
+    /** Whether any report over this link was of a serving replica. */
+    boolean hasServed;
+
     HeapCredit credit = HeapCredit.UNKNOWN;
     long reportNanos;
     long lagAtReportNanos;

@@ -181,7 +181,7 @@ final class RelayConnections {
         reportedProgress = progress;
         var report = new ByteWriter();
         routes.forEach((ledger, zones) -> {
-            createReport.apply(ledger).encode(report.clear(), runtime.getMaxMessageBytes() / 2);
+            createReport.apply(ledger).encodeSection(report.clear(), runtime.getMaxMessageBytes() / 2);
             HeapCredit credit = computeCredit.apply(ledger);
             for (Route route : zones) {
                 for (int relay : route.attached) {

@@ -48,7 +48,7 @@ public final class FeedProtocol {
     public static final int PUBLISH = 13;
     /** Publication: a {@link ResultStream} of balances. */
     public static final int BALANCES = 14;
-    /** Publication: a {@link ReplicaReport}. */
+    /** Publication: a {@link ReplicaReport}, then the varint account count, which a loading replica or an earlier release omits. */
     public static final int REPORT = 15;
 
     /** Publication: no body. The relay forgets the replica, which any other section attaches. */

@@ -13,6 +13,7 @@ import java.util.List;
  * @param saturated see {@link ClusterHealth.Ledger}
  * @param coldCheckDelayMillis the age of the oldest id check that waits for the local disk, or 0
  * @param freeAccountCount how many more accounts the replica's node can hold after executedPosition
+ * @param accountCount the replica's accounts, or UNKNOWN_COUNT; only {@link #encodeSection} writes it
  */
 public record ReplicaReport(
         long executedPosition,
@@ -22,7 +23,10 @@ public record ReplicaReport(
         List<Hash> hashes,
         int coldCheckDelayMillis,
         long freeAccountCount,
-        IdStatus ids) {
+        IdStatus ids,
+        long accountCount) {
+    public static final long UNKNOWN_COUNT = -1;
+
     private static final int MAX_VARINT_BYTES = 10;
 
     /** Creates the report of a replica with no cold check and no limit on its accounts. */
@@ -32,7 +36,16 @@ public record ReplicaReport(
             boolean saturated,
             List<Long> saturatedAccounts,
             List<Hash> hashes) {
-        this(executedPosition, serving, saturated, saturatedAccounts, hashes, 0, Long.MAX_VALUE, IdStatus.NONE);
+        this(
+                executedPosition,
+                serving,
+                saturated,
+                saturatedAccounts,
+                hashes,
+                0,
+                Long.MAX_VALUE,
+                IdStatus.NONE,
+                UNKNOWN_COUNT);
     }
 
     /** What a hash covers. The ordinal is its encoding. */
@@ -54,15 +67,33 @@ public record ReplicaReport(
     }
 
     public ReplicaReport omitHashes() {
+        return copyReport(List.of(), accountCount);
+    }
+
+    private ReplicaReport copyReport(List<Hash> newHashes, long newAccountCount) {
         return new ReplicaReport(
                 executedPosition,
                 serving,
                 saturated,
                 saturatedAccounts,
-                List.of(),
+                newHashes,
                 coldCheckDelayMillis,
                 freeAccountCount,
-                ids);
+                ids,
+                newAccountCount);
+    }
+
+    /** Writes the body of a {@link FeedProtocol#REPORT} section. */
+    public void encodeSection(ByteWriter out, int maxAccountBytes) {
+        encode(out, maxAccountBytes);
+        if (accountCount != UNKNOWN_COUNT) {
+            out.writeVarint(accountCount);
+        }
+    }
+
+    public static ReplicaReport decodeSection(ByteReader in) {
+        ReplicaReport report = decode(in);
+        return in.hasRemaining() ? report.copyReport(report.hashes, in.readVarint()) : report;
     }
 
     /** Omits the saturated accounts that could exceed maxAccountBytes. */
@@ -88,7 +119,8 @@ public record ReplicaReport(
                 new ArrayList<>(),
                 in.readVarintAsInt(),
                 in.readVarint(),
-                IdStatus.decode(in));
+                IdStatus.decode(in),
+                UNKNOWN_COUNT);
         for (int count = in.readCount(); count > 0; count--) {
             report.saturatedAccounts.add(in.readVarint());
         }

@@ -73,6 +73,8 @@ public final class InputRunner {
     private long decidedPosition;
     private long lastProgressNanos;
     private boolean isStallSuspected;
+    private long checkedAccountCount;
+    private boolean isOutOfAccountHeap;
 
     private @Nullable CorruptDataException workerFailure;
 
@@ -103,7 +105,8 @@ public final class InputRunner {
         engine.setMaxNewChainBytes(memory::getFreeGraphBytes);
         maxJoinedBytes = Math.min(TURN_BYTES, memory.getTotalBytes() / 1024);
 
-        memory.setAccountCount(engine.getAccountCount());
+        checkedAccountCount = engine.getAccountCount();
+        memory.setAccountCount(checkedAccountCount);
         double historyTurnBytes = Math.max(
                 MIN_HISTORY_TURN_BYTES,
                 MAX_HISTORY_TURN_BYTES
@@ -171,13 +174,14 @@ public final class InputRunner {
         memory.setAccountCount(engine.getAccountCount());
         return new ReplicaReport(
                 engine.getCursor().position(),
-                available,
+                available && !isOutOfAccountHeap,
                 saturated,
                 saturatedAccounts,
                 engine.collectHashes(),
                 (int) (idIndex.getLocalCheckDelayNanos() / 1_000_000),
                 memory.getFreeAccountCount(),
-                idIndex.pollStatus());
+                idIndex.pollStatus(),
+                engine.getAccountCount());
     }
 
     public HeapCredit computeCredit() {
@@ -257,7 +261,25 @@ public final class InputRunner {
 
     /** The cap on undecided operations cannot deadlock: every participant has executed the oldest one. */
     private boolean isBlocked() {
-        return idIndex.isBacklogged() || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes() || isAboveCap();
+        return idIndex.isBacklogged()
+                || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes()
+                || isAboveCap()
+                || checkAccountsFull();
+    }
+
+    /** Records a change of the account count, and returns whether the replica must add no more. */
+    private boolean checkAccountsFull() {
+        if (isOutOfAccountHeap || engine.getAccountCount() != checkedAccountCount) {
+            checkedAccountCount = engine.getAccountCount();
+            memory.setAccountCount(checkedAccountCount);
+            isOutOfAccountHeap = !memory.canHoldAccounts(checkedAccountCount);
+        }
+        return isOutOfAccountHeap;
+    }
+
+    /** Returns whether the input has stopped because the replica added accounts beyond the node's limit. */
+    public boolean isOutOfAccountHeap() {
+        return isOutOfAccountHeap;
     }
 
     private long executeInput(long nowNanos, boolean diskFull) {

@@ -1,0 +1,45 @@
+package com.hexmoor.server.relay;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.NodeConfig;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+
+/** Keeps each node's last account counts, because a node that is down must later hold the accounts opened since. */
+final class AccountLimits {
+    private final Int2ObjectHashMap<NodeCounts> countsByNode = new Int2ObjectHashMap<>();
+
+    /** The highest count that any replica has reported. Accounts are never deleted. */
+    private final Long2LongHashMap maxCountByLedger = new Long2LongHashMap(-1);
+
+    private static final class NodeCounts {
+        final Long2LongHashMap countByLedger = new Long2LongHashMap(-1);
+        long freeCount;
+    }
+
+    void onReport(int node, int ledger, long accountCount, long freeCount) {
+        NodeCounts counts = countsByNode.computeIfAbsent(node, (int _) -> new NodeCounts());
+        counts.freeCount = freeCount;
+        counts.countByLedger.put(ledger, accountCount);
+        maxCountByLedger.put(ledger, Math.max(accountCount, maxCountByLedger.get(ledger)));
+    }
+
+    /**
+     * Returns an upper bound of the accounts that node can add after it has caught up, or Long.MAX_VALUE if it has never
+     * reported. It is exact if this relay serves all of the node's ledgers.
+     */
+    long estimateFreeCount(ClusterConfig cluster, NodeConfig node) {
+        NodeCounts counts = countsByNode.get(node.index());
+        if (counts == null) {
+            return Long.MAX_VALUE;
+        }
+        long freeCount = counts.freeCount;
+        for (int ledger : node.ledgers()) {
+            // The target of a move has already subtracted the accounts that it has reserved.
+            if (!cluster.layout().isMoveTarget(node.index(), ledger)) {
+                freeCount -= maxCountByLedger.getOrDefault(ledger, 0) - counts.countByLedger.getOrDefault(ledger, 0);
+            }
+        }
+        return Math.max(0, freeCount);
+    }
+}
