@@ -102,6 +102,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 
 | Entry | Subject |
 |---|---|
+| [absent-copy-account-heap](absent-copy-account-heap.md) | Accounts that were opened while the standby was down exhausted its heap |
 | [account-page-heap](account-page-heap.md) | One account page exhausted the heap of every replica |
 | [account-page-waits-for-lost-ledger](account-page-waits-for-lost-ledger.md) | A transfer that waits for a lost ledger blocked every account page |
 | [account-table-rebuild-pause](account-table-rebuild-pause.md) | The rebuild for colliding account numbers paused a node |
@@ -177,6 +178,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [history-of-another-log](history-of-another-log.md) | A replica appended the history of another log |
 | [http-pipelining-memory](http-pipelining-memory.md) | Pipelined HTTP requests exhausted the heap |
 | [http-refusal-memory](http-refusal-memory.md) | Invalid elements exhausted a gateway's heap |
+| [http-response-memory](http-response-memory.md) | HTTP responses outgrew their reservations |
 | [hung-disk-blocks-queries](hung-disk-blocks-queries.md) | One hung disk stopped a gateway's queries |
 | [hung-log-read](hung-log-read.md) | A sequencer with a hung read kept its relay |
 | [id-files-in-a-provisional-archive](id-files-in-a-provisional-archive.md) | Id files of a briefly provisional archive did not reach its volume |
