@@ -338,6 +338,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [waiting-legs-multiplied](waiting-legs-multiplied.md) | Checkpoints multiplied the heap of waiting transfers |
 | [forgotten-outcomes-halt-a-ledger](forgotten-outcomes-halt-a-ledger.md) | After a crash of all nodes, a lost ledger halted a healthy one |
 | [expired-window-voids-heap-credit](expired-window-voids-heap-credit.md) | A sequencer pause let a gateway spend a heap credit repeatedly |
+| [rolling-restart-removed-segment-votes](rolling-restart-removed-segment-votes.md) | After a rolling restart, one dead replica stopped the confirmation of segments |
 | [wrapped-total](wrapped-total.md) | A total was wrong by 2^64 while a transfer was undecided |
 | [standby-outage-stopped-archiving](standby-outage-stopped-archiving.md) | A standby outage stopped the archiving of copied segments |
 | [stale-relay-kept-its-vote](stale-relay-kept-its-vote.md) | A relay that had lost the sequencers kept its vote |
