@@ -26,6 +26,7 @@ final class LedgerProgress {
     private Layout.@Nullable Move move;
     private long moveVersion;
     private boolean isTargetBackfilling;
+    private boolean hasTargetReportedSinceGoal;
     private long goalPosition;
     private long goalNanos;
     private long majorityPosition;
@@ -70,6 +71,7 @@ final class LedgerProgress {
         boolean isOutdated = move != null && node == move.target() && nodeLayoutVersion < moveVersion;
         if (!isOutdated && replicas.stream().anyMatch(replica -> replica.index() == node)) {
             positionsByNode.put(node, position);
+            hasTargetReportedSinceGoal |= move != null && node == move.target();
             isTargetBackfilling &= move != null && node != move.target();
             updatePositions();
         }
@@ -83,9 +85,13 @@ final class LedgerProgress {
     /**
      * Returns whether the move's source may retire. The first goal, lastPosition, covers every record that a sequencer
      * can have dropped without the target's report. Later goals show that the target keeps up with its siblings.
+     * Each goal needs a new report, because the target may have stopped since its last one.
      */
     boolean checkMoveCompleted(long lastPosition, long nowNanos) {
-        if (move == null || isTargetBackfilling || getPosition(move.target()) < goalPosition) {
+        if (move == null
+                || !hasTargetReportedSinceGoal
+                || isTargetBackfilling
+                || getPosition(move.target()) < goalPosition) {
             return false;
         }
         if (goalPosition != NO_GOAL && nowNanos - goalNanos < MAX_TARGET_LAG_NANOS) {
@@ -95,6 +101,7 @@ final class LedgerProgress {
                 ? Math.max(1, lastPosition)
                 : Math.max(goalPosition, Math.min(lastPosition, fastestPosition));
         goalNanos = nowNanos;
+        hasTargetReportedSinceGoal = false;
         return false;
     }
 

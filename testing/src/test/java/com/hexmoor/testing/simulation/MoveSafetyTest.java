@@ -80,6 +80,32 @@ class MoveSafetyTest {
                 .noneMatch(path -> path.contains("USD") && source.getDisk().getSize(path) > 0);
     }
 
+    @Test
+    void newLeaderKeepsTheSourceOfAStoppedTarget() {
+        SimulatedMachine leader = cluster.context.getCluster().getMachines().stream()
+                .filter(machine -> machine.getStatus().leader())
+                .findFirst()
+                .orElseThrow();
+        // Only the followers receive the target's reports.
+        cluster.context
+                .getCluster()
+                .getNetwork()
+                .block(target.getConfig().index(), leader.getConfig().index());
+        startMove();
+        cluster.context.getScheduler().runFor(15 * SECOND);
+        target.crash();
+        cluster.context.getScheduler().runFor(20 * SECOND);
+        assertThat(source.getStatus().replicas()).as("before the election").hasSize(1);
+
+        leader.crash();
+        cluster.context.getScheduler().runFor(20 * SECOND);
+        assertThat(source.getStatus().replicas()).as("after the election").hasSize(1);
+
+        cluster.context.getCluster().getNetwork().heal();
+        target.start(NodeFactory::createNode);
+        operator.requireFinished();
+    }
+
     private void startMove() {
         operator.changeLayout(
                 layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"), () -> {});
