@@ -3,14 +3,22 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedProcess;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -91,6 +99,84 @@ class HungArchiveTest {
                 .as("an original is not returned while a sibling still searches")
                 .isFalse();
         cluster.requireFinished(5 * SECOND);
+    }
+
+    @Test
+    void fetchesOfArchivedOutcomesDelayNoLocalOutcome() {
+        cluster.submitTransfers(1);
+        cluster.requireFinished(SECOND);
+        scheduler.runFor(SECOND);
+        long localPosition = cluster.getDecidedPosition();
+        long archivedPosition = 200;
+        var recorder = new OutcomeRecorder();
+        SimulatedMachine requester = cluster.getMachine("ledger-eur-0");
+        requester.crash();
+        requester.start(_ -> recorder);
+        scheduler.runFor(SECOND);
+        fetchOutcomes(requester, archivedPosition, localPosition);
+        assertThat(recorder.positions).containsExactlyInAnyOrder(archivedPosition, localPosition);
+
+        // This position is in a segment that the first request has not cached.
+        long uncachedPosition = 1000;
+        applyFault = () -> archive.setCallNanos(600 * SECOND);
+        for (int round = 0; round < 70; round++) {
+            fetchOutcomes(requester, uncachedPosition);
+        }
+        recorder.positions.clear();
+        fetchOutcomes(requester, localPosition);
+        fetchOutcomes(requester, uncachedPosition, localPosition);
+
+        assertThat(recorder.positions).containsExactly(localPosition, localPosition);
+    }
+
+    /** Sends ledger-usd-0 the request of an outcome audit, and runs for the audit's retry interval. */
+    private void fetchOutcomes(SimulatedMachine requester, long... ascendingPositions) {
+        // The target's ledger, the requester's ledger and the audit's tag precede the positions.
+        var request = new ByteWriter()
+                .writeByte(MessageType.FETCH_OUTCOMES)
+                .writeVarint(0)
+                .writeVarint(1)
+                .writeVarint(0);
+        long previousPosition = 0;
+        for (long position : ascendingPositions) {
+            request.writeVarint(position - previousPosition);
+            previousPosition = position;
+        }
+        SimulatedProcess process = requester.getRunningProcess();
+        int targetIndex = cluster.getMachine("ledger-usd-0").getConfig().index();
+        process.execute(() -> process.connect(targetIndex).send(request));
+        scheduler.runFor(SECOND / 2);
+    }
+
+    private static final class OutcomeRecorder implements Node, ResultStream.Handler {
+        final List<Long> positions = new ArrayList<>();
+
+        @Override
+        public void onMessage(Link link, ByteReader message) {
+            if (message.readByte() == MessageType.OUTCOMES) {
+                message.readVarint();
+                message.readVarint();
+                ResultStream.decode(message, this);
+            }
+        }
+
+        @Override
+        public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+            positions.add(position);
+        }
+
+        @Override
+        public void onClosed(Link link) {}
+
+        @Override
+        public long doWork(long nowNanos) {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public NodeStatus getStatus() {
+            return new NodeStatus(true, false, 0, List.of(), List.of());
+        }
     }
 
     /** Returns the transfers, oldest first. They have no leg on EUR, whose replicas would confirm them too. */

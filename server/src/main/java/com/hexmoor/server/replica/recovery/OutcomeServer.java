@@ -18,6 +18,7 @@ public final class OutcomeServer {
     /** The most that one outcome takes in a reply, with its batch time and its original. */
     private static final int MAX_OUTCOME_BYTES = 64;
 
+    /** Applies to local and to archived lookups separately, so that a hung archive blocks no local one. */
     private static final int MAX_LOOKUP_COUNT = 64;
 
     /** Counted separately, so that a slow archive delays no local lookup. A later round repeats what exceeds it. */
@@ -29,6 +30,7 @@ public final class OutcomeServer {
     private final History history;
     private final long maxQueuedBytes;
     private int lookupCount;
+    private int archivedLookupCount;
     private int archivedRepeatCount;
 
     public OutcomeServer(NodeRuntime runtime, int ledger, LedgerEngine engine, History history) {
@@ -56,6 +58,8 @@ public final class OutcomeServer {
         var reply = new PendingReply(link, positions.readVarint(), positions.readVarint());
         var ownReads = new ByteWriter();
         var decidedPositions = new LongArrayList();
+        var archivedPositions = new LongArrayList();
+        long localPosition = history.getLocalPosition();
         for (long position = 0; positions.hasRemaining() && link.getQueuedBytes() <= maxQueuedBytes; ) {
             position += positions.readVarint();
             Decision decision = engine.findUndecided(position);
@@ -66,15 +70,20 @@ public final class OutcomeServer {
                     reply.sendResults();
                 }
             } else if (position <= engine.getCursor().position()) {
-                decidedPositions.addLong(position);
+                (position <= localPosition ? archivedPositions : decidedPositions).addLong(position);
             }
+        }
+        if (!archivedPositions.isEmpty() && archivedLookupCount < MAX_LOOKUP_COUNT) {
+            archivedLookupCount++;
+            new PendingReply(link, reply.replyLedger, reply.sendNanos)
+                    .sendOutcomes(archivedPositions.toLongArray(), 0, () -> archivedLookupCount--);
         }
         if (decidedPositions.isEmpty()) {
             reply.sendResults();
             return;
         }
         lookupCount++;
-        reply.sendOutcomes(decidedPositions.toLongArray(), 0);
+        reply.sendOutcomes(decidedPositions.toLongArray(), 0, () -> lookupCount--);
     }
 
     private final class PendingReply {
@@ -91,15 +100,15 @@ public final class OutcomeServer {
             splitBytes = getSplitBytes(link.getMaxMessageBytes());
         }
 
-        void sendOutcomes(long[] positions, int startIndex) {
+        void sendOutcomes(long[] positions, int startIndex, Runnable onDone) {
             int endIndex = Math.min(positions.length, startIndex + splitBytes / MAX_OUTCOME_BYTES);
             history.findOutcomes(Arrays.copyOfRange(positions, startIndex, endIndex), results, archivedRepeats -> {
                 sendResults();
                 sendArchivedRepeats(archivedRepeats);
                 if (endIndex < positions.length && link.isOpen() && link.getQueuedBytes() <= maxQueuedBytes) {
-                    sendOutcomes(positions, endIndex);
+                    sendOutcomes(positions, endIndex, onDone);
                 } else {
-                    lookupCount--;
+                    onDone.run();
                 }
             });
         }
