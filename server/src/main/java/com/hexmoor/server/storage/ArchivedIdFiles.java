@@ -14,6 +14,9 @@ public interface ArchivedIdFiles {
     /** Keeps the local files that end after position, even if their history is not local. For the node thread. */
     void retainAfter(long position);
 
+    /** Sets the test for keys whose objects may still arrive from a previous store. Any thread may run it. */
+    void setPendingCopyFilter(Predicate<String> isCopyPending);
+
     /** Passes to onListed the files that no sealed summary names. For the node thread. */
     void listRootFiles(Consumer<List<String>> onListed);
 

@@ -69,6 +69,9 @@ public final class HistoryMaintenance {
             backfill = idFiles == null ? null : new Backfill(context, volume, archiveJobs.deleter, fetcher, idFiles);
             copier = idFiles == null ? null : new PreviousStoreCopier(context, idFiles, volume.scrubQueue);
         }
+        if (idFiles != null) {
+            idFiles.setPendingCopyFilter(key -> history.store.isCopyPending.test(key));
+        }
         if (backfill != null) {
             registerMetric(
                     "backfilled_files_total", "Archived files fetched after a snapshot.", backfill::getFetchedCount);

@@ -39,6 +39,9 @@ final class IdArchive {
     /** The partitions that this replica has uploaded, and that wait for a sibling which has built an equal file. */
     private final Set<SealedName> pendingNames = ConcurrentHashMap.newKeySet();
 
+    /** Whether the object with a key may still arrive from a previous store. */
+    volatile Predicate<String> isCopyPending = _ -> false;
+
     private long nextLogNanos;
 
     IdArchive(NodeRuntime runtime, Archive archive, int ledger, IdDirectory directory) {
@@ -152,9 +155,9 @@ final class IdArchive {
             if (isObjectIntact(name)) {
                 return true;
             }
-            reportFailure(new ArchiveException(ArchiveException.Kind.MISSING, getKey(name), null));
+            reportReadFailure(name, new ArchiveException(ArchiveException.Kind.MISSING, getKey(name), null));
         } catch (ArchiveException exception) {
-            reportFailure(exception);
+            reportReadFailure(name, exception);
         }
         return false;
     }
@@ -182,8 +185,17 @@ final class IdArchive {
         return isValid;
     }
 
+    /** Logs a failed read of name, which counts as damage only if no copy of its object is pending. It does not block. */
+    void reportReadFailure(SealedName name, RuntimeException failure) {
+        if (isCopyPending.test(getKey(name))) {
+            unloggedFailure.set(failure);
+        } else {
+            reportFailure(failure);
+        }
+    }
+
     /** Counts and logs a failed call, or a damaged object. It does not block. */
-    void reportFailure(RuntimeException failure) {
+    private void reportFailure(RuntimeException failure) {
         if (!(failure instanceof ArchiveException exception) || exception.getKind() == ArchiveException.Kind.MISSING) {
             damagedCount.incrementAndGet();
         }

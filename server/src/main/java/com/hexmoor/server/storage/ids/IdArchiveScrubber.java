@@ -100,7 +100,7 @@ final class IdArchiveScrubber {
                 try {
                     next = IdSummary.decode(archive.readAll(name), name.text());
                 } catch (ArchiveException | CorruptDataException exception) {
-                    archive.reportFailure(exception);
+                    archive.reportReadFailure(name, exception);
                     return name.getLastPosition();
                 }
                 return scrubNextChild(next);

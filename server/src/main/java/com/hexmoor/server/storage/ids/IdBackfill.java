@@ -36,6 +36,11 @@ final class IdBackfill implements ArchivedIdFiles {
     }
 
     @Override
+    public void setPendingCopyFilter(Predicate<String> isCopyPending) {
+        archive.isCopyPending = isCopyPending;
+    }
+
+    @Override
     public void listRootFiles(Consumer<List<String>> onListed) {
         IdView view = currentView.get();
         var names = new ArrayList<String>();
