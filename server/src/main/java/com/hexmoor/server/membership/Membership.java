@@ -6,6 +6,8 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.ForwardedLink;
@@ -15,6 +17,7 @@ import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerSupport;
+import com.hexmoor.server.sequencer.LeaderStoreCheck;
 import com.hexmoor.server.wire.MessageType;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
@@ -94,6 +97,7 @@ public final class Membership implements Node {
     private final Map<Integer, Boolean> hasArchiveByPeer = new ConcurrentHashMap<>();
     private @Nullable BackgroundQueue storeQueue;
     private @Nullable Node node;
+    private @Nullable LeaderStoreCheck storeCheck;
     private Layout layout;
 
     /** Whether layout is the initial one, or is known to be committed. Only such a layout is stored. */
@@ -139,6 +143,11 @@ public final class Membership implements Node {
 
     public void setNode(Node newNode) {
         node = newNode;
+        Archive archive = runtime.getArchive();
+        Role role = getSelf().role();
+        if (archive != null && (role.hostsReplicas() || role == Role.SEQUENCER)) {
+            storeCheck = new LeaderStoreCheck(runtime, archive, newNode);
+        }
     }
 
     public Node getNode() {
@@ -220,7 +229,8 @@ public final class Membership implements Node {
         if (isReleaseDue) {
             releaseHeldMessages();
         }
-        return getNode().doWork(nowNanos);
+        long deadlineNanos = getNode().doWork(nowNanos);
+        return storeCheck == null ? deadlineNanos : Math.min(deadlineNanos, storeCheck.doWork(nowNanos));
     }
 
     @Override
@@ -231,7 +241,9 @@ public final class Membership implements Node {
                 .values()
                 .removeIf(refusal -> runtime.getNanoTime() - refusal.latestNanos > REFUSAL_INTERVAL_NANOS);
         boolean isDisputed = isLayoutDisputed();
-        if (refusalsByPeer.isEmpty() && !isDisputed && !lacksArchive) {
+        // A leader reports the cause of its own failed uploads.
+        String storeProblem = storeCheck == null || status.leader() ? null : storeCheck.getProblem();
+        if (refusalsByPeer.isEmpty() && !isDisputed && !lacksArchive && storeProblem == null) {
             return status;
         }
         var problems = new ArrayList<String>();
@@ -245,6 +257,9 @@ public final class Membership implements Node {
             problems.add("it has no archive_url although other nodes have one, so it takes no part in the backup");
         }
         problems.addAll(status.problems());
+        if (storeProblem != null) {
+            problems.add(storeProblem);
+        }
         return new NodeStatus(
                 status.ready() && !isDisputed,
                 status.leader(),

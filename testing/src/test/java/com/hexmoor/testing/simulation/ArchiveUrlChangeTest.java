@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.history.ArchivedHistory;
@@ -216,9 +217,54 @@ class ArchiveUrlChangeTest {
         assertThat(newStore.getObjects().keySet()).doesNotContain(key);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"LEDGER", "SEQUENCER"})
+    void ledgerNodesReportAStoreThatTheLeaderDoesNotUse(Role restartedRole) {
+        copyObjects();
+        changeUrl(cluster.context.findMachines(node -> node.role() == restartedRole), NEW_URL, 0);
+        commitTransfers(10);
+        cluster.runFor(60);
+        assertThat(cluster.context.findMachines(node -> node.role() == Role.LEDGER))
+                .isNotEmpty()
+                .allSatisfy(machine ->
+                        assertThat(machine.getStatus().problems()).anyMatch(text -> text.contains("different stores")));
+
+        changeUrl(cluster.context.findMachines(node -> node.role() != restartedRole), NEW_URL, 0);
+        assertThat(listProblemsAndWarnings()).isEmpty();
+    }
+
+    @Test
+    void twoUrlsOfOneStoreCauseNoProblem() {
+        cluster.context.getCluster().addStore("file:/alias", oldStore);
+        changeUrl(cluster.context.findMachines(node -> node.role() == Role.LEDGER), "file:/alias", 0);
+        for (int round = 0; round < 20; round++) {
+            commitTransfers(10);
+            assertThat(listProblemsAndWarnings()).isEmpty();
+        }
+    }
+
+    @Test
+    void objectsThatAwaitTheirCopyDoNotCountAsDamaged() {
+        newStore.getObjects().clear();
+        oldStore.setFailureProbability(1);
+        changeUrl(0);
+        oldStore.setFailureProbability(0);
+        cluster.runFor(70);
+        assertThat(newStore.getObjects().keySet()).containsAll(listSealedKeys());
+        assertThat(listProblemsAndWarnings()).isEmpty();
+
+        newStore.getObjects().keySet().removeIf(key -> key.endsWith(".partition"));
+        cluster.runFor(100);
+        assertThat(listProblemsAndWarnings()).anyMatch(text -> text.contains("damaged"));
+    }
+
     private void changeUrl(int transfersPerRestart) {
-        for (SimulatedMachine machine : cluster.context.getCluster().getMachines()) {
-            ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", NEW_URL));
+        changeUrl(cluster.context.getCluster().getMachines(), NEW_URL, transfersPerRestart);
+    }
+
+    private void changeUrl(List<SimulatedMachine> machines, String url, int transfersPerRestart) {
+        for (SimulatedMachine machine : machines) {
+            ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", url));
             cluster.restartMachine(machine, _ -> {});
             cluster.waitUntilReady(machine);
             commitTransfers(transfersPerRestart);
