@@ -114,6 +114,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [altered-segment-summary](altered-segment-summary.md) | An altered segment's summary stayed in the archive |
 | [archived-configuration](archived-configuration.md) | The archive had the leader's stale addresses and private settings |
 | [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id was refused instead of getting `id_conflict` |
+| [archived-outcomes-block-local-ones](archived-outcomes-block-local-ones.md) | Fetches of archived outcomes blocked those of local ones |
 | [backfill-with-provisional-archive](backfill-with-provisional-archive.md) | A backfill trusted a provisional archive |
 | [bare-mount-point](bare-mount-point.md) | Commands created an archive on a bare mount point |
 | [build-version](build-version.md) | The build called itself 1.0.0 |
@@ -222,6 +223,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [misplaced-history-blocks](misplaced-history-blocks.md) | Another segment's summary or block made a statement omit transfers |
 | [misplaced-id-page](misplaced-id-page.md) | A page of another id run made retries commit again |
 | [monitoring-shared-anonymous-memory](monitoring-shared-anonymous-memory.md) | Unauthenticated frames could take the memory of metrics and status |
+| [move-to-a-stopped-target](move-to-a-stopped-target.md) | A move retired its source after the target had stopped |
 | [move-to-unready-target](move-to-unready-target.md) | A move retired its source for a target that could not serve |
 | [move-without-archive](move-without-archive.md) | A node without an archive accepted a partial snapshot |
 | [moved-ledger-heap](moved-ledger-heap.md) | A move exhausted its target's heap |
@@ -233,6 +235,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [overtaken-token-table](overtaken-token-table.md) | A valid token was reported as revoked |
 | [own-pause-as-silence](own-pause-as-silence.md) | A paused gateway reported healthy ledgers as lost |
 | [past-time-with-a-lost-ledger](past-time-with-a-lost-ledger.md) | A read at a past time needed every ledger |
+| [pending-id-files-counted-as-damaged](pending-id-files-counted-as-damaged.md) | Id files that awaited their copy counted as damaged |
 | [pipelined-connection-reset](pipelined-connection-reset.md) | Closing a pipelined HTTP connection destroyed its last response |
 | [prefetched-log-pages](prefetched-log-pages.md) | Prefetched log pages expired on a slow link |
 | [probe-missed-the-old-archive](probe-missed-the-old-archive.md) | A retry stopped a restored cluster's reads while its old archive was unreachable |
@@ -295,6 +298,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [snapshot-for-the-previous-release](snapshot-for-the-previous-release.md) | In a rolling upgrade, a snapshot stopped a node of the previous release |
 | [snapshots-after-a-lost-ledger](snapshots-after-a-lost-ledger.md) | Healthy ledgers deleted the snapshots that a restore needed |
 | [snapshots-of-damaged-files](snapshots-of-damaged-files.md) | Snapshots passed on cut, missing and stale files |
+| [split-stores-stop-the-backup](split-stores-stop-the-backup.md) | Nodes on different stores stopped the backup unnoticed |
 | [stale-id-summary](stale-id-summary.md) | A stale id summary made retries pay twice |
 | [stale-ledger-list](stale-ledger-list.md) | An added ledger was reported as unknown |
 | [stale-log-segment](stale-log-segment.md) | A stale log segment published entries that never committed |

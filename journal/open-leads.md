@@ -10,7 +10,7 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Heap limits | Without `heap_mebibytes`, `restore --hosts` [cannot know](restore-to-small-heaps.md) whether the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
 | `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
 | HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread. |
-| Nodes with different `archive_url` | `status` does not compare their stores. A replica that is left on an [abandoned one](segments-of-an-abandoned-log.md) can take a segment's marks from it, and pass those checksums to a sibling. |
+| Nodes with different `archive_url` | A replica that is left on an [abandoned one](segments-of-an-abandoned-log.md) can take a segment's marks from it, and pass those checksums to a sibling. |
 | `log export` | [Pages in flight](prefetched-log-pages.md) can expire if the link slows abruptly. |
 | `ledger add` | It does not [check the heap](ledger-added-to-a-full-node.md) of a host that does not answer. |
 | Verification of version 2 id runs | A replica is ready before the rewrite is checkpointed, so a restart in between repeats it. After a restore, it may read the old archive before the replica is ready. |
