@@ -122,7 +122,7 @@ public final class LogEntry {
         return new ByteReader().wrap(bytes, offset + HEADER_BYTES, length - HEADER_BYTES);
     }
 
-    long getTerm() {
+    public long getTerm() {
         return Bytes.getLong(bytes, offset + TERM_OFFSET);
     }
 

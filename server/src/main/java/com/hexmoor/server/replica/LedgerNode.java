@@ -13,6 +13,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.sequencer.LineageReport;
 import com.hexmoor.server.storage.DiskReserve;
 import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.MessageType;
@@ -85,7 +86,9 @@ public final class LedgerNode implements Node {
                 long requestNanos = message.readVarint();
                 long endPosition = message.readVarint();
                 if (services.archive() != null) {
-                    services.archive().setLogId(message.readLong());
+                    long logId = message.readLong();
+                    services.archive().updateLineage(link.getPeer(), LineageReport.decode(message));
+                    services.archive().setLogId(logId);
                 }
                 hosts.forEach(host -> host.onLogEnd(link.getPeer(), requestNanos, endPosition));
             }
@@ -254,8 +257,10 @@ public final class LedgerNode implements Node {
         if (!hostsWithData.isEmpty() && hostsWithData.size() < hosts.size()) {
             sendToSequencers(encodeDurablePositions(hostsWithData));
         }
-        boolean needsLogId = services.archive() != null && !services.archive().hasLogId();
-        if (needsLogId || !isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
+        // The archive's fence needs the log's lineage, which changes whenever the sequencers restart together.
+        if (services.archive() != null
+                || !isLayoutConfirmed()
+                || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
             sendToSequencers(
                     new ByteWriter().writeByte(MessageType.FETCH_LOG_END).writeVarint(runtime.getNanoTime()));
         }

@@ -116,7 +116,8 @@ final class Replica implements ReplicaView {
                     metadata == null ? null : metadata.idManifest(),
                     memory.getIdBytes(),
                     new HistoryIdRecords(history),
-                    services.idCheckQueues());
+                    services.idCheckQueues(),
+                    archive);
         } catch (CorruptDataException exception) {
             history.close();
             throw exception;

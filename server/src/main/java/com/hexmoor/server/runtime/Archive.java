@@ -105,6 +105,11 @@ public interface Archive {
         throw new UnsupportedOperationException("this archive does not know its owner");
     }
 
+    /** Returns the position after which other, which has the same owner, has an abandoned log, or Long.MAX_VALUE. */
+    default long findForkPosition(Archive other) {
+        throw new UnsupportedOperationException("this archive does not know its owner");
+    }
+
     default StoreState getStoreState() {
         return StoreState.PERMANENT;
     }

@@ -6,12 +6,22 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.LongStream;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which log owns an archive, and how far that log had committed. Methods that take an archive block, and throw ArchiveException. */
 public final class ArchiveHead {
+    /** How an archive with a log's id relates to that log's lineage. */
+    public enum BranchStatus {
+        /** It has a state of the last branch. */
+        CURRENT,
+        /** It has a prefix of the log. Ledger nodes must not extend it, since their objects would pass for abandoned ones. */
+        ANCESTOR,
+        /** It has operations that a rollback has removed from the log. */
+        ABANDONED
+    }
+
     final List<StateVersion> versions;
 
     /** The object {@link ArchivedState#KEY}, which only leaders write. It is null if missing or damaged. */
@@ -43,12 +53,50 @@ public final class ArchiveHead {
 
     /** Returns the ids of the logs that have written a state, of which a new or emptied archive has none. */
     public List<Long> listOwners() {
-        return LongStream.concat(
-                        versions.stream().mapToLong(StateVersion::logId),
-                        leaderState == null ? LongStream.empty() : LongStream.of(leaderState.logId()))
-                .distinct()
-                .boxed()
-                .toList();
+        return streamStates().map(StateVersion::logId).distinct().toList();
+    }
+
+    /** Compares archive, whose head this is, with lineage. It lists the ledgers' objects unless the states decide. */
+    public BranchStatus compareLineage(Archive archive, LogLineage lineage) {
+        return compareLineage(lineage, position -> new LedgerObjectScan().findLastPosition(archive, position));
+    }
+
+    /** findObjectsEnd returns the higher of its argument and the last position of the ledgers' objects. */
+    BranchStatus compareLineage(LogLineage lineage, LongUnaryOperator findObjectsEnd) {
+        if (streamStates().anyMatch(state -> lineage.isConflicting(state.position(), state.tag()))) {
+            return BranchStatus.ABANDONED;
+        }
+        long sharedEnd = streamStates()
+                .mapToLong(state -> lineage.findSharedEnd(state.position(), state.tag()))
+                .max()
+                .orElse(Long.MAX_VALUE);
+        if (sharedEnd == Long.MAX_VALUE) {
+            return BranchStatus.CURRENT;
+        }
+        return findObjectsEnd.applyAsLong(sharedEnd) > sharedEnd ? BranchStatus.ABANDONED : BranchStatus.ANCESTOR;
+    }
+
+    /** Returns the position after which archive has an abandoned log, 0 if that is unknown, or Long.MAX_VALUE if it has none. */
+    public long findForkPosition(Archive archive, LogLineage lineage) {
+        if (compareLineage(archive, lineage) != BranchStatus.ABANDONED) {
+            return Long.MAX_VALUE;
+        }
+        return readNewestStates(archive).stream()
+                .mapToLong(state -> lineage.findForkPosition(state.lineage()))
+                .min()
+                .orElse(0);
+    }
+
+    /** The leader's copy has no entry index. */
+    private Stream<StateVersion> streamStates() {
+        return Stream.concat(
+                versions.stream(),
+                Stream.ofNullable(leaderState)
+                        .map(state -> new StateVersion(
+                                state.position(),
+                                0,
+                                state.logId(),
+                                state.lineage().createTag(state.position()))));
     }
 
     /** Returns the intact ones of the newest version and the leader's copy, either of which can be the later state. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param creationBounds by ledger index, a position before the ledger's creation; 0 or absent if none is known
  * @param loggedLayoutVersion the version of the last layout that the log has committed, or 0; layout may be from a file
  * @param adminTokenHashes see {@link SequencerState#getAdminTokenHashes}
+ * @param lineage tells the log from another continuation of the same disks
  */
 public record ArchivedState(
         long logId,
@@ -32,7 +33,8 @@ public record ArchivedState(
         TokenTable tokens,
         List<Long> creationBounds,
         long loggedLayoutVersion,
-        List<String> adminTokenHashes) {
+        List<String> adminTokenHashes,
+        LogLineage lineage) {
     /** A second copy of the last state that a leader wrote. An archive of format version 2 has no {@link StateVersion}. */
     public static final String KEY = "cluster/state";
 
@@ -129,7 +131,8 @@ public record ArchivedState(
                         .limit(in.hasRemaining() ? in.readCount() : 0)
                         .toList(),
                 in.hasRemaining() ? in.readVarint() : 0,
-                SequencerState.decodeHashes(in));
+                SequencerState.decodeHashes(in),
+                LogLineage.decode(in));
     }
 
     void write(Archive archive, String key) {
@@ -141,6 +144,6 @@ public record ArchivedState(
                 .writeString(configuration);
         tokens.encode(out).writeVarint(creationBounds.size());
         creationBounds.forEach(out::writeVarint);
-        return SequencerState.encodeHashes(adminTokenHashes, out.writeVarint(loggedLayoutVersion));
+        return lineage.encode(SequencerState.encodeHashes(adminTokenHashes, out.writeVarint(loggedLayoutVersion)));
     }
 }

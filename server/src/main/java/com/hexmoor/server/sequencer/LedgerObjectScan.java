@@ -21,7 +21,8 @@ final class LedgerObjectScan {
      * Returns the highest of those positions and knownPosition. It blocks, and throws ArchiveException; the next call then
      * skips the ledgers that are done, so that frequent failures do not prevent the result in a cluster with many ledgers.
      */
-    long findLastPosition(Archive archive, long knownPosition) {
+    long findLastPosition(Archive store, long knownPosition) {
+        Archive archive = store.excludeRestoreSource();
         position = Math.max(position, knownPosition);
         for (String name : archive.list("ledgers/", "", Integer.MAX_VALUE)) {
             if (name.endsWith("/") && !scannedLedgers.contains(name)) {

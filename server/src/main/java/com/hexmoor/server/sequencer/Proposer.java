@@ -60,8 +60,8 @@ final class Proposer {
     private boolean isLedgerCreationDeferred;
     private boolean isAdminTokenApplied;
 
-    /** Appends the entries that open the term. */
-    Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
+    /** Appends the entries that open the term. With startsBranch, they add a branch to the {@link LogLineage}. */
+    Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState, boolean startsBranch) {
         this.runtime = runtime;
         this.raft = raft;
         this.log = log;
@@ -83,6 +83,7 @@ final class Proposer {
         appendNoOp(
                 needsLogId ? runtime.getRandom().nextLong(1, Long.MAX_VALUE) : state.getLogId(),
                 raft.wasElectedByTrustedMajority() ? state.getRestartTerm() : term,
+                createLineage(isNewLog, startsBranch),
                 state.getFixedSettings());
         if (isNewLog || state.getTokens().getVersion() == 0) {
             applyAdminTokenHash();
@@ -108,7 +109,7 @@ final class Proposer {
             appendEntry(SequencerState.TOKEN_ENTRY, state.getPosition(), buffer);
         }
         if (!isRecorded) {
-            appendNoOp(state.getLogId(), state.getRestartTerm(), state.getFixedSettings());
+            appendNoOp(state.getLogId(), state.getRestartTerm(), state.getLineage(), state.getFixedSettings());
         }
     }
 
@@ -201,6 +202,7 @@ final class Proposer {
             appendNoOp(
                     state.getLogId(),
                     state.getRestartTerm(),
+                    state.getLineage(),
                     FixedSettings.of(runtime.getCluster().settings()));
         }
     }
@@ -314,7 +316,16 @@ final class Proposer {
         createMissingLedgers();
     }
 
-    private void appendNoOp(long logId, long restartTerm, @Nullable FixedSettings settings) {
+    private LogLineage createLineage(boolean isNewLog, boolean startsBranch) {
+        if (isNewLog) {
+            return LogLineage.createRoot(state.getPosition());
+        }
+        return startsBranch
+                ? state.getLineage().addBranch(state.getPosition(), runtime.getRandom())
+                : state.getLineage();
+    }
+
+    private void appendNoOp(long logId, long restartTerm, LogLineage lineage, @Nullable FixedSettings settings) {
         String adminHash = runtime.getCluster().adminTokenHash();
         var hashes = new ArrayList<>(state.getAdminTokenHashes());
         if (hashes.isEmpty()) {
@@ -330,7 +341,7 @@ final class Proposer {
         appendEntry(
                 SequencerState.NO_OP_ENTRY,
                 state.getPosition(),
-                state.encodeNoOp(LogEntry.createBuffer(256), logId, restartTerm, settings, hashes));
+                state.encodeNoOp(LogEntry.createBuffer(256), logId, restartTerm, lineage, settings, hashes));
     }
 
     private void appendPendingBatch() {
@@ -372,6 +383,7 @@ final class Proposer {
                         LogEntry.createBuffer(256),
                         state.getLogId(),
                         state.getRestartTerm(),
+                        state.getLineage(),
                         state.getFixedSettings(),
                         state.getAdminTokenHashes());
                 state.applyEntry(raft.append(SequencerState.NO_OP_ENTRY, state.getPosition(), noOp), (_, _) -> {});

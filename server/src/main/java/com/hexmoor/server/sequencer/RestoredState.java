@@ -39,7 +39,8 @@ public final class RestoredState {
                 restored.getTokens(),
                 List.of(),
                 0,
-                restored.getAdminTokenHashes());
+                restored.getAdminTokenHashes(),
+                LogLineage.EMPTY);
         ChecksummedObjects.writeAndVerify(target, ArchivedState.INITIAL_KEY, state.encode());
     }
 

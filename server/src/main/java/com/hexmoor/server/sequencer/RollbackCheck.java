@@ -77,7 +77,7 @@ final class RollbackCheck {
 
     private long nextQueryNanos;
 
-    // The scan for the answer at scanRestartTerm. Only readHead uses them.
+    // The scan for the answer at scanRestartTerm. Only the background thread uses them.
     private LedgerObjectScan scan = new LedgerObjectScan();
     private long scanRestartTerm;
 
@@ -238,7 +238,7 @@ final class RollbackCheck {
                     CommandVersions::mergeMaximum);
         }
         if (storeState == StoreState.PERMANENT && answeredRestartTerm != readRestartTerm && !hasPassed) {
-            scanLedgerObjects(store, readRestartTerm);
+            archivedPosition = scanLedgerObjects(store, readRestartTerm, archivedPosition);
         }
         if (storeState == StoreState.PERMANENT && store.getStoreState() == StoreState.PERMANENT) {
             answeredRestartTerm = readRestartTerm;
@@ -248,12 +248,23 @@ final class RollbackCheck {
         return head;
     }
 
-    private void scanLedgerObjects(Archive store, long readRestartTerm) {
+    /** Returns whether store, whose head is given, has a log that lineage has abandoned. For the thread of readHead, whose scan it reuses. */
+    boolean isStoreAbandoned(Archive store, ArchiveHead head, LogLineage lineage) {
+        boolean isAbandoned = head.compareLineage(lineage, position -> scanLedgerObjects(store, restartTerm, position))
+                == ArchiveHead.BranchStatus.ABANDONED;
+        if (isAbandoned) {
+            // The operator may mount another store.
+            scan = new LedgerObjectScan();
+        }
+        return isAbandoned;
+    }
+
+    private long scanLedgerObjects(Archive store, long readRestartTerm, long knownPosition) {
         if (scanRestartTerm != readRestartTerm) {
             scanRestartTerm = readRestartTerm;
             scan = new LedgerObjectScan();
         }
-        archivedPosition = scan.findLastPosition(store.excludeRestoreSource(), archivedPosition);
+        return scan.findLastPosition(store, knownPosition);
     }
 
     /** Only a trusted sequencer calls it, since a peer's result says nothing about a disk that has not caught up. */
@@ -278,6 +289,27 @@ final class RollbackCheck {
         versionsByLogId.forEach((logId, versions) ->
                 message.writeLong(logId).writeVarint(versions.tokenVersion).writeVarint(versions.layoutVersion));
         return message;
+    }
+
+    /** Skips what {@link #encodeResult} writes, of which an earlier build sends a prefix. */
+    static void skipResult(ByteReader message) {
+        if (message.hasRemaining()) {
+            message.readBoolean();
+            message.readBoolean();
+        }
+        if (message.hasRemaining()) {
+            message.readVarint();
+        }
+        if (message.hasRemaining()) {
+            message.readBoolean();
+            message.readBoolean();
+            message.readVarint();
+            for (int remaining = message.readCount(); remaining > 0; remaining--) {
+                message.readLong();
+                message.readVarint();
+                message.readVarint();
+            }
+        }
     }
 
     void onLogEnd(ByteReader message) {

@@ -58,7 +58,12 @@ public final class SequencerNode implements Node {
     private @Nullable String settingConflict;
 
     private @Nullable Proposer proposer;
+
+    /** Whether this process has caught up with a leader, or has committed as one. */
+    private boolean hasBeenCurrent;
+
     private long appliedIndex;
+    private long appliedTerm;
     private long nextTransferNanos;
     private boolean isStopping;
     private long stopDeadlineNanos;
@@ -146,6 +151,7 @@ public final class SequencerNode implements Node {
             raft.updateState();
         }
         updateProposer();
+        hasBeenCurrent = hasBeenCurrent || raft.isCurrent();
         long restartTerm = (proposer == null ? committedState : proposer.getState()).getRestartTerm();
         if (rollbackCheck.updateRestartTerm(restartTerm)) {
             retention.resetReportedZones();
@@ -244,11 +250,15 @@ public final class SequencerNode implements Node {
 
     private void answerLogEndRequests() {
         if (!logEndRequests.isEmpty() && raft.isTrusted()) {
-            logEndRequests.forEach((link, sendNanos) -> link.send(rollbackCheck.encodeResult(new ByteWriter()
-                    .writeByte(MessageType.LOG_END)
-                    .writeVarint(sendNanos)
-                    .writeVarint(log.getLastPosition())
-                    .writeLong(committedState.getLogId()))));
+            var report = proposer == null
+                    ? new LineageReport(appliedTerm, committedState.getLineage())
+                    : new LineageReport(proposer.getTerm(), proposer.getState().getLineage());
+            logEndRequests.forEach(
+                    (link, sendNanos) -> link.send(report.encode(rollbackCheck.encodeResult(new ByteWriter()
+                            .writeByte(MessageType.LOG_END)
+                            .writeVarint(sendNanos)
+                            .writeVarint(log.getLastPosition())
+                            .writeLong(committedState.getLogId())))));
             logEndRequests.clear();
         }
     }
@@ -289,6 +299,7 @@ public final class SequencerNode implements Node {
         // Recovery applies entries before any gateway is served.
         committedState.applyEntry(entry, proposer == null ? (_, _) -> {} : gateways::onPlacement);
         appliedIndex = entry.getIndex();
+        appliedTerm = entry.getTerm();
         checkFixedSettings();
         Layout layout = committedState.getLayout();
         if (layout != null) {
@@ -331,8 +342,11 @@ public final class SequencerNode implements Node {
             SequencerState state =
                     log.getLastIndex() > 0 ? committedState : Objects.requireNonNull(archiver.loadInitialState());
             rollbackCheck.onElected();
-            archiver.onElected();
-            proposer = new Proposer(runtime, raft, log, state);
+            // The setting trusted_sequencers makes the votes of restarted sequencers trusted, whatever their disks
+            // hold.
+            boolean startsBranch = log.getLastIndex() > 0 && !(hasBeenCurrent && raft.wasElectedByTrustedMajority());
+            archiver.onElected(startsBranch);
+            proposer = new Proposer(runtime, raft, log, state, startsBranch);
             rollbackCheck.setLogEndState(proposer.getState());
             gateways.setProposer(proposer);
         }

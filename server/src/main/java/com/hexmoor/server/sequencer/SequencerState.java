@@ -49,6 +49,7 @@ final class SequencerState {
     private long logId;
     private long lastIndex;
     private long restartTerm;
+    private LogLineage lineage = LogLineage.EMPTY;
 
     /** By ledger, the time of the last batch that names it; 0 or absent if that is unknown. */
     private long[] lastBatchTimes = {};
@@ -88,6 +89,10 @@ final class SequencerState {
     /** Returns the last term whose leader was elected without two trusted votes, or 0 if that is unknown. */
     long getRestartTerm() {
         return restartTerm;
+    }
+
+    LogLineage getLineage() {
+        return lineage;
     }
 
     /** Returns null until a leader has recorded the values that a replica with data uses. */
@@ -157,14 +162,20 @@ final class SequencerState {
 
     /**
      * Writes the payload of a no-op: long log id, varint restart term, the count and varint time of each ledger's last batch,
-     * the fixed settings or NO_SETTINGS_TAG, and hashes, the new {@link #getAdminTokenHashes}. The snapshot has only the first, because
-     * the previous release cannot read a longer one.
+     * the fixed settings or NO_SETTINGS_TAG, hashes, the new {@link #getAdminTokenHashes}, and the lineage. The snapshot has only
+     * the first, because the previous release cannot read a longer one.
      */
     ByteWriter encodeNoOp(
-            ByteWriter out, long newLogId, long newRestartTerm, @Nullable FixedSettings settings, List<String> hashes) {
+            ByteWriter out,
+            long newLogId,
+            long newRestartTerm,
+            LogLineage newLineage,
+            @Nullable FixedSettings settings,
+            List<String> hashes) {
         out.writeLong(newLogId).writeVarint(newRestartTerm).writeVarint(lastBatchTimes.length);
         Arrays.stream(lastBatchTimes).forEach(out::writeVarint);
-        return encodeHashes(hashes, settings == null ? out.writeByte(NO_SETTINGS_TAG) : settings.encode(out));
+        encodeHashes(hashes, settings == null ? out.writeByte(NO_SETTINGS_TAG) : settings.encode(out));
+        return newLineage.encode(out);
     }
 
     static ByteWriter encodeHashes(List<String> hashes, ByteWriter out) {
@@ -196,6 +207,7 @@ final class SequencerState {
         copy.fixedSettings = fixedSettings;
         copy.adminTokenHashes = adminTokenHashes;
         copy.restartTerm = restartTerm;
+        copy.lineage = lineage;
         copy.lastIndex = lastIndex;
         return copy;
     }
@@ -211,6 +223,7 @@ final class SequencerState {
             fixedSettings = FixedSettings.decode(in);
         }
         adminTokenHashes = in.hasRemaining() ? decodeHashes(in) : adminTokenHashes;
+        lineage = in.hasRemaining() ? LogLineage.decode(in) : lineage;
     }
 
     /** Returns whether the next byte of in is tag, and skips it if so. */
@@ -222,6 +235,8 @@ final class SequencerState {
 
     private void restoreSnapshot(ByteReader in) {
         lastBatchTimes = new long[0];
+        // The skipped entries may have started a branch, and a leader of an earlier build does not repeat the lineage.
+        lineage = LogLineage.EMPTY;
         summary = LogSummary.decode(in);
         timeMillis = in.readVarint();
         sessions = SessionTable.decode(in);

@@ -42,9 +42,16 @@ public final class StateArchiver {
             ClusterConfig cluster,
             TokenTable tokens,
             long loggedLayoutVersion,
-            List<String> adminTokenHashes) {
+            List<String> adminTokenHashes,
+            LogLineage lineage) {
         Upload(StateVersion version, ClusterConfig cluster, SequencerState state) {
-            this(version, cluster, state.getTokens(), state.getLayoutVersion(), state.getAdminTokenHashes());
+            this(
+                    version,
+                    cluster,
+                    state.getTokens(),
+                    state.getLayoutVersion(),
+                    state.getAdminTokenHashes(),
+                    state.getLineage());
         }
 
         RollbackCheck.CommandVersions getCommandVersions() {
@@ -139,9 +146,12 @@ public final class StateArchiver {
                 isAnswered -> nextCheckNanos = isAnswered ? 0 : runtime.getNanoTime() + RETRY_INTERVAL_NANOS);
     }
 
-    /** Delays the first upload, which would compete with the election's backlog. */
-    void onElected() {
-        firstUploadNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
+    /** Delays the first upload, which would compete with the election's backlog, unless the ledger nodes need a new branch's state. */
+    void onElected(boolean startsBranch) {
+        firstUploadNanos = runtime.getNanoTime() + (startsBranch ? 0 : RETRY_INTERVAL_NANOS);
+        if (startsBranch) {
+            nextVerifyNanos = 0;
+        }
     }
 
     /** Uploads what has changed through the entry at entryIndex. Only a leader that has committed in its term calls it. */
@@ -159,7 +169,7 @@ public final class StateArchiver {
                         && nowNanos < nextVerifyNanos)) {
             return;
         }
-        var version = new StateVersion(position, entryIndex, committed.getLogId());
+        var version = new StateVersion(committed, entryIndex);
         var upload = new Upload(version, cluster, committed);
         startTask(
                 store -> {
@@ -183,7 +193,7 @@ public final class StateArchiver {
         }
         nextPollNanos = nowNanos + intervalNanos * 2 / 3;
         StateVersion expected = polledVersion;
-        var version = new StateVersion(committed.getPosition(), entryIndex, committed.getLogId());
+        var version = new StateVersion(committed, entryIndex);
         polledVersion = version;
         var upload = new Upload(version, runtime.getCluster(), committed);
         startTask(
@@ -194,8 +204,8 @@ public final class StateArchiver {
                         head = rollbackCheck.readHead(store, ArchiveHead::read);
                         if (head.listOwners().equals(List.of(version.logId()))
                                 && head.getPosition() <= version.position()
-                                && !rollbackCheck.hasNewerArchivedCommands(
-                                        version.logId(), upload.getCommandVersions())) {
+                                && !rollbackCheck.hasNewerArchivedCommands(version.logId(), upload.getCommandVersions())
+                                && !rollbackCheck.isStoreAbandoned(store, head, upload.lineage)) {
                             writeVersion(store, head, version, createState(store, head, upload));
                         }
                     }
@@ -224,6 +234,11 @@ public final class StateArchiver {
                 || rollbackCheck.hasNewerArchivedCommands(version.logId(), upload.getCommandVersions())) {
             return;
         }
+        if (rollbackCheck.isStoreAbandoned(store, head, upload.lineage)) {
+            throw new CorruptDataException(
+                    "it holds another history of this cluster id, which a rollback of the disks has"
+                            + " abandoned, so nothing is uploaded; set another archive_url on every node");
+        }
         ArchivedState state = createState(store, head, upload);
         writeVersion(store, head, version, state);
         rollbackCheck.onLeaderUpload(version.position());
@@ -251,7 +266,8 @@ public final class StateArchiver {
                 upload.tokens,
                 creationBounds,
                 upload.loggedLayoutVersion,
-                upload.adminTokenHashes);
+                upload.adminTokenHashes,
+                upload.lineage);
     }
 
     /** The running configuration has this node's overrides, and the addresses as of its start. */

@@ -1,6 +1,7 @@
 package com.hexmoor.server.sequencer;
 
 import com.hexmoor.server.runtime.Archive;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -10,28 +11,47 @@ import java.util.regex.Pattern;
  * cannot hide a newer state. The key also names the archive's owner and position while the object is damaged.
  *
  * @param entryIndex the index of the last log entry that the state includes
+ * @param tag the key omits it if it is unknown
  */
-record StateVersion(long position, long entryIndex, long logId) {
+record StateVersion(long position, long entryIndex, long logId, LogLineage.Tag tag) {
     private static final String DIRECTORY = "cluster/states/";
-    private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16}){2}");
+    private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}((-[0-9a-f]{16}){2}){1,2}");
+
+    StateVersion(SequencerState state, long entryIndex) {
+        this(
+                state.getPosition(),
+                entryIndex,
+                state.getLogId(),
+                state.getLineage().createTag(state.getPosition()));
+    }
 
     /** Returns the versions in archive, the oldest first. Blocks, and throws ArchiveException. */
     static List<StateVersion> listVersions(Archive archive) {
         return archive.list(DIRECTORY, "", Integer.MAX_VALUE).stream()
                 .filter(NAME.asMatchPredicate())
-                .map(name -> new StateVersion(parseField(name, 0), parseField(name, 1), parseField(name, 2)))
+                .map(StateVersion::parseName)
                 .toList();
     }
 
     String getKey() {
-        return "%s%016x-%016x-%016x".formatted(DIRECTORY, position, entryIndex, logId);
+        String key = "%s%016x-%016x-%016x".formatted(DIRECTORY, position, entryIndex, logId);
+        return tag.equals(LogLineage.Tag.UNKNOWN)
+                ? key
+                : "%s-%016x-%016x".formatted(key, tag.positionBranchId(), tag.writerBranchId());
     }
 
     boolean isBefore(StateVersion other) {
         return position != other.position ? position < other.position : entryIndex < other.entryIndex;
     }
 
-    private static long parseField(String name, int index) {
-        return HexFormat.fromHexDigitsToLong(name.split("-", -1)[index]);
+    private static StateVersion parseName(String name) {
+        long[] fields = Arrays.stream(name.split("-", -1))
+                .mapToLong(HexFormat::fromHexDigitsToLong)
+                .toArray();
+        return new StateVersion(
+                fields[0],
+                fields[1],
+                fields[2],
+                fields.length > 3 ? new LogLineage.Tag(fields[3], fields[4]) : LogLineage.Tag.UNKNOWN);
     }
 }

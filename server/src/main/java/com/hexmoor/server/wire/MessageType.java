@@ -151,7 +151,8 @@ public final class MessageType {
      * Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log, long log id,
      * boolean the log has passed the rollback check with an archive, boolean the archive's directory is missing. Then, for
      * a sequencer without an archive: boolean the log has passed, boolean the archive has answered, varint its position,
-     * and a count of items of long log id, varint token table version and varint layout version.
+     * and a count of items of long log id, varint token table version and varint layout version. Last, for a ledger node:
+     * varint restart term, and the lineage.
      */
     public static final int LOG_END = 91;
 

@@ -261,7 +261,7 @@ class ArchiveOwnershipTest {
     @Test
     void damagedListingsDoNotHaltTheLog() {
         archive.setListingDamage(
-                name -> name.matches("0[0-9a-f]{15}(-[0-9a-f]{16}){2}") ? "1" + name.substring(1) : name);
+                name -> name.matches("0[0-9a-f]{15}(-[0-9a-f]{16}){2,}") ? "1" + name.substring(1) : name);
         runFor(5);
         archive.setListingDamage(name -> name);
 

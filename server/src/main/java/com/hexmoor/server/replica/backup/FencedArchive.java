@@ -4,18 +4,35 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.sequencer.ArchiveHead;
+import com.hexmoor.server.sequencer.ArchiveHead.BranchStatus;
 import com.hexmoor.server.sequencer.ArchivedState;
+import com.hexmoor.server.sequencer.LineageReport;
+import com.hexmoor.server.sequencer.LogLineage;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ledger node's view of the archive, which refuses every call if the archive is the backup of another log with this
- * cluster's id. A mix of two histories would restore neither, and answer queries with the wrong balances. Each write
- * needs a new proof of ownership, because a mount can put another store at the same path.
+ * cluster's id, or of an abandoned branch of this one. A mix of two histories would restore neither, and answer queries with
+ * the wrong balances. Each write needs a new proof of ownership, because a mount can put another store at the same path.
  */
 public final class FencedArchive implements Archive {
     private final Archive archive;
+
+    /** Only the node's thread uses it. */
+    private final Map<Integer, LineageReport> reportsBySequencer = new TreeMap<>();
+
     private volatile long logId;
-    private volatile boolean isVerified;
+    private volatile LogLineage lineage = LogLineage.EMPTY;
+
+    /** The result of the last check, or null unless that allowed reads. */
+    private volatile @Nullable Verification verification;
+
+    private record Verification(LogLineage lineage, BranchStatus status) {}
 
     public FencedArchive(Archive archive) {
         this.archive = archive;
@@ -28,8 +45,11 @@ public final class FencedArchive implements Archive {
         }
     }
 
-    public boolean hasLogId() {
-        return logId != 0;
+    /** Must precede {@link #setLogId} for the same message, so that no check passes on the id alone. */
+    public void updateLineage(int sequencer, LineageReport report) {
+        reportsBySequencer.put(sequencer, report);
+        lineage = Collections.max(reportsBySequencer.values(), Comparator.comparingLong(LineageReport::term))
+                .lineage();
     }
 
     @Override
@@ -58,6 +78,11 @@ public final class FencedArchive implements Archive {
     public boolean hasSameOwner(Archive other) {
         checkWriteAccess(ArchivedState.KEY);
         return ArchiveHead.read(other).listOwners().equals(List.of(logId));
+    }
+
+    @Override
+    public long findForkPosition(Archive other) {
+        return ArchiveHead.read(other).findForkPosition(other, lineage);
     }
 
     @Override
@@ -103,7 +128,8 @@ public final class FencedArchive implements Archive {
 
     /** An archive without an owner can be read: a restored cluster loads its image before its log has uploaded a state. */
     private void checkOwner(String key) {
-        if (!isVerified) {
+        Verification last = verification;
+        if (last == null || !last.lineage.equals(lineage)) {
             verifyOwner(key, false);
         }
     }
@@ -112,17 +138,36 @@ public final class FencedArchive implements Archive {
         verifyOwner(key, true);
     }
 
-    private void verifyOwner(String key, boolean needsOwner) {
-        List<Long> owners = (isVerified ? ArchiveHead.readVersions(archive) : ArchiveHead.read(archive)).listOwners();
-        boolean isOwner = owners.equals(List.of(logId));
-        isVerified = isOwner;
-        if (!isOwner && (needsOwner || !owners.isEmpty())) {
-            throw new ArchiveException(
-                    ArchiveException.Kind.UNAVAILABLE,
-                    key,
-                    new IllegalStateException(
-                            "the archive has the state of logIds=%s, but the sequencers have reported %d"
-                                    .formatted(owners, logId)));
+    private void verifyOwner(String key, boolean isWrite) {
+        Verification last = verification;
+        ArchiveHead head = last != null && last.status == BranchStatus.CURRENT
+                ? ArchiveHead.readVersions(archive)
+                : ArchiveHead.read(archive);
+        List<Long> owners = head.listOwners();
+        if (!owners.equals(List.of(logId))) {
+            verification = null;
+            if (isWrite || !owners.isEmpty()) {
+                throw createRefusal(
+                        key,
+                        "the archive has the state of logIds=%s, but the sequencers have reported %d"
+                                .formatted(owners, logId));
+            }
+            return;
         }
+        LogLineage checkedLineage = lineage;
+        BranchStatus status = head.compareLineage(archive, checkedLineage);
+        if (status == BranchStatus.ABANDONED) {
+            verification = null;
+            throw createRefusal(
+                    key, "the archive has a branch of logId=" + logId + " that the sequencers have not reported");
+        }
+        verification = new Verification(checkedLineage, status);
+        if (isWrite && status == BranchStatus.ANCESTOR) {
+            throw createRefusal(key, "the sequencers have uploaded no state since their restart");
+        }
+    }
+
+    private static ArchiveException createRefusal(String key, String cause) {
+        return new ArchiveException(ArchiveException.Kind.UNAVAILABLE, key, new IllegalStateException(cause));
     }
 }

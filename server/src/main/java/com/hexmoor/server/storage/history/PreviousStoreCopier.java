@@ -145,11 +145,12 @@ final class PreviousStoreCopier {
             Archive source = context.runtime.openArchive(store.url());
             try {
                 source.verifyPermanentCopy(() -> true);
-                if (!target.hasSameOwner(source)) {
+                if (!target.hasSameOwner(source) || hasSegmentAfter(store, source, target.findForkPosition(source))) {
                     throw new ArchiveException(
                             ArchiveException.Kind.UNAVAILABLE,
                             store.url(),
-                            new IllegalStateException("the previous store has no state of this log"));
+                            new IllegalStateException(
+                                    "the previous store has no state of this log, or has segments of an abandoned one"));
                 }
             } catch (ArchiveException unavailable) {
                 // The operator may have moved the store, or renamed its endpoint.
@@ -184,6 +185,18 @@ final class PreviousStoreCopier {
             return true;
         });
         return damagedKeys.stream().distinct().toList();
+    }
+
+    /** Returns whether a segment that the replica would copy from source ends after forkPosition. */
+    private boolean hasSegmentAfter(PreviousStore store, Archive source, long forkPosition) {
+        var history = new ArchivedHistory(source, context.ledgerCode);
+        for (long number = store.segmentCount() - 1; number >= 0 && forkPosition < store.position(); number--) {
+            SegmentRange range = history.findRange(number);
+            if (range != null) {
+                return range.lastPosition() > forkPosition;
+            }
+        }
+        return false;
     }
 
     /** Returns the position through which the replica has compared the history in source with its own, or 0. */

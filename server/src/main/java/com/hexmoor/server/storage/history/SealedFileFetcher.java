@@ -57,6 +57,7 @@ final class SealedFileFetcher {
     private final NodeRuntime runtime;
     private final int ledger;
     private final HistoryDirectory directory;
+    private final @Nullable Archive archive;
     private final HistoryTasks tasks;
     private final HistoryVolume volume;
     private final PeerLinks peers;
@@ -71,6 +72,7 @@ final class SealedFileFetcher {
         this.volume = volume;
         this.peers = peers;
         directory = history.store.directory;
+        archive = history.store.archive == null ? null : history.store.archive.objects;
         tasks = history.tasks;
         queue = runtime.createBackgroundQueue("history-fetch");
     }
@@ -150,7 +152,7 @@ final class SealedFileFetcher {
         }
 
         void tryArchive() {
-            Archive archive = runtime.getArchive();
+            Archive archive = SealedFileFetcher.this.archive;
             String key = request.archiveKey;
             long startNanos = runtime.getNanoTime();
             if (archive == null || key == null || startNanos < volume.nextDownloadNanos) {

@@ -104,7 +104,7 @@ public final class IdIndex {
             byte @Nullable [] manifest,
             long memoryBytes,
             IdRecords records) {
-        this(runtime, ledger, path, manifest, memoryBytes, records, new IdCheckQueues(runtime));
+        this(runtime, ledger, path, manifest, memoryBytes, records, new IdCheckQueues(runtime), runtime.getArchive());
     }
 
     /**
@@ -118,7 +118,8 @@ public final class IdIndex {
             byte @Nullable [] manifest,
             long memoryBytes,
             IdRecords records,
-            IdCheckQueues checkQueues) {
+            IdCheckQueues checkQueues,
+            @Nullable Archive store) {
         this.runtime = runtime;
         this.records = records;
         limits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
@@ -133,7 +134,6 @@ public final class IdIndex {
         jobs = new IdRunJobs(directory, limits);
         tiers = new IdTiers(
                 directory, jobs, new HotDomains(runtime, directory, limits), limits, filter.getMaxBitCount());
-        Archive store = runtime.getArchive();
         archive = store == null ? null : new IdArchive(runtime, store, ledger, directory);
         sealedFiles = new SealedFiles(runtime, directory, archive);
         partitions = new IdPartitions(ledger, directory, jobs, tiers, limits, sealedFiles::addFile);

@@ -1,0 +1,100 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * The branches of a log, the oldest first. The first leader after a restart of the sequencers starts one, because the disks
+ * may be old copies. Two logs with the same id are equal through a position only if it is in the same branch of both. The branch of a
+ * position is unknown if an earlier build wrote it, or if it precedes the last MAX_BRANCH_COUNT branches.
+ */
+public record LogLineage(List<Branch> branches) {
+    public static final LogLineage EMPTY = new LogLineage(List.of());
+
+    static final int MAX_BRANCH_COUNT = 256;
+
+    private static final long UNKNOWN_ID = 0;
+    private static final long ROOT_ID = 1;
+
+    /** Has the positions after startPosition, through the startPosition of the next branch. */
+    public record Branch(long id, long startPosition) {}
+
+    /** The ids of the branch that has a state's position, and of its writer's last branch, which may have no position yet. */
+    record Tag(long positionBranchId, long writerBranchId) {
+        static final Tag UNKNOWN = new Tag(UNKNOWN_ID, UNKNOWN_ID);
+    }
+
+    /** Returns the lineage of a new log, which its log id already tells from others. */
+    static LogLineage createRoot(long startPosition) {
+        return new LogLineage(List.of(new Branch(ROOT_ID, startPosition)));
+    }
+
+    /** Returns EMPTY at the end of in, where the data of an earlier build stops. */
+    static LogLineage decode(ByteReader in) {
+        return new LogLineage(Stream.generate(() -> new Branch(in.readLong(), in.readVarint()))
+                .limit(in.hasRemaining() ? in.readCount() : 0)
+                .toList());
+    }
+
+    ByteWriter encode(ByteWriter out) {
+        out.writeVarint(branches.size());
+        branches.forEach(branch -> out.writeLong(branch.id).writeVarint(branch.startPosition));
+        return out;
+    }
+
+    /** Returns this lineage with a new branch after startPosition, which replaces a last branch without positions. */
+    LogLineage addBranch(long startPosition, RandomGenerator random) {
+        List<Branch> extended = Stream.concat(
+                        branches.stream().filter(branch -> branch.startPosition < startPosition),
+                        Stream.of(new Branch(random.nextLong(ROOT_ID + 1, Long.MAX_VALUE), startPosition)))
+                .toList();
+        return new LogLineage(extended.subList(Math.max(0, extended.size() - MAX_BRANCH_COUNT), extended.size()));
+    }
+
+    Tag createTag(long position) {
+        return new Tag(findBranchId(position), findBranchId(Long.MAX_VALUE));
+    }
+
+    /** Returns whether the state with tag has another operation at position than this log. */
+    boolean isConflicting(long position, Tag tag) {
+        long branchId = findBranchId(position);
+        return branchId != UNKNOWN_ID && tag.positionBranchId != UNKNOWN_ID && branchId != tag.positionBranchId;
+    }
+
+    /**
+     * Returns the last position that this log can share with the writer of a state that is not conflicting, or
+     * Long.MAX_VALUE if this log has started no branch since that state.
+     */
+    long findSharedEnd(long position, Tag tag) {
+        boolean isWriterAbandoned = tag.writerBranchId != tag.positionBranchId
+                && branches.stream().noneMatch(branch -> branch.id == tag.writerBranchId);
+        return branches.stream()
+                .filter(branch -> branch.startPosition >= position && branch.id != tag.writerBranchId)
+                .mapToLong(branch -> isWriterAbandoned ? position : branch.startPosition)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns the position after which the first of the two logs left their last common branch, or Long.MAX_VALUE. */
+    long findForkPosition(LogLineage other) {
+        return Math.min(findStartAfterCommonBranches(other), other.findStartAfterCommonBranches(this));
+    }
+
+    private long findStartAfterCommonBranches(LogLineage other) {
+        return branches.reversed().stream()
+                .takeWhile(branch -> !other.branches.contains(branch))
+                .mapToLong(Branch::startPosition)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    private long findBranchId(long position) {
+        return branches.reversed().stream()
+                .filter(branch -> branch.startPosition < position)
+                .mapToLong(Branch::id)
+                .findFirst()
+                .orElse(UNKNOWN_ID);
+    }
+}

@@ -1,0 +1,83 @@
+package com.hexmoor.server.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class LogLineageTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final LogLineage root = LogLineage.createRoot(0);
+
+    @Test
+    void stateOfAnotherBranchConflictsOnlyAfterTheFork() {
+        LogLineage continued = root.addBranch(20, random);
+        LogLineage abandoned = root.addBranch(10, random);
+
+        assertThat(continued.isConflicting(10, abandoned.createTag(10))).isFalse();
+        assertThat(continued.isConflicting(11, abandoned.createTag(11))).isTrue();
+        assertThat(continued.isConflicting(20, root.createTag(20))).isFalse();
+        assertThat(continued.isConflicting(21, root.createTag(21))).isTrue();
+        assertThat(continued.findSharedEnd(10, abandoned.createTag(10))).isEqualTo(10);
+        assertThat(continued.findSharedEnd(10, root.createTag(10))).isEqualTo(20);
+        assertThat(continued.findSharedEnd(20, continued.createTag(20))).isEqualTo(Long.MAX_VALUE);
+        assertThat(continued.findForkPosition(abandoned)).isEqualTo(10);
+    }
+
+    @Test
+    void boundedLineageConflictsWithNoAncestor() {
+        var ancestors = new ArrayList<>(List.of(root));
+        for (int position = 1; position <= LogLineage.MAX_BRANCH_COUNT + 10; position++) {
+            ancestors.add(ancestors.getLast().addBranch(position, random));
+        }
+        LogLineage last = ancestors.getLast();
+
+        assertThat(last.branches()).hasSize(LogLineage.MAX_BRANCH_COUNT);
+        for (int index = 0; index < ancestors.size(); index++) {
+            assertThat(last.isConflicting(index + 1, ancestors.get(index).createTag(index + 1)))
+                    .isFalse();
+        }
+        assertThat(last.findForkPosition(ancestors.get(100))).isEqualTo(101);
+    }
+
+    @Test
+    void restartsWithoutOperationsDoNotGrowTheLineage() {
+        assertThat(root.addBranch(5, random).addBranch(5, random).branches()).hasSize(2);
+    }
+
+    /** In a rolling upgrade, a leader of an earlier build uploads states without a tag, and its segments lack the lineage. */
+    @Test
+    void unknownBranchConflictsWithNothing() {
+        LogLineage lineage = root.addBranch(10, random);
+
+        assertThat(lineage.isConflicting(20, LogLineage.Tag.UNKNOWN)).isFalse();
+        assertThat(lineage.findSharedEnd(20, LogLineage.Tag.UNKNOWN)).isEqualTo(Long.MAX_VALUE);
+        assertThat(LogLineage.EMPTY.addBranch(30, random).isConflicting(20, lineage.createTag(20)))
+                .isFalse();
+        assertThat(LogLineage.EMPTY.findSharedEnd(10, lineage.createTag(10))).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void reportFollowsTheRollbackResultAndIsOptional() {
+        var expected = new LineageReport(7, root.addBranch(10, random));
+        var absent = new LineageReport(0, LogLineage.EMPTY);
+        var message = new ByteWriter();
+        assertThat(LineageReport.decode(new ByteReader(message.toByteArray()))).isEqualTo(absent);
+
+        message.writeBoolean(true)
+                .writeBoolean(false)
+                .writeVarint(7)
+                .writeBoolean(true)
+                .writeBoolean(true)
+                .writeVarint(300);
+        message.writeVarint(1).writeLong(99).writeVarint(2).writeVarint(3);
+        assertThat(LineageReport.decode(new ByteReader(message.toByteArray()))).isEqualTo(absent);
+
+        assertThat(LineageReport.decode(new ByteReader(expected.encode(message).toByteArray())))
+                .isEqualTo(expected);
+    }
+}
