@@ -156,6 +156,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [duplicate-behind-archive-search](duplicate-behind-archive-search.md) | A recent retry waited behind another operation's archive search |
 | [duplicates-in-the-audit](duplicates-in-the-audit.md) | The audit accepted a false duplicate on a first submission |
 | [duplicates-in-the-history-checker](duplicates-in-the-history-checker.md) | The history checker accepted false duplicates |
+| [election-cleared-a-rollback](election-cleared-a-rollback.md) | An election cleared a detected rollback, and the backup mixed two logs |
 | [election-timeout-decay](election-timeout-decay.md) | The election timeout did not grow during slow elections |
 | [emptied-archive-id-files](emptied-archive-id-files.md) | An emptied archive did not get its id files back |
 | [empty-token-scope](empty-token-scope.md) | An empty scope created an unscoped token |
@@ -253,6 +254,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [repeated-opening-on-a-full-ledger](repeated-opening-on-a-full-ledger.md) | A repeated opening was forbidden on a full ledger |
 | [replaced-addresses](replaced-addresses.md) | Running and restarted nodes disagreed on relay routes |
 | [replaced-gateway-token-checks](replaced-gateway-token-checks.md) | Nodes checked tokens only with removed gateways |
+| [replica-on-an-abandoned-store](replica-on-an-abandoned-store.md) | A replica replaced the tails of an abandoned store |
 | [restarted-query-on-a-stalled-gateway](restarted-query-on-a-stalled-gateway.md) | A restarted query kept the client on a stalled gateway |
 | [restore-after-ledger-add](restore-after-ledger-add.md) | No ledger could be restored just after `ledger add` |
 | [restore-at-an-old-position](restore-at-an-old-position.md) | A restore succeeded at an old position |
@@ -266,6 +268,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restore-to-small-heaps](restore-to-small-heaps.md) | `restore` accepted heaps that were too small |
 | [restored-cluster-without-backup](restored-cluster-without-backup.md) | A restored cluster had no backup |
 | [retry-at-the-start-of-an-outage](retry-at-the-start-of-an-outage.md) | One old retry at the start of an archive outage stalled its account |
+| [return-to-an-abandoned-store](return-to-an-abandoned-store.md) | A return to an abandoned store released the only correct copies |
 | [revoked-chunk-identity](revoked-chunk-identity.md) | A refused chunk could replace the chunk that was resent for it |
 | [revoked-connection-slots](revoked-connection-slots.md) | A revoked token kept its principal's HTTP connection slots |
 | [revoked-token-status](revoked-token-status.md) | A revoked token read status and state hashes |
