@@ -156,6 +156,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [duplicate-behind-archive-search](duplicate-behind-archive-search.md) | A recent retry waited behind another operation's archive search |
 | [duplicates-in-the-audit](duplicates-in-the-audit.md) | The audit accepted a false duplicate on a first submission |
 | [duplicates-in-the-history-checker](duplicates-in-the-history-checker.md) | The history checker accepted false duplicates |
+| [damage-warning-after-a-copy](damage-warning-after-a-copy.md) | A segment that was just copied to a new store counted as damaged |
 | [election-cleared-a-rollback](election-cleared-a-rollback.md) | An election cleared a detected rollback, and the backup mixed two logs |
 | [election-timeout-decay](election-timeout-decay.md) | The election timeout did not grow during slow elections |
 | [emptied-archive-id-files](emptied-archive-id-files.md) | An emptied archive did not get its id files back |

@@ -38,7 +38,9 @@ final class ArchiveScrubber {
             if (remainingCount == 0) {
                 schedule.finishStep(0, true);
             } else {
-                context.compute(queue, _ -> isIntact(number), this::finishStep, schedule::retryStep);
+                // A copy can end after the step has found its object missing.
+                boolean isCopyPending = context.store.isCopyPending.test(getKey(number));
+                context.compute(queue, _ -> isIntact(number) || isCopyPending, this::finishStep, schedule::retryStep);
             }
         }
         return schedule.getDeadlineNanos();

@@ -4,6 +4,7 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
+import java.util.function.Predicate;
 
 /**
  * Moves sealed segments to the archive. One replica uploads each with its marks, and a second confirms it and adds its summary.
@@ -40,6 +41,10 @@ final class SegmentUploader {
     private long confirmationWaitNanos;
 
     private boolean isBusy;
+
+    /** As of the start of the step. A copy can end after the step has found its object missing. */
+    private Predicate<String> wasCopyPending = _ -> false;
+
     private long nextStepNanos;
 
     /** When a segment began to wait, or another replica last uploaded one. */
@@ -89,6 +94,7 @@ final class SegmentUploader {
             return nextStepNanos;
         }
         isBusy = true;
+        wasCopyPending = store.isCopyPending;
         SegmentPrefix known = uploaded;
         boolean mayUpload = nowNanos >= waitStartNanos + context.getRank() * context.intervalNanos / 2;
         context.compute(
@@ -133,7 +139,12 @@ final class SegmentUploader {
                 uploaded = store.archived;
                 nextStepNanos = 0;
             }
-            case LOST_LAST_COPY -> context.reportDamagedObject(getKey(store.deleted.segmentCount() - 1));
+            case LOST_LAST_COPY -> {
+                String key = getKey(store.deleted.segmentCount() - 1);
+                if (!wasCopyPending.test(key)) {
+                    context.reportDamagedObject(key);
+                }
+            }
         }
     }
 
