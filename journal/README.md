@@ -204,6 +204,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [lagging-replica-admitted-a-retry](lagging-replica-admitted-a-retry.md) | A lagging replica let an old retry be sequenced during an archive outage |
 | [largest-heap-set-the-credit](largest-heap-set-the-credit.md) | One replica's large heap let waiting work halt the other two |
 | [late-backup-warning](late-backup-warning.md) | A backup could be two minutes old without a warning |
+| [later-debit-refused-a-condition](later-debit-refused-a-condition.md) | A later debit reserved the funds of a condition behind a held transfer |
 | [later-debit-refused-a-held-one](later-debit-refused-a-held-one.md) | A later debit reserved the funds of a held one |
 | [leader-without-archive](leader-without-archive.md) | A leader without an archive stopped the backup unnoticed |
 | [ledger-added-to-a-full-node](ledger-added-to-a-full-node.md) | `ledger add` accepted a node whose accounts filled its heap |
@@ -248,6 +249,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [rebuild-without-a-source](rebuild-without-a-source.md) | Every replica discarded its state at once |
 | [recheck-stops-backup](recheck-stops-backup.md) | Damaged responses stopped the backup for minutes |
 | [recreated-admin-token](recreated-admin-token.md) | An earlier `admin_token_hash` recreated a revoked token |
+| [refused-fx-transfer-reserves-funds](refused-fx-transfer-reserves-funds.md) | A refused FX transfer reserves the funds of a later debit |
 | [refused-sequenced-chunk](refused-sequenced-chunk.md) | A deposed leader's refusal gave a transfer another's outcome |
 | [rehearsal-in-the-production-store](rehearsal-in-the-production-store.md) | A rehearsal made the real restore ambiguous |
 | [relay-restart-without-a-leader](relay-restart-without-a-leader.md) | A relay that restarted without a leader served no read |

@@ -19,3 +19,4 @@ replica, also in a confirmation. An original that it finds still counts.
 
 **Tests.** `OldRetryTest.laggingReplicaAdmitsNoArchivedRetry` failed before. Its first version cut the replica off from its siblings and the sequencers, and passed without the fix; it now
 drops only the replies to the catch-up. In the process test, all 189 retries were refused, and the fresh transfer and both reads succeeded.
+`laggingReplicaOfProtocolVersion2AdmitsNoArchivedRetry` is expected to fail: its replica negotiates version 2, and so sends no position.

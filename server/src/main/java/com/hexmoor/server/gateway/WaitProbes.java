@@ -9,6 +9,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.MessageType;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * Asks the replicas whether the operations on a saturated ledger or account would wait, so that admission refuses only those.
@@ -105,6 +105,8 @@ final class WaitProbes {
 
     private record AccountKey(int ledger, long account) {}
 
+    private record Debit(long idHigh, long idLow, AccountKey key) {}
+
     private final NodeRuntime runtime;
     private final AdmissionControl admission;
     private final RelayViews relayViews;
@@ -191,56 +193,58 @@ final class WaitProbes {
     }
 
     /**
-     * Ends the reservations of the queued debits on the accounts whose funds the held next item of connection needs, and
-     * invalidates the probes of their frames. Those debits are admitted after that item, so they must not count against it.
+     * Ends the reservations of the frames of connection that must be probed again, and invalidates their probes. Those are the
+     * first frame, and each later one with a debit on an account whose funds an earlier such frame needs. A debit must not count
+     * against an item that is admitted before it.
      */
     private void releaseCompetingDebits(ClientConnection connection, RetryFilter.ItemDecoder decoder) {
-        Operation held = decoder.decodeItem(
-                createItemReader(connection.queuedFrames.getFirst()).readSection(), connection.getToken());
-        if (held == null || held.type != Operation.TRANSFER) {
-            return;
-        }
-        var accounts = new HashSet<AccountKey>();
-        forEachDebit(held, accounts::add);
-        for (int index = 0; index < held.conditionCount; index++) {
-            accounts.add(new AccountKey(held.conditionLedgers[index], held.conditionAccounts[index]));
-        }
+        var reprobedAccounts = new HashSet<AccountKey>();
         var messagesByLedger = new TreeMap<Integer, ByteWriter>();
         for (QueuedFrame frame : connection.queuedFrames) {
             if (frame.probe == null) {
                 continue;
             }
+            var debits = new ArrayList<Debit>();
+            var conditionAccounts = new ArrayList<AccountKey>();
             ByteReader items = createItemReader(frame);
             for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
                 Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
-                if (operation == null || operation.type != Operation.TRANSFER) {
-                    continue;
+                if (operation != null && operation.type == Operation.TRANSFER) {
+                    collectChecks(operation, debits, conditionAccounts);
                 }
-                forEachDebit(operation, key -> {
-                    if (accounts.contains(key)) {
-                        frame.probe = null;
-                        messagesByLedger
-                                .computeIfAbsent(
-                                        key.ledger,
-                                        ledger -> new ByteWriter()
-                                                .writeByte(MessageType.RELEASE_DEBITS)
-                                                .writeVarint(ledger))
-                                .writeLong(operation.idHigh)
-                                .writeLong(operation.idLow)
-                                .writeLong(key.account);
-                    }
-                });
+            }
+            if (!frame.equals(connection.queuedFrames.getFirst())
+                    && debits.stream().noneMatch(debit -> reprobedAccounts.contains(debit.key))) {
+                continue;
+            }
+            frame.probe = null;
+            reprobedAccounts.addAll(conditionAccounts);
+            for (Debit debit : debits) {
+                reprobedAccounts.add(debit.key);
+                messagesByLedger
+                        .computeIfAbsent(
+                                debit.key.ledger,
+                                ledger -> new ByteWriter()
+                                        .writeByte(MessageType.RELEASE_DEBITS)
+                                        .writeVarint(ledger))
+                        .writeLong(debit.idHigh)
+                        .writeLong(debit.idLow)
+                        .writeLong(debit.key.account);
             }
         }
         messagesByLedger.forEach((ledger, message) -> findUsableLinks(ledger, RELEASE_PROTOCOL_VERSION)
                 .forEach(link -> MessageFragments.sendMessage(link, message)));
     }
 
-    private static void forEachDebit(Operation transfer, Consumer<AccountKey> action) {
+    private static void collectChecks(Operation transfer, List<Debit> debits, List<AccountKey> conditionAccounts) {
         for (int leg = 0; leg < transfer.legCount; leg++) {
             if (transfer.legAmounts[leg] < 0) {
-                action.accept(new AccountKey(transfer.legLedgers[leg], transfer.legAccounts[leg]));
+                var key = new AccountKey(transfer.legLedgers[leg], transfer.legAccounts[leg]);
+                debits.add(new Debit(transfer.idHigh, transfer.idLow, key));
             }
+        }
+        for (int index = 0; index < transfer.conditionCount; index++) {
+            conditionAccounts.add(new AccountKey(transfer.conditionLedgers[index], transfer.conditionAccounts[index]));
         }
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.Condition;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.ResultCode;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,26 +130,47 @@ class LostLedgerBacklogTest {
     @ValueSource(ints = {1, 2, 4})
     void laterDebitDoesNotReserveTheFundsOfAHeldOne(int itemsPerFrame) {
         long idle = fillBudget(700 * MILLISECOND);
-        SimulatedClient.Call funding = submitOperations(1, _ -> Transfer.of(createId(), "USD", MAKER, idle, 100))
-                .getFirst();
-        assertThat(scheduler.runUntil(funding::isFinished, 100 * MILLISECOND)).isTrue();
-        var codes = new ArrayList<ResultCode>();
-        List<Connection.Item> items = Stream.of(
-                        Transfer.of(createId(), "USD", MAKER, idle, 50),
-                        Transfer.of(createId(), "USD", idle, MAKER, 150),
-                        Transfer.of(createId(), "USD", MAKER, idle, 100),
-                        Transfer.of(createId(), "USD", idle, MAKER, 100))
-                .map(transfer -> new Connection.Item(transfer, result -> codes.add(result.code())))
-                .toList();
-        int gatewayIndex = cluster.getMachine("gateway-0").getConfig().index();
-        var connection = new FrameConnection(cluster.context, gatewayIndex, ClusterGenerator.ADMIN_TOKEN);
+        fundAccount(idle, 100);
 
-        for (int start = 0; start < items.size(); start += itemsPerFrame) {
-            connection.submitItems(items.subList(start, start + itemsPerFrame), 10_000);
-        }
-        scheduler.runFor(SECOND);
+        List<ResultCode> codes = submitFrames(
+                itemsPerFrame,
+                Transfer.of(createId(), "USD", MAKER, idle, 50),
+                Transfer.of(createId(), "USD", idle, MAKER, 150),
+                Transfer.of(createId(), "USD", MAKER, idle, 100),
+                Transfer.of(createId(), "USD", idle, MAKER, 100));
 
-        assertThat(codes).as(INDEPENDENCE_PROMISE).hasSize(items.size()).containsOnly(ResultCode.COMMITTED);
+        assertThat(codes).as(INDEPENDENCE_PROMISE).containsOnly(ResultCode.COMMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void laterDebitDoesNotCountAgainstAConditionBehindAHeldTransfer(int itemsPerFrame) {
+        long unfunded = FIRST_CUSTOMER - 1;
+        openAccount("USD", unfunded);
+        long idle = fillBudget(700 * MILLISECOND);
+        fundAccount(idle, 100);
+
+        List<ResultCode> codes = submitFrames(
+                itemsPerFrame,
+                Transfer.of(createId(), "USD", unfunded, MAKER, 1),
+                Transfer.of(createId(), "USD", MAKER + 1, MAKER, 1)
+                        .withConditions(Condition.requireMinBalance("USD", idle, 100)),
+                Transfer.of(createId(), "USD", idle, MAKER, 100));
+
+        assertThat(codes)
+                .as(INDEPENDENCE_PROMISE)
+                .containsExactly(ResultCode.OVERLOADED, ResultCode.COMMITTED, ResultCode.COMMITTED);
+    }
+
+    @Test
+    @ExpectedFailure(INDEPENDENCE_PROMISE)
+    void refusedFxTransferDoesNotReserveTheFundsOfALaterDebit() {
+        checkDebitAfterUnfundedExchange(50);
+    }
+
+    @Test
+    void fxTransferThatNoLedgerClearsReservesNoFunds() {
+        checkDebitAfterUnfundedExchange(101);
     }
 
     @Test
@@ -391,6 +412,55 @@ class LostLedgerBacklogTest {
         submitOperations(debitCount, index -> Transfer.of(createId(), "USD", FIRST_CUSTOMER + index, MAKER, 1));
         scheduler.runFor(delayNanos);
         return idle;
+    }
+
+    /** An FX transfer with an unfunded GBP leg debits usdAmount from a balance of 100. The next transfer debits 100. */
+    private void checkDebitAfterUnfundedExchange(long usdAmount) {
+        openAccount("GBP", FIRST_CUSTOMER);
+        long idle = fillBudget(700 * MILLISECOND);
+        fundAccount(idle, 100);
+
+        List<ResultCode> codes = submitFrames(
+                2,
+                Transfer.of(
+                        createId(),
+                        new Leg("USD", idle, -usdAmount),
+                        new Leg("USD", MAKER, usdAmount),
+                        new Leg("GBP", FIRST_CUSTOMER, -1),
+                        new Leg("GBP", MAKER, 1)),
+                Transfer.of(createId(), "USD", idle, MAKER, 100));
+
+        assertThat(codes.getFirst()).isEqualTo(ResultCode.OVERLOADED);
+        assertThat(codes.getLast()).as(INDEPENDENCE_PROMISE).isEqualTo(ResultCode.COMMITTED);
+    }
+
+    private void openAccount(String ledger, long account) {
+        cluster.workload.submitOperations(
+                cluster.workload.getAdmin(), List.of(new AccountOpening(ledger, account, 0, 0)));
+        cluster.requireFinished(SECOND);
+    }
+
+    private void fundAccount(long usdAccount, long amount) {
+        SimulatedClient.Call funding = submitOperations(
+                        1, _ -> Transfer.of(createId(), "USD", MAKER, usdAccount, amount))
+                .getFirst();
+        assertThat(scheduler.runUntil(funding::isFinished, 100 * MILLISECOND)).isTrue();
+    }
+
+    /** Sends transfers once on a new connection, and returns their result codes in the same order. */
+    private List<ResultCode> submitFrames(int itemsPerFrame, Transfer... transfers) {
+        var codes = new ResultCode[transfers.length];
+        List<Connection.Item> items = IntStream.range(0, transfers.length)
+                .mapToObj(index -> new Connection.Item(transfers[index], result -> codes[index] = result.code()))
+                .toList();
+        int gatewayIndex = cluster.getMachine("gateway-0").getConfig().index();
+        var connection = new FrameConnection(cluster.context, gatewayIndex, ClusterGenerator.ADMIN_TOKEN);
+        for (int start = 0; start < items.size(); start += itemsPerFrame) {
+            connection.submitItems(items.subList(start, Math.min(items.size(), start + itemsPerFrame)), 10_000);
+        }
+        scheduler.runFor(SECOND);
+        assertThat(codes).doesNotContainNull();
+        return List.of(codes);
     }
 
     private void checkUnfundedTransfer(long delayNanos) {

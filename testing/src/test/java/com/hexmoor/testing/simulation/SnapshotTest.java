@@ -16,8 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An empty or outdated replica that copies its siblings' files.  */
 class SnapshotTest {
-    private static final int GREETING_TYPE = 120;
-    private static final int NEWEST_PROTOCOL_OFFSET = 2;
     private static final Map<String, String> SETTINGS = Map.of(
             "snapshot_min_lag_bytes",
             "10000",
@@ -87,11 +85,7 @@ class SnapshotTest {
     void replicaOfProtocolVersion2GetsNoSnapshotAndExecutesTheHistory() {
         commitTransfers(30);
         for (String id : List.of("ledger-usd-1", "ledger-usd-2")) {
-            cluster.getMachine(id).getRunningProcess().setMessageInterceptor(message -> {
-                if (message.getArray()[message.getOffset()] == GREETING_TYPE) {
-                    message.getArray()[message.getOffset() + NEWEST_PROTOCOL_OFFSET] = 2;
-                }
-            });
+            cluster.getMachine(id).getRunningProcess().setMessageInterceptor(Greetings::limitToProtocolVersion2);
         }
 
         restartWithEmptyDisk();
