@@ -150,11 +150,7 @@ class ComparedAnswersTest {
     @Test
     @ExpectedFailure(ATOMICITY_PROMISE)
     void rejectedFxTransferChangesNoOtherLedgerWhileARelayIsDown() {
-        startThirdReplica();
-        cluster.context
-                .findMachines(node -> node.role() == Role.RELAY && node.zone() == 2)
-                .forEach(SimulatedMachine::crash);
-        cluster.runFor(5);
+        startRelayOutage();
         openAccount();
         List<Long> expectedBalances = readEurPayeeBalances();
         delayCorrectReplicas();
@@ -166,6 +162,45 @@ class ComparedAnswersTest {
             softly.assertThat(call.getLastResult().code()).as(OUTCOME_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
             softly.assertThat(readEurPayeeBalances()).as(ATOMICITY_PROMISE).isEqualTo(expectedBalances);
         });
+    }
+
+    @Test
+    void overdraftIsRejectedWhileARelayIsDown() {
+        requireRejectionsInRelayOutages(OVERDRAFT);
+    }
+
+    @Test
+    @ExpectedFailure(OUTCOME_PROMISE)
+    void fxOverdraftIsRejectedWhileARelayIsDown() {
+        requireRejectionsInRelayOutages(FX_OVERDRAFT);
+    }
+
+    /** The outcome can depend on the schedule, so each of 16 new clusters starts its outage at another time. */
+    private static void requireRejectionsInRelayOutages(Transfer overdraft) {
+        for (int delaySeconds = 0; delaySeconds < 16; delaySeconds++) {
+            new ComparedAnswersTest().requireRejectionInRelayOutage(overdraft, delaySeconds);
+        }
+    }
+
+    private void requireRejectionInRelayOutage(Transfer overdraft, int delaySeconds) {
+        cluster.runFor(delaySeconds);
+        startRelayOutage();
+        openAccount();
+        delayCorrectReplicas();
+        alterAccountTable();
+        Call call = submitOperation(overdraft);
+        cluster.started.requireFinished(60 * SECOND);
+        assertThat(call.getLastResult().code())
+                .as("%s with delaySeconds=%d", OUTCOME_PROMISE, delaySeconds)
+                .isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+    }
+
+    private void startRelayOutage() {
+        startThirdReplica();
+        cluster.context
+                .findMachines(node -> node.role() == Role.RELAY && node.zone() == 2)
+                .forEach(SimulatedMachine::crash);
+        cluster.runFor(5);
     }
 
     private List<Long> readEurPayeeBalances() {

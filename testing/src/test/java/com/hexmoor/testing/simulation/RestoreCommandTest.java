@@ -157,6 +157,30 @@ class RestoreCommandTest {
                 .contains(key, "no longer needs");
     }
 
+    /** The new archive already has the first segment, so its damage in the old one prevents only the partition's rebuild. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostIdPartitionAloneNeedsConsent(boolean isMissing) throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        String segmentKey = listSegmentKeys().getFirst();
+        Files.createDirectories(getNewPath("first", segmentKey).getParent());
+        Files.copy(getOldPath(segmentKey), getNewPath("first", segmentKey));
+        flipBit(getOldPath(segmentKey));
+        String key = listKeys("ledgers/USD/ids/.*\\.partition").getFirst();
+        if (isMissing) {
+            Files.delete(getOldPath(key));
+        } else {
+            flipBit(getOldPath(key));
+        }
+
+        String expectedLoss = "the objects [" + key + "]";
+        assertThat(runCommand(1, "first", List.of("--resume")))
+                .contains(expectedLoss)
+                .doesNotContain("no longer needs");
+        assertThat(runCommand(0, "first", List.of("--resume", "--accept-data-loss")))
+                .contains(expectedLoss, "no longer needs");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"history_segment_bytes=8192", "id_partition_positions=4096", "hash_range_bits=10"})
     void changeOfAFixedSettingIsRefused(String setting) throws IOException {
