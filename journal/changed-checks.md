@@ -163,3 +163,34 @@ Undoing [the correction of short clock jumps](clock-source-jump.md) deleted five
 | `ignoresShortJumpOfTheLeadersClockSource` | It is an expected failure and a known issue again, with the same jump and limit. |
 | `AnswerComparisonTest`, `ComparedSearchesTest` | Stricter: three expected failures must now pass, with their faults and assertions. |
 | `AdoptedOutcomeTest`, `AlteredSegmentTest`, `ForeignCheckpointTest`, `LeaderlessReadTest`, `LostLedgerBacklogTest`, `RestoredBackupTest` | The extracted methods keep their values, order and limits. Each class gains cases. |
+
+## Sixth review
+
+A sixth model read the changes to existing tests in `8985caef..31a1203d`, and two replaced reproducers. It wrote none of them. Its own added tests have had no independent check.
+
+| Made strict again | Weakness | Now |
+|---|---|---|
+| `damagedObjectKeepsTheOldArchiveUntilItIsRecovered`, `idFileThatIsLostBeforeTheCopyNeedsConsent` | They had required a failure that was the bug, so they had to change. But the segment that they now damage fails the command by itself. With a `restore` altered to ignore a loss of only partitions, all 32 cases of `RestoreCommandTest` passed. | In `lostIdPartitionAloneNeedsConsent` only the partition is lost. Both its cases fail with that alteration. It relies on the rebuild reading only the old archive's segments. |
+| `rejectedFxTransferChangesNoOtherLedgerWhileARelayIsDown` | Since `94bd7e08`, this expected failure also excuses a wrong outcome at the client, which no test or known issue named. | `overdraftIsRejectedWhileARelayIsDown` must pass in 16 schedules. Its FX variant is an expected failure and a known issue. |
+
+The product did not regress there: the old assertion had passed by chance. In the simulator, the client got the wrong FX outcome in 13 of 30 seeds at `5f96458b` and at `e2f7a976`, and in 14 at `c2f37d1c`. The review tried no fix.
+
+| Accepted | Verdict |
+|---|---|
+| `AdoptedOutcomeTest` | Stricter: an expected failure must now pass, with its fault and assertions. |
+| `CopiedSegmentArchivingTest` | Stricter: the archived position must exceed the starting position, not just 0. |
+| `UnconfirmedReceiptsTest` | It requires the new, more exact warning at the same time and on the same nodes. |
+| `RestoredBackupTest` | The simulated new store gets the fallback that `Archives` gives a real one. The assertions still read the store without it. |
+| `ArchiveUrlChangeTest`, `CapacityWarningsTest`, `DamageCluster`, `EmptySequencersTest`, `ReplicaBenchmark` | New parameters; the existing cases keep their values. |
+| `ArchiveOwnershipTest.damagedListingsDoNotHaltTheLog` | Its pattern also matches the new, longer names, which would otherwise escape the damage. |
+| The rest | Added cases only. |
+
+Both original reproducers are wrong in a setup check, and both replacements keep the fault, the limits and the verdict. Each cell is one run.
+
+| Fault | Original at `c2f37d1c` | Replacement at `d98f370` | Replacement at `c2f37d1c` |
+|---|---|---|---|
+| A lost ledger with 8,000 waiting transfers | Only 2,955 are admitted, and the rest refused. All 27 rounds of probes succeed. | EUR commits nothing for 15 s. | 8,000 wait, and all 27 rounds succeed. |
+| Truncated checkpoint, then a restore | A later full checkpoint stops the setup. | The restored cluster never becomes ready. | Correct balance |
+
+Nothing promises to admit transfers on a ledger that has stopped. The first replacement gives more heap only to the nodes that it pauses, and checks that the healthy ones keep 256 MiB.
+In the second, the later checkpoint is the repair, and is accepted only after `checkpoint_damaged`.

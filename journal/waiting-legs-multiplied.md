@@ -23,3 +23,18 @@ the encoded backlog in memory while it is written.
 
 **Tests.** `WaitingMemoryTest` has the checkpoint, the captures and the chain, and each case failed before the fix. `LostLedgerBacklogTest` has a simulated loss of ten minutes.
 Both process tests now hold. In the payroll test, 3,008 transfers wait and the others are refused.
+
+## A loss of ten minutes on real processes
+
+A model that did not write the fix ran this once at `c2f37d1c`, on a busy machine. USD's three replicas and its standby were paused, 8,000 three-ledger transfers were sequenced, and the four were then killed for 600 s.
+EUR and GBP shared nodes with 256 MiB heaps. USD's nodes had 2 GiB, so that [its last credit](waiting-work-admission.md) admitted all 8,000.
+
+| On EUR and GBP | Result |
+|---|---|
+| Independent transfers, about 60 a second, including debits of the market maker | All 36,764 committed at the first attempt. The slowest request took 0.1 s. |
+| Reads of their payees | All 364 had the expected balance. |
+| Reads of accounts with a waiting leg | All 364 timed out, as documented. |
+| Debits that depend on a waiting credit, two for each credit that covers one | All 728 waited. After USD's return, the first of each pair committed and the second was rejected. |
+| Checkpoints on one node | 21 full ones and 42 increments. No node of these ledgers exited. |
+
+Every node was ready 3 s after USD's restart. All 8,000 transfers committed, all 24,030 balances equalled the script's own sums, and `verify --require-all-replicas` passed on 12 of 12 replicas.
