@@ -17,6 +17,7 @@ fields, or if a short number is followed by three digits with a leading zero. Th
 
 A third test opened 250 for `USD,2,250,000,`, whose blank limit took the second group, and for `250,000-`. So the premise was wrong: a shift can stay within the
 numeric columns, or move text that is no bare number. A row is now also suspect if a numeric field and the next read as one number, and a padded group is always refused.
+That rule first knew only fractions of two digits, and a fourth test opened 2500 for `2500,5`. It also refused files in which only some rows omit `state`. It now takes any digits, and compares only with the header.
 
 Two simpler rules were considered and dropped. Refusing every row with surplus empty fields refuses ordinary files with trailing
 separators, and misses rows that omit their last field. Refusing leading zeros refuses zero-padded exports.
@@ -26,8 +27,8 @@ written. Nothing distinguishes it from a correct file.
 
 ## Cost
 
-A file with rows of unequal length and a numeric ignored column is now refused, with the cause. So is a row such as `USD,7,100,0,` with a separator that its header lacks.
+A file with rows of unequal length and a numeric ignored column is now refused, with the cause. So is a row such as `USD,7,100,0,` or `USD,1007,100,50,` with a separator that its header lacks.
 
 ## Test
 
-`AccountFileTest.ignoredColumnHidesNoAmountAndNoRow`. Its seven cases of split amounts fail without the fix, as do the six of `emptyLastFieldHidesNoSplitAmount`.
+`AccountFileTest.ignoredColumnHidesNoAmountAndNoRow`. Its seven cases of split amounts fail without the fix, as do those of `emptyLastFieldHidesNoSplitAmount`.

@@ -7,29 +7,39 @@ import com.hexmoor.protocol.model.Texts;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a row whose fields an unquoted separator, as in 250,000, may have shifted. Such a row has a number after its
- * last numeric column, or two fields that read as one number. That is unambiguous only if no row, and not the header, has fewer fields.
+ * Refuses a row whose fields an unquoted separator, as in 250,000, may have shifted. A number after the last numeric column is
+ * unambiguous only if no row, and not the header, has fewer fields. Two fields that read as one number are unambiguous only if
+ * the header has no fewer.
  */
 final class ShiftDetector {
     static final Pattern NUMBER = Pattern.compile("[+-]?[0-9][0-9.,]*");
     private static final Pattern PADDED_DIGIT_GROUPS = Pattern.compile("[+-]?[1-9][0-9]{0,2},0[0-9]{2}([^0-9].*)?");
 
-    /** A thousands separator or a decimal comma, with any suffix. */
-    private static final Pattern SPLIT_NUMBER =
-            Pattern.compile("[+-]?([1-9][0-9]{0,2},[0-9]{3}|[0-9]+,[0-9]{2})([^0-9].*)?");
+    private static final Pattern DIGIT_GROUPS = Pattern.compile("[1-9][0-9]{0,2},[0-9]{3}");
+
+    /** Digit groups or a decimal comma, with any suffix. The fraction 0 would not change the amount. */
+    private static final Pattern SPLIT_AMOUNT = Pattern.compile("[+-]?[0-9]+,(?!0$)[0-9].*");
 
     private final char separator;
+    private final CsvRecord header;
+    private final int accountColumn;
+    private final int[] amountColumns;
     private final int[] numericColumns;
     private final int lastNumericColumn;
     private CsvRecord shortestRow;
     private @Nullable CsvRecord longestSuspectRow;
 
-    ShiftDetector(CsvRecord header, char separator, int... numericColumns) {
+    ShiftDetector(CsvRecord header, char separator, int accountColumn, int... amountColumns) {
         this.separator = separator;
-        this.numericColumns = numericColumns;
+        this.header = header;
+        this.accountColumn = accountColumn;
+        this.amountColumns = amountColumns;
+        numericColumns = IntStream.concat(IntStream.of(accountColumn), Arrays.stream(amountColumns))
+                .toArray();
         lastNumericColumn = Arrays.stream(numericColumns).max().orElseThrow();
         shortestRow = header;
     }
@@ -41,17 +51,26 @@ final class ShiftDetector {
         }
         checkDigitGroups(row);
         if ((longestSuspectRow == null || row.getFieldCount() > longestSuspectRow.getFieldCount())
-                && (hasTrailingNumber(row) || findFieldPair(row, SPLIT_NUMBER) != null)) {
+                && hasTrailingNumber(row)) {
             longestSuspectRow = row;
         }
         if (longestSuspectRow != null && longestSuspectRow.getFieldCount() > shortestRow.getFieldCount()) {
-            throw createError(
-                    longestSuspectRow,
-                    "the row has " + longestSuspectRow.getFieldCount() + " fields and line "
-                            + shortestRow.getStartingLineNumber() + " has " + shortestRow.getFieldCount()
-                            + ", so a value may be split; write amounts without separators, and give every row the"
-                            + " header's fields");
+            throw createFieldCountError(longestSuspectRow, shortestRow);
         }
+        if (row.getFieldCount() > header.getFieldCount()
+                && (findFieldPair(row, SPLIT_AMOUNT, amountColumns) != null
+                        || findFieldPair(row, DIGIT_GROUPS, accountColumn) != null)) {
+            throw createFieldCountError(row, header);
+        }
+    }
+
+    private static IllegalArgumentException createFieldCountError(CsvRecord row, CsvRecord shorterRow) {
+        return createError(
+                row,
+                "the row has " + row.getFieldCount() + " fields and line " + shorterRow.getStartingLineNumber()
+                        + " has " + shorterRow.getFieldCount()
+                        + ", so a value may be split; write amounts without separators, and give every row the"
+                        + " header's fields");
     }
 
     private boolean hasTrailingNumber(CsvRecord row) {
@@ -65,7 +84,7 @@ final class ShiftDetector {
 
     /** The field counts are equal if every row both splits an amount and omits its last field. */
     private void checkDigitGroups(CsvRecord row) {
-        String pair = findFieldPair(row, PADDED_DIGIT_GROUPS);
+        String pair = findFieldPair(row, PADDED_DIGIT_GROUPS, numericColumns);
         if (pair != null) {
             throw createError(
                     row,
@@ -74,12 +93,12 @@ final class ShiftDetector {
         }
     }
 
-    /** Returns the first numeric field that matches pattern together with the next one, joined by their comma, or null. */
-    private @Nullable String findFieldPair(CsvRecord row, Pattern pattern) {
+    /** Returns the first field in columns that matches pattern together with the next one, joined by their comma, or null. */
+    private @Nullable String findFieldPair(CsvRecord row, Pattern pattern, int... columns) {
         if (separator != ',') {
             return null;
         }
-        return Arrays.stream(numericColumns)
+        return Arrays.stream(columns)
                 .mapToObj(column -> getField(row, column) + "," + getField(row, column + 1))
                 .filter(pattern.asMatchPredicate())
                 .findFirst()

@@ -141,6 +141,9 @@ class AccountFileTest {
                     balance,overdraft_limit       | USD,1002,250,000,
                     balance,overdraft_limit       | USD,1002,250,000
                     balance,overdraft_limit       | USD,1002,2500,50,
+                    balance,overdraft_limit       | USD,1002,2500,5,
+                    balance,overdraft_limit       | USD,1002,2500,1250,
+                    balance,overdraft_limit,state | USD,1002,1250,000,,
                     balance,overdraft_limit,state | USD,1002,1,500,,
                     overdraft_limit,balance,notes | USD,1002,0,250,500-,
                     overdraft_limit,balance,notes | USD,1002,0,250,000 USD
@@ -151,6 +154,12 @@ class AccountFileTest {
                 .isThrownBy(() -> readOpenings(new StringReader(text)))
                 .withMessageStartingWith("line 2: ")
                 .withMessageContaining("write amounts without separators");
+    }
+
+    @Test
+    void stateMayBeOmittedFromSomeRows() throws IOException {
+        assertThat(readOpenings(new StringReader(HEADER + "USD,1001,100,50\nUSD,1002,50,25,frozen\n")))
+                .hasSize(2);
     }
 
     @Test
