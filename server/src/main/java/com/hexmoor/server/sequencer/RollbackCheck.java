@@ -100,7 +100,7 @@ final class RollbackCheck {
     }
 
     /** Returns whether the log has no operation after the ledgers' creations or the restored position. */
-    boolean isLogNew() {
+    private boolean isLogNew() {
         return log.getLastPosition()
                 <= Math.max(restoredPosition, runtime.getCluster().ledgers().size());
     }

@@ -268,9 +268,9 @@ public final class SequencerNode implements Node {
         return raft.hasCommittedInTerm() && retention.hasInformativeReport() && !mayLogBeLost();
     }
 
-    /** One ledger node on an empty disk agrees with a new log, so that needs two zones. */
+    /** One ledger node on an empty disk agrees with a log that has only the ledgers' creations, so that needs two zones. */
     private boolean isNewLogUnconfirmed() {
-        return rollbackCheck.isLogNew() && !retention.hasReportsFromTwoZones();
+        return log.getLastPosition() <= runtime.getCluster().ledgers().size() && !retention.hasReportsFromTwoZones();
     }
 
     private boolean mayLogBeLost() {

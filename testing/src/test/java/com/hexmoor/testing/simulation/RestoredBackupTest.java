@@ -4,11 +4,14 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.sequencer.ArchivedState;
@@ -20,6 +23,7 @@ import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.archive.RestoredArchive;
 import com.hexmoor.server.storage.history.ArchivedHistory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -307,6 +311,30 @@ class RestoredBackupTest {
                 .flatMap(machine -> machine.getStatus().warnings().stream())
                 .filter(warning -> warning.contains("old archive"))
                 .toList();
+    }
+
+    @Test
+    void loneReplicaServesReadsBeforeTheFirstNewOperation() {
+        SimulationContext restored = restoreCluster();
+        startWithoutOldArchive(restored);
+        int survivingSlot =
+                restored.getCluster().getConfig().findReplicas(0).getFirst().getReplicaSlot();
+        restored.findMachines(node -> node.role().hostsReplicas() && node.getReplicaSlot() != survivingSlot)
+                .forEach(SimulatedMachine::crash);
+        for (SimulatedMachine sequencer : restored.findMachines(node -> node.role() == Role.SEQUENCER)) {
+            sequencer.crash();
+            sequencer.start(NodeFactory::createNode);
+            restored.getScheduler().runFor(10 * SECOND);
+        }
+
+        var replies = new ArrayList<Reply>();
+        var account = new Request.AccountKey(0, AccountUniverse.FUNDED_ACCOUNTS.getFirst());
+        new Workload(restored)
+                .getAdmin()
+                .sendRequestWithRetries(new Request.ReadBalances(Request.LATEST, List.of(account)), replies::add);
+        restored.getScheduler().runFor(10 * SECOND);
+
+        assertThat(replies).singleElement().isInstanceOf(Reply.Balances.class);
     }
 
     @Test
