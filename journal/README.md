@@ -146,6 +146,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [damaged-history-listing](damaged-history-listing.md) | One damaged listing of a ledger's history blocked `restore` |
 | [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
 | [damaged-id-partition-in-a-restore](damaged-id-partition-in-a-restore.md) | A damaged id partition failed `restore`, although the history was intact |
+| [unlisted-id-file-in-a-restore](unlisted-id-file-in-a-restore.md) | A damaged id file that the snapshot does not list failed `restore` |
 | [damaged-listings-of-other-stores](damaged-listings-of-other-stores.md) | One damaged listing ended a copy, or hid a cluster from `restore` |
 | [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |
 | [deleted-directory-marker](deleted-directory-marker.md) | A replica that repaired an emptied data directory could not restart |

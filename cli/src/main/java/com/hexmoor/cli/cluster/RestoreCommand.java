@@ -155,7 +155,8 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         // A rebuild needs the partition's summaries in target, also unlisted ones.
         List<String> missingKeys = ClusterBackup.copyUnlistedObjects(source, old, target);
-        lostKeys.removeIf(key -> ClusterBackup.rebuildIdPartition(key, source, old, target));
+        lostKeys.removeIf(key -> ClusterBackup.isUnusedIdFile(key, target)
+                || ClusterBackup.rebuildIdPartition(key, source, old, target));
         lostKeys.addAll(missingKeys);
         if (!lostKeys.isEmpty()) {
             String loss = "the objects "

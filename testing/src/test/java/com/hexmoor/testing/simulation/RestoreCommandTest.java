@@ -136,6 +136,26 @@ class RestoreCommandTest {
         keys.forEach(key -> assertThat(getNewPath("first", key)).hasBinaryContent(OBJECTS.get(key)));
     }
 
+    /** Replicas that change the hash at different positions upload different files for one range of positions. */
+    @ParameterizedTest
+    @ValueSource(strings = {"partition", "summary"})
+    void damagedIdFileThatNoSummaryListsNeedsNoConsent(String extension) throws IOException {
+        String listedKey = listKeys("ledgers/USD/ids/.*\\.partition").getFirst();
+        String unlistedKey = listedKey.replaceFirst("\\p{XDigit}{32}\\.partition$", "0".repeat(32) + "." + extension);
+        Files.write(getOldPath(unlistedKey), OBJECTS.get(listedKey));
+
+        assertThat(runRestore(0, "old", "first")).contains("no longer needs").doesNotContain(unlistedKey);
+    }
+
+    @Test
+    void damagedIdSummaryThatTheSnapshotListsNeedsConsent() throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        String key = listKeys("ledgers/USD/ids/.*\\.summary").getFirst();
+        flipBit(getOldPath(key));
+
+        assertThat(runCommand(1, "first", List.of("--resume"))).contains(key);
+    }
+
     private static void flipBit(Path file) throws IOException {
         byte[] content = Files.readAllBytes(file);
         content[40] ^= 1;

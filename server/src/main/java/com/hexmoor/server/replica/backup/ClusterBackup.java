@@ -1,7 +1,10 @@
 package com.hexmoor.server.replica.backup;
 
 import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.sequencer.RestoredState;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
@@ -206,13 +209,33 @@ public final class ClusterBackup {
 
     /** Returns whether key is an id partition that it has built from the history in old, and written to target. */
     public static boolean rebuildIdPartition(String key, RestoreSource source, Archive old, Archive target) {
-        String code = key.split("/", 3)[1];
+        String code = parseLedgerCode(key);
         int ledger = source.ledgers().stream()
                 .map(RestoreSource.LedgerExtent::code)
                 .toList()
                 .indexOf(code);
         return ArchivedIdCheck.isIdFile(key)
                 && new LedgerBackup(old, ledger, code).rebuildIdPartition(key, target, source.clusterId());
+    }
+
+    /** Returns whether key is an id file that the restored snapshot in target does not list. Returns false if damage prevents the check. */
+    public static boolean isUnusedIdFile(String key, Archive target) {
+        if (!ArchivedIdCheck.isIdFile(key)) {
+            return false;
+        }
+        String code = parseLedgerCode(key);
+        ArchivedSnapshot snapshot = new RestoreImage(target, code).getSnapshot();
+        try {
+            SnapshotManifest manifest = snapshot.readManifest();
+            return manifest != null && !snapshot.createIdCheck(manifest, code).isListed(key);
+        } catch (CorruptDataException | ArchiveException unusable) {
+            ArchiveException.rethrowIfUnavailable(unusable);
+            return false;
+        }
+    }
+
+    private static String parseLedgerCode(String key) {
+        return key.split("/", 3)[1];
     }
 
     /** Returns the key of an inherited id file that the restored cluster's own archive lacks, for each ledger that lacks any. */

@@ -5,6 +5,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -53,21 +54,32 @@ public final class ArchivedIdCheck {
     /** Returns null unless a summary lists a partition at key. It blocks, and throws ArchiveException or CorruptDataException. */
     public @Nullable IdPartitionBuilder createPartitionBuilder(String key, Version2Hash version2Hash) {
         var name = new SealedName(getFileName(key));
-        return manifest.openSummaryNames.stream()
-                .flatMap(summaryName -> findLayouts(readSnapshotSummary(summaryName), name))
-                .findFirst()
+        return findChild(name)
+                .filter(child -> child.name().isPartition())
+                .map(IdSummary.Child::layout)
                 .map(layout -> new IdPartitionBuilder(
                         name, layout, layout.isKeyed ? manifest.hasher::hashLongs : version2Hash::hashKey))
                 .orElse(null);
     }
 
-    private Stream<IdLayout> findLayouts(IdSummary summary, SealedName partition) {
+    /** Returns whether a summary lists the id file at key. It blocks, and throws ArchiveException or CorruptDataException. */
+    public boolean isListed(String key) {
+        return findChild(new SealedName(getFileName(key))).isPresent();
+    }
+
+    private Optional<IdSummary.Child> findChild(SealedName name) {
+        return manifest.openSummaryNames.stream()
+                .flatMap(summaryName -> findChildren(readSnapshotSummary(summaryName), name))
+                .findFirst();
+    }
+
+    private Stream<IdSummary.Child> findChildren(IdSummary summary, SealedName name) {
         return summary.children().stream()
-                .filter(child -> child.name().getFirstPosition() <= partition.getFirstPosition()
-                        && partition.getLastPosition() <= child.name().getLastPosition())
-                .flatMap(child -> child.name().isPartition()
-                        ? Stream.ofNullable(child.name().equals(partition) ? child.layout() : null)
-                        : findLayouts(readSummary(child.name()), partition));
+                .filter(child -> child.name().getFirstPosition() <= name.getFirstPosition()
+                        && name.getLastPosition() <= child.name().getLastPosition())
+                .flatMap(child -> child.name().equals(name)
+                        ? Stream.of(child)
+                        : child.name().isPartition() ? Stream.empty() : findChildren(readSummary(child.name()), name));
     }
 
     private IdSummary readSummary(SealedName name) {
