@@ -83,6 +83,13 @@ groups:
         annotations:
           summary: "The archive of ledger {{ $labels.ledger }} lags."
           runbook: docs/operations.md#warnings
+      - alert: HexmoorSegmentsUnconfirmed
+        expr: max by (ledger) (hexmoor_replica_archive_confirmation_wait_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Uploaded segments of ledger {{ $labels.ledger }} wait for a second replica's confirmation."
+          runbook: docs/operations.md#warnings
       - alert: HexmoorArchivedStateLagging
         expr: max(hexmoor_sequencer_archive_lag_seconds) > 60
         for: 1m
@@ -119,7 +126,10 @@ groups:
           summary: "An id check of ledger {{ $labels.ledger }} waits for the archive or the disk."
           runbook: docs/operations.md#warnings
       - alert: HexmoorDiskRunningOut
-        expr: hexmoor_disk_days_left < 7 unless on (instance) max by (instance) (hexmoor_replica_archive_lag_seconds) <= 60
+        expr: >-
+          hexmoor_disk_days_left < 7 unless on (instance)
+          (max by (instance) (hexmoor_replica_archive_lag_seconds) <= 60
+          unless on (instance) hexmoor_replica_archive_confirmation_wait_seconds > 60)
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -360,3 +360,4 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [waiting-work-admission](waiting-work-admission.md) | A lost ledger halted a third one |
 | [waiting-work-past-the-probe](waiting-work-past-the-probe.md) | Waiting work that passed its limits still paused a healthy node |
 | [warnings-without-an-alert](warnings-without-an-alert.md) | Warnings about the backup had no alert |
+| [unconfirmed-segments-without-an-alert](unconfirmed-segments-without-an-alert.md) | Segments that waited for confirmation raised no alert |

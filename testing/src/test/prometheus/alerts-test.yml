@@ -203,6 +203,30 @@ tests:
             exp_annotations:
               summary: "The archive of ledger USD lags."
               runbook: docs/operations.md#warnings
+  - name: HexmoorSegmentsUnconfirmed
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_replica_archive_confirmation_wait_seconds{instance="a", ledger="USD"}', values: 30x9 90+60x20}
+      - {series: 'hexmoor_replica_archive_confirmation_wait_seconds{instance="a", ledger="EUR"}', values: 0x30}
+      - {series: 'hexmoor_replica_archive_lag_seconds{instance="a", ledger="USD"}', values: 0x30}
+      - {series: 'hexmoor_disk_days_left{instance="a"}', values: 5x30}
+    alert_rule_test:
+      - {alertname: HexmoorSegmentsUnconfirmed, eval_time: 9m}
+      - alertname: HexmoorSegmentsUnconfirmed
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {ledger: USD, severity: warning}
+            exp_annotations:
+              summary: "Uploaded segments of ledger USD wait for a second replica's confirmation."
+              runbook: docs/operations.md#warnings
+      - {alertname: HexmoorDiskRunningOut, eval_time: 20m}
+      - alertname: HexmoorDiskRunningOut
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "Nothing is archived, and the disk of a will be full within a week."
+              runbook: docs/operations.md#warnings
   - name: HexmoorArchiveDamaged
     interval: 1m
     input_series:

@@ -72,10 +72,12 @@ class CopiedSegmentArchivingTest {
             assertThat(machine.getStatus().warnings())
                     .anyMatch(warning -> warning.contains("wait for a second replica's confirmation"))
                     .noneMatch(warning -> warning.contains("the archive"));
+            assertThat(getConfirmationWaitSeconds(machine)).isGreaterThan(60);
         }
         cluster.replicas.getFirst().start(NodeFactory::createNode);
         requireArchiving(cluster, survivors);
         assertThat(survivors).allMatch(machine -> machine.getStatus().warnings().isEmpty());
+        assertThat(survivors).allMatch(machine -> getConfirmationWaitSeconds(machine) == 0);
     }
 
     /** No state hash covers a reference, so the copy's state is confirmed although its record is wrong. */
@@ -128,6 +130,10 @@ class CopiedSegmentArchivingTest {
         for (SimulatedMachine machine : machines) {
             assertThat(getArchivedPosition(machine)).isGreaterThan(startPosition);
         }
+    }
+
+    private static double getConfirmationWaitSeconds(SimulatedMachine machine) {
+        return machine.getRunningProcess().sumMetric("hexmoor_replica_archive_confirmation_wait_seconds");
     }
 
     private static long getArchivedPosition(SimulatedMachine machine) {

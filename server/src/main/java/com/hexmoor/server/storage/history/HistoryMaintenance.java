@@ -229,6 +229,10 @@ public final class HistoryMaintenance {
                 "An upper bound on the age of the oldest record that the archive lacks.",
                 () -> jobs.tail.getLagNanos(runtime.getNanoTime()) / 1e9);
         registerMetric(
+                "archive_confirmation_wait_seconds",
+                "The time for which uploaded segments have waited for a second replica's confirmation.",
+                () -> jobs.segments.getConfirmationWaitNanos() / 1e9);
+        registerMetric(
                 "archived_position",
                 "The end of the segments that are confirmed in the archive.",
                 history::getArchivedPosition);
