@@ -58,6 +58,30 @@ class IdVerificationTest {
         assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
     }
 
+    @Test
+    void statusWarnsOfASegmentThatTheVerificationSkips() {
+        String key = "ledgers/USD/history/00000000/0000000000000000.segment";
+        objects.putAll(removedSegments);
+        // The scrub accepts a segment that matches the receipts at its key.
+        for (String suffix : List.of("", ".receipt", ".confirmation")) {
+            objects.put(key + suffix, objects.get(key.replace("USD", "EUR") + suffix));
+        }
+        // The restart resets the count of the missing segments that the scrub has found.
+        List<SimulatedMachine> replicas =
+                context.findMachines(node -> node.ledgers().contains(0));
+        for (SimulatedMachine machine : replicas) {
+            machine.crash();
+            machine.start(NodeFactory::createNode);
+        }
+        context.getScheduler().runFor(150 * SECOND);
+
+        assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
+        assertThat(replicas)
+                .isNotEmpty()
+                .allSatisfy(machine -> assertThat(machine.getStatus().warnings())
+                        .contains("the archive has had missing or damaged objects: USD"));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void verificationEndsWithEverySecondSegmentLost(int firstKeptIndex) {

@@ -28,6 +28,9 @@ final class ArchiveScrubber {
     }
 
     long doWork(long nowNanos) {
+        while (!context.store.unreportedLostKeys.isEmpty()) {
+            context.reportDamagedObject(context.store.unreportedLostKeys.remove());
+        }
         if (schedule.startStepIfDue(nowNanos)) {
             if (remainingCount == 0) {
                 passSegmentCount = context.store.archived.segmentCount();

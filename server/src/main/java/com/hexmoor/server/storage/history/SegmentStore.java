@@ -14,8 +14,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -47,6 +49,9 @@ final class SegmentStore {
 
     /** Whether the object with a key may still arrive from a previous store. */
     volatile Predicate<String> isCopyPending = _ -> false;
+
+    /** The keys that {@link #findLostSegmentEnd} has found lost, until the node thread reports them. */
+    final Queue<String> unreportedLostKeys = new ConcurrentLinkedQueue<>();
 
     final int archiveReadAheadBytes;
 
@@ -200,6 +205,9 @@ final class SegmentStore {
                 && !objects.isInherited(key)
                 && objects.verifyPermanentCopy(
                         () -> objects.getSize(key) == Archive.ABSENT || isDamaged(objects, key, number));
+        if (isLost) {
+            unreportedLostKeys.add(key);
+        }
         return isLost ? readRange.apply(number).lastPosition() : 0;
     }
 
