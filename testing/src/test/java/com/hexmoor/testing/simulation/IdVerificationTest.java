@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An idle cluster starts from format version 2 while its archive lacks the segments that its id runs refer to. */
 class IdVerificationTest {
     private static final String PROMISE = "no replica is verifying its ids";
+    private static final String FIRST_SEGMENT_KEY = "ledgers/USD/history/00000000/0000000000000000.segment";
 
     private final SimulationContext context;
     private final Map<String, byte[]> objects;
@@ -60,26 +62,32 @@ class IdVerificationTest {
 
     @Test
     void statusWarnsOfASegmentThatTheVerificationSkips() {
-        String key = "ledgers/USD/history/00000000/0000000000000000.segment";
-        objects.putAll(removedSegments);
-        // The scrub accepts a segment that matches the receipts at its key.
-        for (String suffix : List.of("", ".receipt", ".confirmation")) {
-            objects.put(key + suffix, objects.get(key.replace("USD", "EUR") + suffix));
-        }
-        // The restart resets the count of the missing segments that the scrub has found.
-        List<SimulatedMachine> replicas =
-                context.findMachines(node -> node.ledgers().contains(0));
-        for (SimulatedMachine machine : replicas) {
-            machine.crash();
-            machine.start(NodeFactory::createNode);
-        }
-        context.getScheduler().runFor(150 * SECOND);
+        misplaceFirstSegment("", ".receipt", ".confirmation");
+        restartAndRequireWarning(150, "the verification reports the segment");
+    }
 
-        assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
-        assertThat(replicas)
-                .isNotEmpty()
-                .allSatisfy(machine -> assertThat(machine.getStatus().warnings())
-                        .contains("the archive has had missing or damaged objects: USD"));
+    @Test
+    void scrubReportsADamagedSegment() {
+        objects.putAll(removedSegments);
+        objects.get(FIRST_SEGMENT_KEY)[40] ^= 1;
+        restartAndRequireWarning(150, "the verification reports the segment");
+        restartAndRequireWarning(660, "the scrub reports the segment");
+    }
+
+    @Test
+    @ExpectedFailure("the scrub reports the segment")
+    void scrubReportsAnotherLedgersSegment() {
+        misplaceFirstSegment("");
+        restartAndRequireWarning(150, "the verification reports the segment");
+        restartAndRequireWarning(660, "the scrub reports the segment");
+    }
+
+    @Test
+    @ExpectedFailure("the scrub reports the segment")
+    void scrubReportsAnotherLedgersSegmentWithItsReceipts() {
+        misplaceFirstSegment("", ".receipt", ".confirmation");
+        restartAndRequireWarning(150, "the verification reports the segment");
+        restartAndRequireWarning(660, "the scrub reports the segment");
     }
 
     @ParameterizedTest
@@ -132,6 +140,32 @@ class IdVerificationTest {
         List<String> expected = listVerificationProblems();
         context.getScheduler().runFor(150 * SECOND);
         assertThat(listVerificationProblems()).isEqualTo(expected);
+    }
+
+    /** Overwrites the objects of USD's first segment that have keySuffixes with those of EUR. */
+    private void misplaceFirstSegment(String... keySuffixes) {
+        objects.putAll(removedSegments);
+        for (String suffix : keySuffixes) {
+            objects.put(FIRST_SEGMENT_KEY + suffix, objects.get(FIRST_SEGMENT_KEY.replace("USD", "EUR") + suffix));
+        }
+    }
+
+    /** The restart resets the count of damaged objects on USD's replicas. Their scrub starts 600 s later. */
+    private void restartAndRequireWarning(int waitSeconds, String description) {
+        List<SimulatedMachine> replicas =
+                context.findMachines(node -> node.ledgers().contains(0));
+        for (SimulatedMachine machine : replicas) {
+            machine.crash();
+            machine.start(NodeFactory::createNode);
+        }
+        context.getScheduler().runFor(waitSeconds * SECOND);
+
+        assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
+        assertThat(replicas)
+                .as(description)
+                .isNotEmpty()
+                .allMatch(machine ->
+                        machine.getStatus().warnings().contains("the archive has had missing or damaged objects: USD"));
     }
 
     private void removeSegments() {
