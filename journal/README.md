@@ -108,6 +108,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [account-table-rebuild-pause](account-table-rebuild-pause.md) | The rebuild for colliding account numbers paused a node |
 | [added-ledger-heap](added-ledger-heap.md) | Added ledgers overcommitted the heap |
 | [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
+| [multiplied-repair-rotations](multiplied-repair-rotations.md) | A ledger waited 67 s for outcomes that another healthy ledger had |
 | [adopted-outcome-votes](adopted-outcome-votes.md) | An outcome that was taken from a sibling counted as a second vote (open for `id_conflict` and through a third ledger) |
 | [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
 | [altered-sealed-segment](altered-sealed-segment.md) | A sealed segment that was altered with valid checksums was never repaired |

@@ -220,7 +220,7 @@ class AdoptedOutcomeTest {
         return table.getBalance(table.find(ACCOUNT));
     }
 
-    private static LedgerEngine getEngine(SimulatedMachine machine) {
+    static LedgerEngine getEngine(SimulatedMachine machine) {
         FieldSupport fields = FieldSupport.extraction();
         List<?> hosts = fields.fieldValue("membership.node.hosts", List.class, machine.getRunningProcess());
         return fields.fieldValue("replica.engine", LedgerEngine.class, hosts.getFirst());

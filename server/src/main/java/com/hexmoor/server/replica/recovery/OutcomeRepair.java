@@ -179,6 +179,7 @@ public final class OutcomeRepair {
                 decision != null && decision.repairNanos <= nowNanos;
                 decision = engine.getNextUndecided(decision)) {
             if (stage == Stage.ROTATING
+                    && !isAllParticipantsRound()
                     && rank++ >= OLDEST_COUNT
                     && decision.repairNanos + RECENT_NANOS < nowNanos
                     && (decision.position + roundCount) % ROTATION_ROUNDS != 0) {
@@ -206,9 +207,12 @@ public final class OutcomeRepair {
             // The rank of a participant's id check is its index.
             silentParticipants |= decision.lacksRead(index) ? 1 << index : 0;
         }
-        return silentParticipants == 0 || (roundCount + ledger) % ALL_PARTICIPANTS_ROUNDS == 0
-                ? -1
-                : silentParticipants;
+        return silentParticipants == 0 || isAllParticipantsRound() ? -1 : silentParticipants;
+    }
+
+    /** Such a round omits no overdue operation, because the periods of the two rotations would multiply. */
+    private boolean isAllParticipantsRound() {
+        return (roundCount + ledger) % ALL_PARTICIPANTS_ROUNDS == 0;
     }
 
     private void sendRequests(int targetLedger, LongArrayList positions, long nowNanos) {
