@@ -103,11 +103,13 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | Entry | Subject |
 |---|---|
 | [absent-copy-account-heap](absent-copy-account-heap.md) | Accounts that were opened while the standby was down exhausted its heap |
+| [account-limit-stopped-upgrades](account-limit-stopped-upgrades.md) | A node's account limit stopped a cluster that version 1.0.0 serves |
 | [account-page-heap](account-page-heap.md) | One account page exhausted the heap of every replica |
 | [account-page-waits-for-lost-ledger](account-page-waits-for-lost-ledger.md) | A transfer that waits for a lost ledger blocked every account page |
 | [account-table-rebuild-pause](account-table-rebuild-pause.md) | The rebuild for colliding account numbers paused a node |
 | [added-ledger-heap](added-ledger-heap.md) | Added ledgers overcommitted the heap |
 | [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
+| [moved-ledger-counted-on-stopped-node](moved-ledger-counted-on-stopped-node.md) | A ledger that had left a stopped node still limited its other ledgers |
 | [multiplied-repair-rotations](multiplied-repair-rotations.md) | A ledger waited 67 s for outcomes that another healthy ledger had |
 | [adopted-outcome-votes](adopted-outcome-votes.md) | An outcome that was taken from a sibling counted as a second vote (open for `id_conflict` and through a third ledger) |
 | [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
@@ -147,6 +149,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [damaged-history-listing](damaged-history-listing.md) | One damaged listing of a ledger's history blocked `restore` |
 | [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
 | [damaged-id-partition-in-a-restore](damaged-id-partition-in-a-restore.md) | A damaged id partition failed `restore`, although the history was intact |
+| [snapshot-accounts-counted-twice](snapshot-accounts-counted-twice.md) | Openings were forbidden while an emptied node loaded a snapshot |
 | [unlisted-id-file-in-a-restore](unlisted-id-file-in-a-restore.md) | A damaged id file that the snapshot does not list failed `restore` |
 | [damaged-listings-of-other-stores](damaged-listings-of-other-stores.md) | One damaged listing ended a copy, or hid a cluster from `restore` |
 | [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |

@@ -17,7 +17,9 @@ and names the three ledgers that it cannot load.
 **Cost.** A node that is down limits openings as it did when it ran, until it returns or its ledgers move. A node whose heap was lowered, or whose `id_memory_percent` was raised, beyond
 the second limit no longer loads, even if its id filters are still small. Each slice costs a comparison, and each report a varint.
 
+**Partly undone.** The node's own limit [stopped upgraded clusters](account-limit-stopped-upgrades.md), and is removed with its cost. The relays' limit remains.
+
 **Still open.** Relays keep the counts in memory, and a leaf sees only its ledgers' growth. A copy that reports but has stopped executing does not limit the total either, which `StoppedCopyTest` requires.
-In these cases the node needs a larger heap before it becomes ready.
+In these cases the node can exit at each start, until it has a larger heap.
 
 **Test.** `AbsentCopyHeapTest`.

@@ -2,6 +2,7 @@ package com.hexmoor.server.relay;
 
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -15,13 +16,30 @@ final class AccountLimits {
     private static final class NodeCounts {
         final Long2LongHashMap countByLedger = new Long2LongHashMap(-1);
         long freeCount;
+        /** The ledgers that the node hosted when it reported freeCount. */
+        List<Integer> ledgers = List.of();
+
+        List<Integer> listRemovedLedgers(NodeConfig node) {
+            return ledgers.equals(node.ledgers())
+                    ? List.of()
+                    : ledgers.stream()
+                            .filter(ledger -> !node.ledgers().contains(ledger))
+                            .toList();
+        }
     }
 
-    void onReport(int node, int ledger, long accountCount, long freeCount) {
-        NodeCounts counts = countsByNode.computeIfAbsent(node, (int _) -> new NodeCounts());
+    void onReport(ClusterConfig cluster, int nodeIndex, int ledger, long accountCount, long freeCount) {
+        NodeConfig node = cluster.nodes().get(nodeIndex);
+        NodeCounts counts = countsByNode.computeIfAbsent(node.index(), (int _) -> new NodeCounts());
+        for (int removedLedger : counts.listRemovedLedgers(node)) {
+            counts.countByLedger.remove(removedLedger);
+        }
+        counts.ledgers = node.ledgers();
         counts.freeCount = freeCount;
-        counts.countByLedger.put(ledger, accountCount);
-        maxCountByLedger.put(ledger, Math.max(accountCount, maxCountByLedger.get(ledger)));
+        long maxCount = Math.max(accountCount, maxCountByLedger.get(ledger));
+        maxCountByLedger.put(ledger, maxCount);
+        // The target of a move reserves all accounts before it has them.
+        counts.countByLedger.put(ledger, cluster.layout().isMoveTarget(nodeIndex, ledger) ? maxCount : accountCount);
     }
 
     /**
@@ -34,6 +52,13 @@ final class AccountLimits {
             return Long.MAX_VALUE;
         }
         long freeCount = counts.freeCount;
+        for (int ledger : counts.listRemovedLedgers(node)) {
+            // A ledger that another leaf serves may have freed any number of accounts.
+            if (!counts.countByLedger.containsKey(ledger)) {
+                return Long.MAX_VALUE;
+            }
+            freeCount += counts.countByLedger.get(ledger);
+        }
         for (int ledger : node.ledgers()) {
             // The target of a move has already subtracted the accounts that it has reserved.
             if (!cluster.layout().isMoveTarget(node.index(), ledger)) {

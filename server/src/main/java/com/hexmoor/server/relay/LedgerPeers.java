@@ -142,7 +142,11 @@ final class LedgerPeers {
         getOrCreateMonitor(replica.ledger).onReport(replica, report, window, nowNanos);
         if (report.accountCount() != ReplicaReport.UNKNOWN_COUNT) {
             accountLimits.onReport(
-                    replica.node.config.index(), replica.ledger, report.accountCount(), report.freeAccountCount());
+                    runtime.getCluster(),
+                    replica.node.config.index(),
+                    replica.ledger,
+                    report.accountCount(),
+                    report.freeAccountCount());
         }
     }
 

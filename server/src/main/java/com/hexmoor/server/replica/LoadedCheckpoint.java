@@ -8,7 +8,6 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.CheckpointStore;
 import com.hexmoor.server.storage.FileOwner;
 import com.hexmoor.server.storage.history.HistoryVerifier;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,18 +19,14 @@ record LoadedCheckpoint(CheckpointStore store, Accounts accounts, Checkpointer.@
     /**
      * Throws {@link com.hexmoor.server.runtime.CorruptDataException} if the files fail their checks, or the history does
      * not match them. isCopy also checks the sealed segments, which a start must not spend time on.
-     * reserveAccounts gets the number of accounts before they are loaded, and may throw to refuse them.
      */
-    static LoadedCheckpoint load(
-            NodeRuntime runtime, Generation generation, boolean isCopy, LongConsumer reserveAccounts) {
+    static LoadedCheckpoint load(NodeRuntime runtime, Generation generation, boolean isCopy) {
         if (!isCopy) {
             MigrationVerifier.verifySource(runtime, generation);
         }
         var store = new CheckpointStore(runtime, generation.getDirectory(ReplicaPart.CHECKPOINTS));
         var accounts = new Accounts(runtime);
-        int accountCount = store.readAccountCount();
-        reserveAccounts.accept(accountCount);
-        accounts.reserveCapacity(accountCount);
+        accounts.reserveCapacity(store.readAccountCount());
         byte[] metadata = store.load(accounts::restoreAccount);
         accounts.markCheckpointed();
         var loaded =

@@ -56,7 +56,6 @@ final class ReplicaHost {
 
     private final NodeRuntime runtime;
     private final NodeServices services;
-    private final HeapBudget.Share memory;
     private final GenerationCleanup cleanup;
 
     private final RebuildWatchdog watchdog;
@@ -76,9 +75,6 @@ final class ReplicaHost {
     /** Stays set when a snapshot, which is durable and further ahead, replaces the replica. */
     private boolean hasReachedTarget;
 
-    /** The accounts of a checkpoint that waits for heap, or 0. */
-    private long refusedAccountCount;
-
     private boolean isDeleted;
     private boolean wasReady;
 
@@ -94,15 +90,14 @@ final class ReplicaHost {
         this.services = services;
         durabilityTarget = new DurabilityTarget(runtime);
         code = runtime.getCluster().ledgers().get(ledger);
-        memory = services.memory().getShare(ledger);
-        feed = new FeedClient(ledger, memory.getMaxInboxBytes());
+        feed = new FeedClient(ledger, services.memory().getShare(ledger).getMaxInboxBytes());
         directory = new ReplicaDirectory(runtime.getDisk(), code);
         cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
         watchdog = new RebuildWatchdog(runtime, ledger);
         confirmation = new CopyConfirmation(runtime, ledger, directory, services.peers());
         snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks(), confirmation);
         conflicts = new OutcomeConflicts(runtime, ledger, services.peers(), confirmation);
-        admission = new MoveAdmission(runtime, ledger, memory, services.peers());
+        admission = new MoveAdmission(runtime, ledger, services.memory().getShare(ledger), services.peers());
         if (directory.hasLostMarker()) {
             reportRebuild("the marker file of its generation is missing");
         }
@@ -180,10 +175,6 @@ final class ReplicaHost {
     long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
         Replica current = replica;
         if (current == null) {
-            if (refusedAccountCount > 0 && memory.canHoldAccounts(refusedAccountCount)) {
-                refusedAccountCount = 0;
-                openReplica();
-            }
             return backoff.isScheduled() ? advanceBackoff(nowNanos) : Long.MAX_VALUE;
         }
         try {
@@ -425,14 +416,7 @@ final class ReplicaHost {
             return;
         }
         if (replica == null) {
-            problems.add(code
-                    + (refusedAccountCount == 0
-                            ? " is loading its checkpoint"
-                            : " cannot load its checkpoint: " + memory.describeRequiredHeap()));
-            return;
-        }
-        if (replica.input.isOutOfAccountHeap()) {
-            problems.add(code + " has stopped executing: " + memory.describeRequiredHeap());
+            problems.add(code + " is loading its checkpoint");
             return;
         }
         replica.maintenance.addProblems(problems, nowNanos);
@@ -509,7 +493,7 @@ final class ReplicaHost {
                             try {
                                 LoadedCheckpoint loaded = load.get();
                                 return () -> loaded;
-                            } catch (CorruptDataException | HeapBudget.AccountLimitException cause) {
+                            } catch (CorruptDataException cause) {
                                 return () -> {
                                     throw cause;
                                 };
@@ -536,8 +520,6 @@ final class ReplicaHost {
                                 }
                             } catch (CorruptDataException cause) {
                                 onCorrupt.accept(cause);
-                            } catch (HeapBudget.AccountLimitException refusal) {
-                                refusedAccountCount = refusal.accountCount;
                             }
                         });
     }
@@ -545,17 +527,14 @@ final class ReplicaHost {
     /** The node calls this once, when the heap for the replica is free. */
     void openReplica() {
         Generation current = directory.getCurrentGeneration();
-        loadReplica(
-                () -> LoadedCheckpoint.load(runtime, current, false, memory::reserveCheckpoint),
-                this::createReplica,
-                this::startRebuild);
+        loadReplica(() -> LoadedCheckpoint.load(runtime, current, false), this::createReplica, this::startRebuild);
     }
 
     /** Abandons a rebuild that has no source, unless the earlier files fail the checks of a start. */
     private void reopenGeneration(Generation earlier) {
         closeReplica();
         loadReplica(
-                () -> LoadedCheckpoint.load(runtime, earlier, false, memory::reserveCheckpoint),
+                () -> LoadedCheckpoint.load(runtime, earlier, false),
                 loaded -> {
                     Replica reopened = directory.adoptGeneration(earlier, () -> createReplica(loaded));
                     runtime.log(Level.WARNING, "rebuild_abandoned", "ledger", code, "generation", earlier.number());
@@ -595,7 +574,7 @@ final class ReplicaHost {
         loadReplica(
                 () -> {
                     prepareBackfill.run();
-                    return LoadedCheckpoint.load(runtime, next, true, memory::reserveCheckpoint);
+                    return LoadedCheckpoint.load(runtime, next, true);
                 },
                 loaded -> {
                     Replica installed = directory.adoptGeneration(next, () -> createReplica(loaded));

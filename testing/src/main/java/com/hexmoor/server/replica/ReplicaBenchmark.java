@@ -82,7 +82,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 0,
                 replicaDirectory,
                 NodeServices.create(runtime),
-                LoadedCheckpoint.load(runtime, replicaDirectory.getCurrentGeneration(), false, _ -> {}),
+                LoadedCheckpoint.load(runtime, replicaDirectory.getCurrentGeneration(), false),
                 new ConservationCheck());
         runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), () -> !replica.isRecovering());
     }

@@ -7,6 +7,7 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.runtime.Link;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each node has heap for about 8,200 accounts. The standby hosts both ledgers, and every other node one. */
 class AbsentCopyHeapTest {
@@ -27,9 +30,24 @@ class AbsentCopyHeapTest {
     private static final long FIRST_ACCOUNT = 4_000_000;
     private static final int BATCH_SIZE = 250;
 
-    private final StartedCluster cluster =
-            new StartedCluster(new Topology(LEDGERS, 2, 1, 1), Map.of(), Link.MAX_MESSAGE_BYTES);
+    private final StartedCluster cluster = new StartedCluster(
+            new Topology(LEDGERS, 2, 1, 1),
+            Map.of(
+                    "archive_url",
+                    "file:/archive",
+                    "archive_interval_millis",
+                    "200",
+                    "checkpoint_interval_millis",
+                    "1000",
+                    "history_segment_bytes",
+                    "65536",
+                    "relay_window_positions",
+                    "256",
+                    "snapshot_min_lag_bytes",
+                    "10000"),
+            Link.MAX_MESSAGE_BYTES);
     private final SimulatedMachine standby = cluster.getMachine("standby-0");
+    private long nextAccount = FIRST_ACCOUNT;
 
     @Test
     void standbyThatIsDownLimitsTheOpeningsOfAllItsLedgers() {
@@ -48,6 +66,7 @@ class AbsentCopyHeapTest {
     }
 
     @Test
+    @ExpectedFailure("the accounts fit in the heap")
     void inputStopsAtTheHeapsLimitAndResumesWithALargerHeap() {
         enlargeReplicaHeaps();
         standby.crash();
@@ -59,6 +78,7 @@ class AbsentCopyHeapTest {
     }
 
     @Test
+    @ExpectedFailure("the accounts fit in the heap")
     void checkpointThatExceedsTheHeapIsNotLoaded() {
         enlargeReplicaHeaps();
         assertThat(openAccounts(20_000)).allMatch(Result::isCommitted);
@@ -66,8 +86,46 @@ class AbsentCopyHeapTest {
 
         restartMachine(standby, SMALL_HEAP_BYTES);
 
-        assertThat(standby.getStatus().problems()).anyMatch(problem -> problem.contains("cannot load its checkpoint"));
         checkRefusalAndRecovery();
+    }
+
+    /** Version 1.0.0 has no account limit, so an upgraded node can hold more accounts than their share. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeServesAccountsAboveTheirShareOfTheHeap(boolean hasCheckpoint) {
+        enlargeReplicaHeaps();
+        if (!hasCheckpoint) {
+            standby.crash();
+        }
+        assertThat(openAccounts(8000)).allMatch(Result::isCommitted);
+        if (hasCheckpoint) {
+            cluster.context.getScheduler().runFor(120 * SECOND);
+            standby.crash();
+        }
+
+        startMachine(standby, SMALL_HEAP_BYTES);
+
+        assertThat(standby.getStatus().ready()).isTrue();
+        assertThat(standby.getRunningProcess().sumMetric(ACCOUNT_RATIO)).isBetween(1.9, 2.1);
+    }
+
+    @Test
+    void ledgerThatLeavesAStoppedNodeFreesItsAccountHeap() {
+        restartMachine(standby, LARGE_HEAP_BYTES);
+        moveEurReplica("ledger-eur-0", "ledger-usd-0");
+        assertThat(openAccounts(3500)).allMatch(Result::isCommitted);
+        cluster.getMachine("ledger-usd-0").crash();
+
+        moveEurReplica("ledger-usd-0", "ledger-eur-0");
+
+        assertThat(openAccounts(3500)).allMatch(Result::isCommitted);
+    }
+
+    private void moveEurReplica(String sourceId, String targetId) {
+        var operator = new Reconfiguration(cluster.context, cluster.workload, 1);
+        operator.changeLayout(layout -> LayoutChanges.moveReplica(layout, "EUR", sourceId, targetId), () -> {});
+        operator.requireFinished();
+        cluster.context.getScheduler().runFor(5 * SECOND);
     }
 
     private void checkOpeningsFitTheStandby() {
@@ -82,8 +140,10 @@ class AbsentCopyHeapTest {
     }
 
     private void checkRefusalAndRecovery() {
-        // All accounts would give 4.9. The limit of 1.25 is checked between slices.
-        assertThat(standby.getRunningProcess().sumMetric(ACCOUNT_RATIO)).isLessThan(2.5);
+        // All accounts would give 4.9, and 2.5 is the whole usable heap.
+        assertThat(standby.getRunningProcess().sumMetric(ACCOUNT_RATIO))
+                .as("the accounts fit in the heap")
+                .isLessThan(2.5);
         assertThat(standby.getStatus().ready()).isFalse();
         assertThat(standby.getStatus().problems()).anyMatch(problem -> problem.contains("heap_mebibytes"));
 
@@ -115,10 +175,11 @@ class AbsentCopyHeapTest {
         var connection = new FrameConnection(
                 cluster.context, cluster.getMachine("gateway-0").getConfig().index(), ClusterGenerator.ADMIN_TOKEN);
         var results = new ArrayList<Result>();
-        for (long first = FIRST_ACCOUNT; first < FIRST_ACCOUNT + countPerLedger; first += BATCH_SIZE) {
+        long endAccount = nextAccount + countPerLedger;
+        for (long first = nextAccount; first < endAccount; first += BATCH_SIZE) {
             for (String ledger : LEDGERS) {
                 connection.submitItems(
-                        LongStream.range(first, first + BATCH_SIZE)
+                        LongStream.range(first, Math.min(endAccount, first + BATCH_SIZE))
                                 .mapToObj(account ->
                                         new Connection.Item(new AccountOpening(ledger, account, 0, 0), results::add))
                                 .toList(),
@@ -126,6 +187,7 @@ class AbsentCopyHeapTest {
                 cluster.context.getScheduler().runFor(SECOND / 2);
             }
         }
+        nextAccount = endAccount;
         assertThat(results).hasSize(LEDGERS.size() * countPerLedger);
         return results;
     }

@@ -29,8 +29,6 @@ public final class HeapBudget {
     private static final int SNAPSHOT_PERCENT = 6;
     private static final int IDS_AND_ACCOUNTS_PERCENT = 73;
     private static final int MIN_ACCOUNT_PERCENT = 5;
-    /** Sequenced accounts may take this much from the other uses, before the node stops loading and executing. */
-    private static final int EXCESS_ACCOUNT_PERCENT = 10;
 
     /** A slot of 32 bytes at the account table's lowest load, and 5% for openings that stale reports let through. */
     private static final int ACCOUNT_BYTES = 51;
@@ -52,19 +50,6 @@ public final class HeapBudget {
     private final int idPercent;
     private volatile long maxGraphBytes;
     private final Int2ObjectHashMap<Share> shares = new Int2ObjectHashMap<>();
-    /** The values of shares, for the threads that load checkpoints. */
-    private volatile List<Share> hostedShares = List.of();
-
-    /** Refuses a checkpoint whose accounts do not fit in the heap. */
-    public static final class AccountLimitException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-        public final long accountCount;
-
-        private AccountLimitException(long accountCount) {
-            super("no heap for accountCount=" + accountCount);
-            this.accountCount = accountCount;
-        }
-    }
 
     public HeapBudget(NodeRuntime runtime) {
         this.runtime = runtime;
@@ -80,7 +65,6 @@ public final class HeapBudget {
         List<Integer> hosted = runtime.getSelf().ledgers();
         shares.keySet().removeIf(ledger -> !hosted.contains(ledger));
         hosted.forEach(ledger -> getShare(ledger).fraction = estimateFraction(ledger));
-        hostedShares = hosted.stream().map(this::getShare).toList();
     }
 
     /** Returns the share of a ledger that this node hosts. A rebuilt replica gets its predecessor's. */
@@ -156,9 +140,6 @@ public final class HeapBudget {
         private volatile int waitingReadCount;
         private volatile boolean isStalled;
         private volatile long accountCount;
-        /** The accounts of the last checkpoint that was loaded or refused. */
-        private volatile long checkpointAccountCount;
-
         private boolean isLoaded;
 
         private Share(double fraction) {
@@ -263,41 +244,6 @@ public final class HeapBudget {
 
         void setAccountCount(long newAccountCount) {
             accountCount = newAccountCount;
-        }
-
-        /** Returns whether the node can run with count accounts in this replica. Any thread may call it. */
-        public boolean canHoldAccounts(long count) {
-            return count + countOtherAccounts()
-                    <= getAccountCapacity() + getNodeBytes(EXCESS_ACCOUNT_PERCENT) / ACCOUNT_BYTES;
-        }
-
-        /** Counts the accounts of a checkpoint that is about to load, or throws {@link AccountLimitException}. */
-        public void reserveCheckpoint(long count) {
-            checkpointAccountCount = count;
-            synchronized (HeapBudget.this) {
-                if (count > 0 && !canHoldAccounts(count)) {
-                    accountCount = 0;
-                    throw new AccountLimitException(count);
-                }
-                accountCount = count;
-            }
-        }
-
-        /** Names the heap that the node needs for the accounts that it knows of. */
-        public String describeRequiredHeap() {
-            long nodeCount = sumShares(share -> Math.max(share.accountCount, share.checkpointAccountCount));
-            long mebibytes = computeMinHeapMebibytes(
-                    nodeCount, hostedShares.size(), runtime.getCluster().settings());
-            return "the node's ledgers have at least " + nodeCount + " accounts, which need heap_mebibytes=" + mebibytes
-                    + " or more";
-        }
-
-        private long countOtherAccounts() {
-            long count = 0;
-            for (Share share : hostedShares) {
-                count += share == this ? 0 : share.accountCount;
-            }
-            return count;
         }
 
         /** Returns how many more accounts fit on the node, in all of its ledgers together. */

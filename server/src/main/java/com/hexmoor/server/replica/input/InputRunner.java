@@ -73,8 +73,6 @@ public final class InputRunner {
     private long decidedPosition;
     private long lastProgressNanos;
     private boolean isStallSuspected;
-    private long checkedAccountCount;
-    private boolean isOutOfAccountHeap;
 
     private @Nullable CorruptDataException workerFailure;
 
@@ -105,8 +103,7 @@ public final class InputRunner {
         engine.setMaxNewChainBytes(memory::getFreeGraphBytes);
         maxJoinedBytes = Math.min(TURN_BYTES, memory.getTotalBytes() / 1024);
 
-        checkedAccountCount = engine.getAccountCount();
-        memory.setAccountCount(checkedAccountCount);
+        memory.setAccountCount(engine.getAccountCount());
         double historyTurnBytes = Math.max(
                 MIN_HISTORY_TURN_BYTES,
                 MAX_HISTORY_TURN_BYTES
@@ -174,7 +171,7 @@ public final class InputRunner {
         memory.setAccountCount(engine.getAccountCount());
         return new ReplicaReport(
                 engine.getCursor().position(),
-                available && !isOutOfAccountHeap,
+                available,
                 saturated,
                 saturatedAccounts,
                 engine.collectHashes(),
@@ -261,25 +258,7 @@ public final class InputRunner {
 
     /** The cap on undecided operations cannot deadlock: every participant has executed the oldest one. */
     private boolean isBlocked() {
-        return idIndex.isBacklogged()
-                || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes()
-                || isAboveCap()
-                || checkAccountsFull();
-    }
-
-    /** Records a change of the account count, and returns whether the replica must add no more. */
-    private boolean checkAccountsFull() {
-        if (isOutOfAccountHeap || engine.getAccountCount() != checkedAccountCount) {
-            checkedAccountCount = engine.getAccountCount();
-            memory.setAccountCount(checkedAccountCount);
-            isOutOfAccountHeap = !memory.canHoldAccounts(checkedAccountCount);
-        }
-        return isOutOfAccountHeap;
-    }
-
-    /** Returns whether the input has stopped because the replica added accounts beyond the node's limit. */
-    public boolean isOutOfAccountHeap() {
-        return isOutOfAccountHeap;
+        return idIndex.isBacklogged() || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes() || isAboveCap();
     }
 
     private long executeInput(long nowNanos, boolean diskFull) {

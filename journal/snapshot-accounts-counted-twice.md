@@ -1,0 +1,9 @@
+# Openings were forbidden while an emptied node loaded a snapshot
+
+**Found by** a model's independent test of the memory limits. Openings were `forbidden` at 72% of the accounts' heap, for 0.7 s in each rebuild.
+
+**Cause.** The node reserved the snapshot's accounts, so its other ledger reported fewer free ones. The loading replica reports no count, so relays subtracted them again.
+
+**Fix.** The reservation is removed with [the node's own limit](account-limit-stopped-upgrades.md). A node counts the accounts once their replica can report them.
+
+**Test.** The finder's script holds: all 544 openings commit during three rebuilds. No deterministic test shows the bug; three simulated rebuild scenarios passed without the fix.
