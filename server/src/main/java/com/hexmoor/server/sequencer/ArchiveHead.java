@@ -6,7 +6,6 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +15,9 @@ public final class ArchiveHead {
     public enum BranchStatus {
         /** It has a state of the last branch. */
         CURRENT,
-        /** It has a prefix of the log. Ledger nodes must not extend it, since their objects would pass for abandoned ones. */
+        /** Its states precede the last branch. Ledger nodes must not extend it, since the sequencers may have abandoned it. */
         ANCESTOR,
-        /** It has operations that a rollback has removed from the log. */
+        /** It has a state of operations that a rollback has removed from the log. */
         ABANDONED
     }
 
@@ -56,29 +55,22 @@ public final class ArchiveHead {
         return streamStates().map(StateVersion::logId).distinct().toList();
     }
 
-    /** Compares archive, whose head this is, with lineage. It lists the ledgers' objects unless the states decide. */
-    public BranchStatus compareLineage(Archive archive, LogLineage lineage) {
-        return compareLineage(lineage, position -> new LedgerObjectScan().findLastPosition(archive, position));
-    }
-
-    /** findObjectsEnd returns the higher of its argument and the last position of the ledgers' objects. */
-    BranchStatus compareLineage(LogLineage lineage, LongUnaryOperator findObjectsEnd) {
+    /**
+     * Compares the states with lineage. A ledger's object after the end of the states' branch proves nothing: a ledger node
+     * that has not learned the lineage, or an operator's copy, can store one of this log before the next branch's first state.
+     */
+    public BranchStatus compareLineage(LogLineage lineage) {
         if (streamStates().anyMatch(state -> lineage.isConflicting(state.position(), state.tag()))) {
             return BranchStatus.ABANDONED;
         }
-        long sharedEnd = streamStates()
-                .mapToLong(state -> lineage.findSharedEnd(state.position(), state.tag()))
-                .max()
-                .orElse(Long.MAX_VALUE);
-        if (sharedEnd == Long.MAX_VALUE) {
-            return BranchStatus.CURRENT;
-        }
-        return findObjectsEnd.applyAsLong(sharedEnd) > sharedEnd ? BranchStatus.ABANDONED : BranchStatus.ANCESTOR;
+        boolean isAncestor = !listOwners().isEmpty()
+                && streamStates().allMatch(state -> lineage.hasBranchAfter(state.position(), state.tag()));
+        return isAncestor ? BranchStatus.ANCESTOR : BranchStatus.CURRENT;
     }
 
     /** Returns the position after which archive has an abandoned log, 0 if that is unknown, or Long.MAX_VALUE if it has none. */
     public long findForkPosition(Archive archive, LogLineage lineage) {
-        if (compareLineage(archive, lineage) != BranchStatus.ABANDONED) {
+        if (compareLineage(lineage) != BranchStatus.ABANDONED) {
             return Long.MAX_VALUE;
         }
         return readNewestStates(archive).stream()

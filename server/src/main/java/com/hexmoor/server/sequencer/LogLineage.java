@@ -64,18 +64,10 @@ public record LogLineage(List<Branch> branches) {
         return branchId != UNKNOWN_ID && tag.positionBranchId != UNKNOWN_ID && branchId != tag.positionBranchId;
     }
 
-    /**
-     * Returns the last position that this log can share with the writer of a state that is not conflicting, or
-     * Long.MAX_VALUE if this log has started no branch since that state.
-     */
-    long findSharedEnd(long position, Tag tag) {
-        boolean isWriterAbandoned = tag.writerBranchId != tag.positionBranchId
-                && branches.stream().noneMatch(branch -> branch.id == tag.writerBranchId);
+    /** Returns whether this log has started a branch since the state with position and tag, which is not conflicting. */
+    boolean hasBranchAfter(long position, Tag tag) {
         return branches.stream()
-                .filter(branch -> branch.startPosition >= position && branch.id != tag.writerBranchId)
-                .mapToLong(branch -> isWriterAbandoned ? position : branch.startPosition)
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
+                .anyMatch(branch -> branch.startPosition >= position && branch.id != tag.writerBranchId);
     }
 
     /** Returns the position after which the first of the two logs left their last common branch, or Long.MAX_VALUE. */

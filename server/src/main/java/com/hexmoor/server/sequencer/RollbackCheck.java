@@ -248,17 +248,6 @@ final class RollbackCheck {
         return head;
     }
 
-    /** Returns whether store, whose head is given, has a log that lineage has abandoned. For the thread of readHead, whose scan it reuses. */
-    boolean isStoreAbandoned(Archive store, ArchiveHead head, LogLineage lineage) {
-        boolean isAbandoned = head.compareLineage(lineage, position -> scanLedgerObjects(store, restartTerm, position))
-                == ArchiveHead.BranchStatus.ABANDONED;
-        if (isAbandoned) {
-            // The operator may mount another store.
-            scan = new LedgerObjectScan();
-        }
-        return isAbandoned;
-    }
-
     private long scanLedgerObjects(Archive store, long readRestartTerm, long knownPosition) {
         if (scanRestartTerm != readRestartTerm) {
             scanRestartTerm = readRestartTerm;

@@ -205,7 +205,7 @@ public final class StateArchiver {
                         if (head.listOwners().equals(List.of(version.logId()))
                                 && head.getPosition() <= version.position()
                                 && !rollbackCheck.hasNewerArchivedCommands(version.logId(), upload.getCommandVersions())
-                                && !rollbackCheck.isStoreAbandoned(store, head, upload.lineage)) {
+                                && head.compareLineage(upload.lineage) != ArchiveHead.BranchStatus.ABANDONED) {
                             writeVersion(store, head, version, createState(store, head, upload));
                         }
                     }
@@ -234,7 +234,7 @@ public final class StateArchiver {
                 || rollbackCheck.hasNewerArchivedCommands(version.logId(), upload.getCommandVersions())) {
             return;
         }
-        if (rollbackCheck.isStoreAbandoned(store, head, upload.lineage)) {
+        if (head.compareLineage(upload.lineage) == ArchiveHead.BranchStatus.ABANDONED) {
             throw new CorruptDataException(
                     "it holds another history of this cluster id, which a rollback of the disks has"
                             + " abandoned, so nothing is uploaded; set another archive_url on every node");

@@ -22,9 +22,9 @@ class LogLineageTest {
         assertThat(continued.isConflicting(11, abandoned.createTag(11))).isTrue();
         assertThat(continued.isConflicting(20, root.createTag(20))).isFalse();
         assertThat(continued.isConflicting(21, root.createTag(21))).isTrue();
-        assertThat(continued.findSharedEnd(10, abandoned.createTag(10))).isEqualTo(10);
-        assertThat(continued.findSharedEnd(10, root.createTag(10))).isEqualTo(20);
-        assertThat(continued.findSharedEnd(20, continued.createTag(20))).isEqualTo(Long.MAX_VALUE);
+        assertThat(continued.hasBranchAfter(10, abandoned.createTag(10))).isTrue();
+        assertThat(continued.hasBranchAfter(10, root.createTag(10))).isTrue();
+        assertThat(continued.hasBranchAfter(20, continued.createTag(20))).isFalse();
         assertThat(continued.findForkPosition(abandoned)).isEqualTo(10);
     }
 
@@ -55,10 +55,10 @@ class LogLineageTest {
         LogLineage lineage = root.addBranch(10, random);
 
         assertThat(lineage.isConflicting(20, LogLineage.Tag.UNKNOWN)).isFalse();
-        assertThat(lineage.findSharedEnd(20, LogLineage.Tag.UNKNOWN)).isEqualTo(Long.MAX_VALUE);
+        assertThat(lineage.hasBranchAfter(20, LogLineage.Tag.UNKNOWN)).isFalse();
         assertThat(LogLineage.EMPTY.addBranch(30, random).isConflicting(20, lineage.createTag(20)))
                 .isFalse();
-        assertThat(LogLineage.EMPTY.findSharedEnd(10, lineage.createTag(10))).isEqualTo(Long.MAX_VALUE);
+        assertThat(LogLineage.EMPTY.hasBranchAfter(10, lineage.createTag(10))).isFalse();
     }
 
     @Test

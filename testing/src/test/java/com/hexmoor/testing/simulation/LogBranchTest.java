@@ -50,8 +50,14 @@ class LogBranchTest {
     private final SimulatedArchive secondStore = addStore(SECOND_URL);
     private long nextId = 1_000_000;
 
+    @Test
+    @ExpectedFailure(PROMISE)
+    void electionsDoNotClearARollbackWithoutALaterState() {
+        electionsDoNotClearARollbackThatWasTrustedDuringAnOutage(Rollback.RUNNING_COPY_WITHOUT_LATER_STATE);
+    }
+
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"STOPPED_COPY", "RUNNING_COPY"})
     void electionsDoNotClearARollbackThatWasTrustedDuringAnOutage(Rollback rollback) {
         rollBackDisks(rollback);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
@@ -87,8 +93,14 @@ class LogBranchTest {
         requireUnchanged(expectedObjects);
     }
 
+    @Test
+    @ExpectedFailure(PROMISE)
+    void abandonedStoreWithoutALaterStateIsRefused() {
+        returnToTheAbandonedStoreKeepsTheTemporaryOne(Rollback.RUNNING_COPY_WITHOUT_LATER_STATE);
+    }
+
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"STOPPED_COPY", "RUNNING_COPY"})
     void returnToTheAbandonedStoreKeepsTheTemporaryOne(Rollback rollback) {
         rollBackDisks(rollback);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
@@ -184,10 +196,34 @@ class LogBranchTest {
     }
 
     @Test
+    void restartDuringTheOperatorsCopyKeepsTheNewStore() {
+        Map<String, byte[]> oldStates = commitAcrossRestart();
+        secondStore.getObjects().putAll(firstStore.getObjects());
+        replaceStates(secondStore, oldStates);
+
+        restartInTurn(machines, "archive_url", SECOND_URL);
+
+        requireCompleteBackup(secondStore);
+    }
+
+    /** With SECOND_URL, the store whose objects are ahead of its states is the source of the replicas' copy. */
+    @ParameterizedTest
+    @ValueSource(strings = {FIRST_URL, SECOND_URL})
+    void ledgerObjectsBeforeTheFirstStateOfTheirBranchKeepTheBackup(String url) {
+        Map<String, byte[]> oldStates = commitAcrossRestart();
+        machines.forEach(SimulatedMachine::crash);
+        replaceStates(firstStore, oldStates);
+
+        restartTogether(machines, "archive_url", url);
+
+        requireCompleteBackup(url.equals(FIRST_URL) ? firstStore : secondStore);
+    }
+
+    @Test
     void delayedStatesOfEarlierBranchesKeepTheBackup() {
         var delayedWrites = new HashMap<String, byte[]>();
         for (int transferCount : List.of(0, 300, 0, 300)) {
-            firstStore.getObjects().subMap("cluster/", "cluster0").forEach(delayedWrites::putIfAbsent);
+            getStates(firstStore).forEach(delayedWrites::putIfAbsent);
             restartTogether(machines, "archive_url", FIRST_URL);
             commitTransfers(transferCount, 1);
         }
@@ -266,8 +302,7 @@ class LogBranchTest {
     private void rollBackDisks(Rollback rollback) {
         commitTransfers(300, 1);
         Runnable restoreDisks = copyDisks();
-        Map<String, byte[]> states = firstStore.getObjects().subMap("cluster/", "cluster0");
-        Map<String, byte[]> oldStates = Map.copyOf(states);
+        Map<String, byte[]> oldStates = Map.copyOf(getStates(firstStore));
         if (rollback == Rollback.STOPPED_COPY) {
             restartTogether(machines, "archive_url", FIRST_URL);
         }
@@ -277,9 +312,26 @@ class LogBranchTest {
         nextId = firstId;
         restoreDisks.run();
         if (rollback == Rollback.RUNNING_COPY_WITHOUT_LATER_STATE) {
-            states.clear();
-            states.putAll(oldStates);
+            replaceStates(firstStore, oldStates);
         }
+    }
+
+    /** Commits transfers before and after a restart of the sequencers, and returns the states from before it. */
+    private Map<String, byte[]> commitAcrossRestart() {
+        commitTransfers(300, 1);
+        Map<String, byte[]> oldStates = Map.copyOf(getStates(firstStore));
+        restartTogether(sequencers, "archive_url", FIRST_URL);
+        commitTransfers(800, 1);
+        return oldStates;
+    }
+
+    private static Map<String, byte[]> getStates(SimulatedArchive store) {
+        return store.getObjects().subMap("cluster/", "cluster0");
+    }
+
+    private static void replaceStates(SimulatedArchive store, Map<String, byte[]> states) {
+        getStates(store).clear();
+        getStates(store).putAll(states);
     }
 
     private void continueDuringOutage() {

@@ -155,7 +155,7 @@ public final class FencedArchive implements Archive {
             return;
         }
         LogLineage checkedLineage = lineage;
-        BranchStatus status = head.compareLineage(archive, checkedLineage);
+        BranchStatus status = head.compareLineage(checkedLineage);
         if (status == BranchStatus.ABANDONED) {
             verification = null;
             throw createRefusal(
