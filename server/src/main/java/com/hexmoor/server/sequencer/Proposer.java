@@ -45,6 +45,7 @@ final class Proposer {
     private final Raft raft;
     private final SegmentLog log;
     private final long term;
+    private final boolean hasStartedBranch;
     private final int maxBatchBytes;
     private final long batchIntervalNanos;
     private final long maxTokenTableBytes;
@@ -60,8 +61,8 @@ final class Proposer {
     private boolean isLedgerCreationDeferred;
     private boolean isAdminTokenApplied;
 
-    /** Appends the entries that open the term. With startsBranch, they add a branch to the {@link LogLineage}. */
-    Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState, boolean startsBranch) {
+    /** Appends the entries that open the term. They add a branch if isRestart, or if an earlier build has left no {@link LogLineage}. */
+    Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState, boolean isRestart) {
         this.runtime = runtime;
         this.raft = raft;
         this.log = log;
@@ -79,11 +80,12 @@ final class Proposer {
             state.applyEntry(log.getUnappliedEntry(index), (_, _) -> {});
         }
         boolean isNewLog = log.getLastIndex() == 0;
+        hasStartedBranch = !isNewLog && (isRestart || state.getLineage().equals(LogLineage.EMPTY));
         boolean needsLogId = state.getLogId() == 0 && runtime.getArchive() != null;
         appendNoOp(
                 needsLogId ? runtime.getRandom().nextLong(1, Long.MAX_VALUE) : state.getLogId(),
                 raft.wasElectedByTrustedMajority() ? state.getRestartTerm() : term,
-                createLineage(isNewLog, startsBranch),
+                createLineage(isNewLog),
                 state.getFixedSettings());
         if (isNewLog || state.getTokens().getVersion() == 0) {
             applyAdminTokenHash();
@@ -111,6 +113,10 @@ final class Proposer {
         if (!isRecorded) {
             appendNoOp(state.getLogId(), state.getRestartTerm(), state.getLineage(), state.getFixedSettings());
         }
+    }
+
+    boolean hasStartedBranch() {
+        return hasStartedBranch;
     }
 
     long getTerm() {
@@ -316,11 +322,11 @@ final class Proposer {
         createMissingLedgers();
     }
 
-    private LogLineage createLineage(boolean isNewLog, boolean startsBranch) {
+    private LogLineage createLineage(boolean isNewLog) {
         if (isNewLog) {
             return LogLineage.createRoot(state.getPosition());
         }
-        return startsBranch
+        return hasStartedBranch
                 ? state.getLineage().addBranch(state.getPosition(), runtime.getRandom())
                 : state.getLineage();
     }

@@ -344,9 +344,9 @@ public final class SequencerNode implements Node {
             rollbackCheck.onElected();
             // The setting trusted_sequencers makes the votes of restarted sequencers trusted, whatever their disks
             // hold.
-            boolean startsBranch = log.getLastIndex() > 0 && !(hasBeenCurrent && raft.wasElectedByTrustedMajority());
-            archiver.onElected(startsBranch);
-            proposer = new Proposer(runtime, raft, log, state, startsBranch);
+            boolean isRestart = !(hasBeenCurrent && raft.wasElectedByTrustedMajority());
+            proposer = new Proposer(runtime, raft, log, state, isRestart);
+            archiver.onElected(proposer.hasStartedBranch());
             rollbackCheck.setLogEndState(proposer.getState());
             gateways.setProposer(proposer);
         }

@@ -11,11 +11,14 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.sequencer.ArchivedState;
+import com.hexmoor.server.sequencer.LogLineage;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -80,6 +83,34 @@ class LogBranchTest {
         continueDuringOutage();
 
         requireUnchanged(expectedObjects);
+    }
+
+    @Test
+    void abandonedStoreIsRefusedAfterARollingUpgrade() throws ReflectiveOperationException {
+        var nodes = new ArrayList<Node>();
+        for (SimulatedMachine sequencer : sequencers) {
+            sequencer.crash();
+            sequencer.start(runtime -> {
+                nodes.add(NodeFactory.createNode(runtime));
+                return nodes.getLast();
+            });
+            cluster.waitUntilReady(sequencer);
+            cluster.runFor(3);
+        }
+        // The followers of an earlier build's leader have no lineage. Rewritten disks would need a joint restart.
+        for (Node node : nodes) {
+            Object state = getField(node, "committedState").get(node);
+            getField(state, "lineage").set(state, LogLineage.EMPTY);
+        }
+        restartInTurn(
+                sequencers.stream()
+                        .filter(machine -> machine.getStatus().leader())
+                        .toList(),
+                "archive_url",
+                FIRST_URL);
+        getStates(firstStore).clear();
+
+        returnToTheAbandonedStoreKeepsTheTemporaryOne(Rollback.RUNNING_COPY);
     }
 
     @Test
@@ -278,6 +309,12 @@ class LogBranchTest {
         var settings = new HashMap<>(RestoredBackupTest.SETTINGS);
         settings.put("history_local_bytes", "1");
         return new DamageCluster(settings);
+    }
+
+    private static Field getField(Object owner, String name) throws NoSuchFieldException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
     }
 
     private SimulatedArchive addStore(String url) {
