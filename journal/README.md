@@ -193,6 +193,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [id-filter-growth](id-filter-growth.md) | The memory check passed only with a local default |
 | [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments kept the verification of old id runs from ending |
 | [lost-id-records-without-a-warning](lost-id-records-without-a-warning.md) | `status` did not warn of the lost segments that the verification of ids had found |
+| [own-store-refused-as-abandoned](own-store-refused-as-abandoned.md) | A cluster without a rollback refused its own store as abandoned |
 | [scrub-accepts-a-misplaced-segment](scrub-accepts-a-misplaced-segment.md) | The scrub accepts another ledger's segment (open) |
 | [import-error-hid-the-outage](import-error-hid-the-outage.md) | An import's error named a conflict and hid the outage |
 | [import-first-conflict](import-first-conflict.md) | A large import did not report its first conflict |
@@ -346,6 +347,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [unsynced-generation-marker](unsynced-generation-marker.md) | A crash and a later power loss made a replica rebuild |
 | [unverified-migration](unverified-migration.md) | The migration executed any valid records of format version 1 |
 | [upgraded-local-archive](upgraded-local-archive.md) | A local cluster of 1.0.0 admitted nothing after its upgrade |
+| [upgraded-log-without-a-branch](upgraded-log-without-a-branch.md) | After a rolling upgrade the log had no branch, so its abandoned store passed |
 | [upload-timeout](upload-timeout.md) | An upload's timeout closed a segment |
 | [utf-16-unpaired-surrogate](utf-16-unpaired-surrogate.md) | `submit` joins two UTF-16 lines after half a surrogate pair |
 | [verify-passed-a-diverged-replica](verify-passed-a-diverged-replica.md) | Under load, verify passed a diverged replica |

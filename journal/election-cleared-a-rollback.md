@@ -8,8 +8,8 @@
 **Cause.** Both logs have one id. Only a comparison of the archived position with the position at the leader's election told them apart.
 
 **Fix.** The log commits a `LogLineage`: a random id and a start position for each restart of the sequencers. A state's key names the branch of its position and its writer's last branch.
-`ArchiveHead.compareLineage` gives the sequencers and `FencedArchive` one verdict. A store is abandoned if a state's position is in another branch, or if it has no state of a later branch and a ledger's object passes
-the end of its last one. For the second rule, ledger nodes write only after the store has a state of the last branch.
+`ArchiveHead.compareLineage` gives the sequencers and `FencedArchive` one verdict. A store is abandoned if a state's position is in another branch. A second rule, on the position of the ledgers' objects, [was wrong](own-store-refused-as-abandoned.md).
+The ledger nodes write only after the store has a state of the last branch.
 
 **Wrong guesses.**
 
@@ -21,9 +21,8 @@ each write. A state without a branch cannot count as abandoned, because an earli
 
 **Cost: format.** A no-op, a state and `LOG_END` grow by about 12 bytes a branch, for at most 256. Keys in `cluster/states/` have two more fields.
 
-**Cost: availability.** A ledger node with an archive asks each sequencer for the lineage once a second. After a restart of the sequencers its uploads wait for their first state, and until then its check lists every ledger's objects.
-A false verdict needs a ledger node that executes the new branch without having learned of it, as one of an earlier build does, and uploads before any sequencer. `status` then asks for another `archive_url`.
+**Cost: availability.** A ledger node with an archive asks each sequencer for the lineage once a second. After a restart of the sequencers its uploads wait for their first state.
 
-**Still open.** A store without a known branch passes: an earlier build wrote its states, it has lost them all, or it is over 256 branches old. `LogBranchTest.abandonedStoreWithoutAnyStateIsRefused` is expected to fail.
+**Still open.** A store without a known branch passes: an earlier build wrote its states, it has lost them all, none is past the fork, or it is over 256 branches old. `LogBranchTest.abandonedStoreWithoutAnyStateIsRefused` is expected to fail.
 
 **Tests.** `LogBranchTest.electionsDoNotClearARollbackThatWasTrustedDuringAnOutage` and `damagedStatesDoNotHideTheAbandonedBranch`. Its tests that keep the backup, and `LogLineageTest`, guard against false verdicts.
