@@ -280,6 +280,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restored-cluster-without-backup](restored-cluster-without-backup.md) | A restored cluster had no backup |
 | [retry-at-the-start-of-an-outage](retry-at-the-start-of-an-outage.md) | One old retry at the start of an archive outage stalled its account |
 | [return-to-an-abandoned-store](return-to-an-abandoned-store.md) | A return to an abandoned store released the only correct copies |
+| [returned-ledger-needs-the-archive](returned-ledger-needs-the-archive.md) | A ledger that returns during an archive outage waits for archived outcomes |
 | [revoked-chunk-identity](revoked-chunk-identity.md) | A refused chunk could replace the chunk that was resent for it |
 | [revoked-connection-slots](revoked-connection-slots.md) | A revoked token kept its principal's HTTP connection slots |
 | [revoked-token-status](revoked-token-status.md) | A revoked token read status and state hashes |
