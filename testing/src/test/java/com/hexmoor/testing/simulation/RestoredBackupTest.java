@@ -107,8 +107,17 @@ class RestoredBackupTest {
         commitOperations(restored, workload, createTransfers(300));
         commitOperations(restored, workload, List.of(transfers.getLast()));
         List<LogEntry> log = new FinalAudit(restored, workload.getAdmin()).readLog();
-        assertThat(log).hasSize(2349);
-        assertThat(log.getLast().result().duplicate()).isTrue();
+        // A retry that a lookup answers gets no log entry.
+        long lookedUpCount = restored.getCluster().getMachines().stream()
+                .mapToLong(SimulatedMachine::countLookupDuplicates)
+                .sum();
+        assertThat(log.size() + lookedUpCount).isEqualTo(2349);
+        assertThat(log.stream().filter(entry -> !entry.result().duplicate()).count())
+                .isEqualTo(2348);
+        assertThat(workload.getCalls().getLast().getLastResult()).satisfies(result -> {
+            assertThat(result.duplicate()).isTrue();
+            assertThat(result.position()).isEqualTo(2048);
+        });
     }
 
     /** An outage delays the snapshot until its files have the old log's checksum at the restored position. */
