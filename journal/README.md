@@ -194,7 +194,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments kept the verification of old id runs from ending |
 | [lost-id-records-without-a-warning](lost-id-records-without-a-warning.md) | `status` did not warn of the lost segments that the verification of ids had found |
 | [own-store-refused-as-abandoned](own-store-refused-as-abandoned.md) | A cluster without a rollback refused its own store as abandoned |
-| [scrub-accepts-a-misplaced-segment](scrub-accepts-a-misplaced-segment.md) | The scrub accepts another ledger's segment (open) |
+| [scrub-accepts-a-misplaced-segment](scrub-accepts-a-misplaced-segment.md) | The scrub accepted another ledger's segment |
 | [import-error-hid-the-outage](import-error-hid-the-outage.md) | An import's error named a conflict and hid the outage |
 | [import-first-conflict](import-first-conflict.md) | A large import did not report its first conflict |
 | [import-short-rows](import-short-rows.md) | An import accepted rows that had lost fields |

@@ -9,6 +9,6 @@
 
 **Fix.** Each such segment is logged with its key as `archive_object_damaged` and counted, which raises the warning and `HexmoorArchiveDamaged`. The finder's script now prints the warning.
 
-**Limits.** The count starts at 0 after a restart. The scrub then finds a damaged segment again, but [not a misplaced one](scrub-accepts-a-misplaced-segment.md).
+**Limits.** The count starts at 0 after a restart. The scrub then finds a damaged or [misplaced](scrub-accepts-a-misplaced-segment.md) segment again.
 
 **Test.** `IdVerificationTest.statusWarnsOfASegmentThatTheVerificationSkips`.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,7 +74,6 @@ class IdVerificationTest {
     }
 
     @Test
-    @ExpectedFailure("the scrub reports the segment")
     void scrubReportsAnotherLedgersSegment() {
         misplaceFirstSegment("");
         restartAndRequireWarning(150, "the verification reports the segment");
@@ -83,7 +81,6 @@ class IdVerificationTest {
     }
 
     @Test
-    @ExpectedFailure("the scrub reports the segment")
     void scrubReportsAnotherLedgersSegmentWithItsReceipts() {
         misplaceFirstSegment("", ".receipt", ".confirmation");
         restartAndRequireWarning(150, "the verification reports the segment");

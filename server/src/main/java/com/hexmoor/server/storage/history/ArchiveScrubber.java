@@ -63,13 +63,17 @@ final class ArchiveScrubber {
             return context.verifyArchivedCopy(number) || context.receipts.matchesConfirmedHash(getKey(number));
         }
         String key = getKey(number);
-        // Verifying the blocks takes a request and a buffer for each MiB, which is allocated in the old generation.
-        if (context.receipts.matchesConfirmedHash(key)) {
-            return true;
-        }
-        try (Segment segment = Segment.open(ArchiveCache.openSequential(context.archive.objects, key), key, number)) {
-            segment.verifyBlocks();
-            context.receipts.renewConfirmation(key);
+        try {
+            // Another ledger's segment has valid blocks, and may have come with its receipts.
+            context.store.verifyFooter(number);
+            // Verifying the blocks takes a request and a buffer for each MiB, which is allocated in the old generation.
+            if (!context.receipts.matchesConfirmedHash(key)) {
+                try (Segment segment =
+                        Segment.open(ArchiveCache.openSequential(context.archive.objects, key), key, number)) {
+                    segment.verifyBlocks();
+                }
+                context.receipts.renewConfirmation(key);
+            }
             return true;
         } catch (CorruptDataException damage) {
             return false;

@@ -217,12 +217,17 @@ final class SegmentStore {
             return ChecksummedObjects.retryIfDamaged(() -> {
                 ArchivedHistory.verifySegment(objects, key);
                 ArchivedHistory.verifySegmentIdentity(objects, key);
-                openVerifiedFile(number).close();
+                verifyFooter(number);
                 return false;
             });
         } catch (CorruptDataException damage) {
             return true;
         }
+    }
+
+    /** Throws CorruptDataException if the segment's footer is damaged or contradicts the catalog. It blocks. */
+    void verifyFooter(long number) {
+        ChecksummedObjects.retryIfDamaged(() -> openVerifiedFile(number)).close();
     }
 
     /** Calls reader with a reference to the segment, which is valid during the call. */
