@@ -194,3 +194,21 @@ Both original reproducers are wrong in a setup check, and both replacements keep
 
 Nothing promises to admit transfers on a ledger that has stopped. The first replacement gives more heap only to the nodes that it pauses, and checks that the healthy ones keep 256 MiB.
 In the second, the later checkpoint is the repair, and is accepted only after `checkpoint_damaged`.
+
+## A restore test that assumed a sequenced retry
+
+A model that did not write the change checked the final assertions of `RestoredBackupTest.snapshotAtTheRestoredPositionNeedsNoEarlierSegment`. **Accepted.**
+
+The old assertions required a `duplicate` log entry for the retry. Nothing promises one: a retry that a [lookup](../docs/ids.md#old-retries) answers gets none. The new assertions require 2,348 original entries and exactly one duplicate, from the log or from a lookup. They also check the client's result, which the old ones did not: a duplicate of position 2,048. The fault, workload, timing and seed are unchanged.
+
+Each row is one run of a copy of the test.
+
+| Alteration | Log entries | Duplicates from lookups | New assertions |
+|---|---|---|---|
+| None | 2,348 | 1 | Pass |
+| No retry | 2,348 | 0 | Fail |
+| A fresh transfer replaces the retry, as if it had executed again | 2,349 | 0 | Fail |
+| The transfer at 2,047 is retried | 2,348 | 1 | Fail |
+| A restarted gateway gets empty id intervals, and so sequences the retry | 2,349 | 0 | Pass, as do the old ones |
+
+The last row shows that the change hides no defect of the sequenced retry. The committed test accepts that path, but its schedule no longer takes it.
