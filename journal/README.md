@@ -370,3 +370,4 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [waiting-work-past-the-probe](waiting-work-past-the-probe.md) | Waiting work that passed its limits still paused a healthy node |
 | [warnings-without-an-alert](warnings-without-an-alert.md) | Warnings about the backup had no alert |
 | [unconfirmed-segments-without-an-alert](unconfirmed-segments-without-an-alert.md) | Segments that waited for confirmation raised no alert |
+| [lookup-wait-counted-as-cpu-backlog](lookup-wait-counted-as-cpu-backlog.md) | An idle gateway refused retries whose lookups were slow |

@@ -52,6 +52,12 @@ final class ClientConnection {
     /** When admissions last used up a heap credit without overload, by {@link AdmissionControl#getServiceNanos}. */
     long creditExhaustedServiceNanos;
 
+    /** The total service time for which queuedFrames has waited for lookups, without the current wait. */
+    long lookupWaitNanos;
+
+    /** The service time at which the current wait for a lookup started, or Long.MAX_VALUE if there is none. */
+    long lookupWaitStartServiceNanos = Long.MAX_VALUE;
+
     int operationsInFlight;
     final RetryScore retryScore = new RetryScore();
 

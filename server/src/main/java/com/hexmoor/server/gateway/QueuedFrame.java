@@ -22,6 +22,9 @@ final class QueuedFrame {
     /** The arrival by {@link AdmissionControl#getServiceNanos}. */
     final long arrivalServiceNanos;
 
+    /** The arrival by the connection's backlog clock, which also stops during waits for lookups. */
+    long arrivalBacklogNanos;
+
     final int itemCount;
     int nextItemIndex;
 

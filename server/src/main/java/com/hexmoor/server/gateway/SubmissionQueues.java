@@ -73,6 +73,7 @@ final class SubmissionQueues {
     void onSubmit(ClientConnection connection, ByteReader body) {
         long nowNanos = runtime.getNanoTime();
         var frame = new QueuedFrame(body, nowNanos, admission.getServiceNanos());
+        frame.arrivalBacklogNanos = getBacklogClockNanos(connection);
         PrincipalUsage principal = connection.getUsage();
         connection.queuedFrames.add(frame);
         changeQueueSize(connection, frame.itemCount, frame.getMemoryBytes());
@@ -170,12 +171,14 @@ final class SubmissionQueues {
             frame.nextItemIndex = frame.itemCount;
         } else if (frame.discardedCount > 0) {
             handler.refuseDiscardedItems(connection, frame);
-        } else if (isQueueLong(connection) && getWaitNanos(frame) > 2 * settings.overloadGraceNanos()) {
+        } else if (isQueueLong(connection)
+                && getBacklogClockNanos(connection) - frame.arrivalBacklogNanos > 2 * settings.overloadGraceNanos()) {
             // Even refusing operations one by one does not keep up.
             handler.refuseItems(connection, frame, gatewayBacklogged);
         } else if (handler.handleItems(connection, frame, TURN_OPERATIONS, mayWait, nowNanos)) {
             connection.getUsage().overloadEndNanos = nowNanos + settings.overloadGraceNanos();
         }
+        updateLookupWait(connection, frame.awaitsLookup());
         int handledCount = frame.nextItemIndex - firstIndex;
         changeQueueSize(connection, -handledCount, 0);
         if (frame.getRemainingCount() > 0) {
@@ -219,6 +222,18 @@ final class SubmissionQueues {
 
     private long getWaitNanos(QueuedFrame frame) {
         return admission.getServiceNanos() - frame.arrivalServiceNanos;
+    }
+
+    /** Returns the service time without connection's waits for lookups, which do not indicate a lack of CPU time. */
+    private long getBacklogClockNanos(ClientConnection connection) {
+        return Math.min(admission.getServiceNanos(), connection.lookupWaitStartServiceNanos)
+                - connection.lookupWaitNanos;
+    }
+
+    private void updateLookupWait(ClientConnection connection, boolean awaitsLookup) {
+        long serviceNanos = admission.getServiceNanos();
+        connection.lookupWaitNanos = serviceNanos - getBacklogClockNanos(connection);
+        connection.lookupWaitStartServiceNanos = awaitsLookup ? serviceNanos : Long.MAX_VALUE;
     }
 
     private void markReady(ClientConnection connection) {

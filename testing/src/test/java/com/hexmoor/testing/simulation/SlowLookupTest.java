@@ -1,0 +1,54 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.testing.simulation.SimulatedClient.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Id lookups take longer than twice gateway_overload_grace_millis. */
+class SlowLookupTest {
+    @Test
+    void longQueueOfRetriesFinishesOnAnIdleGateway() {
+        var cluster = new StartedCluster(Map.of(
+                "archive_url", "file:/archive",
+                "archive_interval_millis", "500",
+                "checkpoint_interval_millis", "500",
+                "history_segment_bytes", "4096",
+                "history_local_bytes", "1",
+                "gateway_min_operations_in_flight", "12",
+                "gateway_overload_grace_millis", "20"));
+        Scheduler scheduler = cluster.context.getScheduler();
+        SimulatedClient client = cluster.workload.getAdmin();
+        List<LedgerOperation> originals = Stream.<LedgerOperation>generate(() -> cluster.workload
+                        .getGenerator()
+                        .createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS))
+                .limit(2000)
+                .toList();
+        for (int start = 0; start < originals.size(); start += 100) {
+            cluster.workload.submitOperations(client, originals.subList(start, start + 100));
+            scheduler.runFor(SECOND / 4);
+        }
+        cluster.requireFinished(10 * SECOND);
+        scheduler.runFor(15 * SECOND);
+        cluster.context.getCluster().getArchive().setCallNanos(60 * MILLISECOND);
+
+        // The second frame also waits for the lookups of the first.
+        var retries = new ArrayList<Call>(cluster.workload.submitOperations(client, originals.subList(500, 550)));
+        scheduler.runFor(5 * MILLISECOND);
+        retries.addAll(cluster.workload.submitOperations(client, originals.subList(550, 600)));
+        scheduler.runUntil(() -> retries.stream().allMatch(call -> call.getLastResult() != null), 5 * SECOND);
+
+        assertThat(retries)
+                .as("each retry returns its original without a refusal")
+                .allMatch(call -> call.isFinished() && call.getLastResult().duplicate());
+        assertThat(cluster.getMachine("gateway-0").getStatus().problems()).isEmpty();
+    }
+}
