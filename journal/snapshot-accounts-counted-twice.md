@@ -6,4 +6,5 @@
 
 **Fix.** The reservation is removed with [the node's own limit](account-limit-stopped-upgrades.md). A node counts the accounts once their replica can report them.
 
-**Test.** The finder's script holds: all 544 openings commit during three rebuilds. No deterministic test shows the bug; three simulated rebuild scenarios passed without the fix.
+**Test.** `AbsentCopyHeapTest.openingsCommitWhileAnEmptiedNodeLoadsSnapshots`. Three drafts with a shorter disk delay passed without the fix.
+A fourth failed with it, because its five rebuilds opened 8,600 accounts where about 8,200 fit. The finder's script holds: all 544 openings commit during three rebuilds.

@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.server.NodeFactory;
@@ -12,11 +13,14 @@ import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +111,41 @@ class AbsentCopyHeapTest {
 
         assertThat(standby.getStatus().ready()).isTrue();
         assertThat(standby.getRunningProcess().sumMetric(ACCOUNT_RATIO)).isBetween(1.9, 2.1);
+    }
+
+    @Test
+    void openingsCommitWhileAnEmptiedNodeLoadsSnapshots() {
+        assertThat(openAccounts(3500)).allMatch(Result::isCommitted);
+        // Only USD gets a history long enough for a snapshot, so EUR reports while it loads.
+        for (int round = 0; round < 30; round++) {
+            cluster.workload.submitOperations(
+                    cluster.workload.getAdmin(),
+                    Stream.<LedgerOperation>generate(() -> cluster.workload
+                                    .getGenerator()
+                                    .createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS))
+                            .limit(500)
+                            .toList());
+            cluster.requireFinished(10 * SECOND);
+        }
+        cluster.context.getScheduler().runFor(30 * SECOND);
+        for (int rebuild = 0; rebuild < 3; rebuild++) {
+            checkOpeningsDuringRebuild();
+        }
+    }
+
+    private void checkOpeningsDuringRebuild() {
+        standby.crash();
+        standby.setDisk(new SimulatedDisk(new SplittableRandom(1)));
+        standby.setTaskDelayNanos(2 * SECOND);
+        standby.start(NodeFactory::createNode);
+
+        for (int round = 0; round < 160; round++) {
+            assertThat(openAccounts(1)).allMatch(Result::isCommitted);
+        }
+
+        assertThat(standby.getRunningProcess().sumMetric(ACCOUNT_RATIO)).isGreaterThan(0.8);
+        assertThat(cluster.context.getCluster().getLogEvents())
+                .anyMatch(event -> event.name().equals("snapshot_installed"));
     }
 
     @Test
