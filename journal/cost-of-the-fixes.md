@@ -6,6 +6,8 @@ and the sizes of queued buffers. They were timed together against `d98f370`, not
 At 200,000/s of `tight-makers`, `327efd5` took 862 to 938 s of CPU time against 849 to 926 s. `8d9f263` is within the earlier build's range.
 `8aed19ef`, which also compares reads and outcomes between replicas, took 989 to 1,020 s against 852 to 959 s in three alternating runs, a mean of 12% more.
 Its p99 was 9.7 to 10.0 ms against 8.1 to 9.8 ms.
+`3fde87b3`, whose relays decide from reads, took 1,030 to 1,106 s against 865 to 967 s, a median of 17% more. Its single-ledger p50 was 4.8 to 5.5 ms against 4.2 to 4.5 ms,
+and its p99 10.0 to 17.0 ms against 8.7 to 9.9 ms. The later fix for slow lookups was not timed.
 With deleted history, `1b315c2` has about five times the p99, and 7% more CPU time. That is where random ids now need lookups.
 [Performance](../docs/performance.md) has those figures. At that rate a cost for each transfer can hide in the nodes' fixed costs.
 

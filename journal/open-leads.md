@@ -8,6 +8,10 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Where | Lead |
 |---|---|
 | Heap limits | Without `heap_mebibytes`, `restore --hosts` [cannot know](restore-to-small-heaps.md) whether the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
+| Relays | Seen on one cluster: with a ledger lost, a restart of all relays stalled healthy FX transfers for 9 to 13 s. |
+| `hexmoor_replica_archive_lag_seconds` | It omits the wait of a stalled segment, which `status` includes, so that warning may have no alert. |
+| Upgrade from format version 2 | Seen once: three snapshot uploads failed on missing objects. An earlier build's sibling may delete unfinished snapshots. |
+| `submit` | It omits the warning about an overtaken line if either line is a duplicate, or the earlier one is `unknown`. |
 | `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
 | HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread. |
 | Nodes with different `archive_url` | A replica that is left on an [abandoned one](segments-of-an-abandoned-log.md) can take a segment's marks from it, and pass those checksums to a sibling. |
