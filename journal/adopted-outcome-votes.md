@@ -44,7 +44,8 @@ If a root has missed reads, its replicas wait 100 ms for a shared outcome or 300
 Simulator seeds 7000 to 7399 had 9,523 repair rounds instead of 9,274. No latency was measured on real processes.
 
 **Tests.** In `AdoptedOutcomeTest`: `outcomeThroughARelayOutvotesNoCorrectReplica`, and its variants with leaves and without evaluation. In `EvaluatorTest`: `publishedOutcomeResolvesOnlyThePublishersLinks` and
-`publishedOutcomeMustEqualTheReadsWithEvaluationOff`. `LedgerEngineTest.readsThatDecideATransferArePublishedWithItsOutcome`. The rule for evicted operations has no test of its own.
+`publishedOutcomeMustEqualTheReadsWithEvaluationOff`. `LedgerEngineTest.readsThatDecideATransferArePublishedWithItsOutcome`. Without the rule for evicted operations,
+all four cases of `EvaluatorTest.rootKeepsNoPublishedOutcomeOfAnEvictedOperation` and `leafKeepsNoPublishedOutcomeOfAnEvictedOperation` fail.
 
 ## What stays open
 

@@ -8,4 +8,4 @@
 
 **Fix.** `SegmentUploader` and `ArchiveScrubber` also use the pending copies as of the start of their step.
 
-**Test.** `ArchiveUrlChangeTest.newStoreGetsTheObjectsThatWereArchivedAfterTheCopy` failed without the uploader's change. No test shows the scrubber's.
+**Test.** `ArchiveUrlChangeTest.newStoreGetsTheObjectsThatWereArchivedAfterTheCopy` failed without the uploader's change. `HistoryArchiveTest.scrubReportsAMissingSegmentUnlessItsCopyWasPending` fails without the scrubber's.

@@ -21,6 +21,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every transfer debits account 1 of ledger 0 (leg 0) and account 1 of ledger 1 (leg 2). */
 class EvaluatorTest {
@@ -260,6 +262,21 @@ class EvaluatorTest {
         assertThat(evaluator.table.findOperation(head)).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rootKeepsNoPublishedOutcomeOfAnEvictedOperation(boolean publishesReads) {
+        checkOutcomeAfterEviction(publishesReads, () -> publish(first));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leafKeepsNoPublishedOutcomeOfAnEvictedOperation(boolean publishesReads) {
+        checkOutcomeAfterEviction(
+                publishesReads,
+                () -> new ReadMerger(evaluator.table, evaluator.feeds, evaluator.router)
+                        .applyPublication(drainStream()));
+    }
+
     @Test
     void chainsOutsideTheWindowAreDecidedFromRepublishedShapes() {
         sliceTransfers(4);
@@ -289,6 +306,29 @@ class EvaluatorTest {
                 .containsExactly(FAILED_ON_SECOND, Outcome.COMMITTED, FAILED_ON_FIRST, FAILED_ON_SECOND);
     }
 
+    /** A joining replica gets the table's outcomes. With publishesReads, the evicted operation returns with only one participant. */
+    private void checkOutcomeAfterEviction(boolean publishesReads, Runnable publishStream) {
+        evaluator = createEvaluator(true, 256);
+        sliceTransfers(200);
+        assertThat(evaluator.table.isInWindow(1)).isTrue();
+        assertThat(evaluator.table.findOperation(1)).isEqualTo(RecordPool.NONE);
+        long lastEvictedPosition = evaluator.table.getEvictedPosition();
+        sliceOperations(new Operation().resetTransfer(0, 0).addLeg(0, 1, -1).addLeg(0, 2, 1), 1);
+
+        var idRead = new ByteWriter().writeByte(0).writeSignedVarint(LegRead.PASSED);
+        for (long position : new long[] {1, lastEvictedPosition}) {
+            if (publishesReads) {
+                stream.addReads(position, 0, idRead.getArray(), 0, idRead.getLength());
+            }
+            stream.addOutcome(position, Outcome.COMMITTED, 0, 0);
+        }
+        stream.addOutcome(head, FAILED_ON_FIRST, 0, 0);
+        publishStream.run();
+
+        assertThat(getOutcomes(1, lastEvictedPosition)).containsOnly(Outcome.UNDECIDED);
+        assertThat(getOutcomes(head, head)).containsExactly(FAILED_ON_FIRST);
+    }
+
     private void publishAlternatingChains() {
         addLink(1, 0, 100, 60, true);
         addLink(2, 0, 0, 60, false);
@@ -303,8 +343,13 @@ class EvaluatorTest {
     }
 
     private Evaluator createEvaluator(boolean evaluates) {
-        var table = new OperationTable(0, new RelayLimits(WINDOW, 0, 0, MAX_OPERATION_BYTES, MAX_LINKS, 0, 0));
-        return new Evaluator(table, new Feeds(0), new OutcomeRouter(new Gateways(0), 0, WINDOW), evaluates, MAX_LINKS);
+        return createEvaluator(evaluates, WINDOW);
+    }
+
+    private Evaluator createEvaluator(boolean evaluates, int windowPositions) {
+        var table = new OperationTable(0, new RelayLimits(windowPositions, 0, 0, MAX_OPERATION_BYTES, MAX_LINKS, 0, 0));
+        return new Evaluator(
+                table, new Feeds(0), new OutcomeRouter(new Gateways(0), 0, windowPositions), evaluates, MAX_LINKS);
     }
 
     private void sliceTransfers(int count) {

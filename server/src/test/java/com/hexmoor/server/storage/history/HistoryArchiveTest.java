@@ -115,6 +115,36 @@ class HistoryArchiveTest {
         assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
     }
 
+    /** The segments arrive after the background task has found one missing, and before the node thread gets that result. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scrubReportsAMissingSegmentUnlessItsCopyWasPending(boolean wasCopyPending) {
+        var replicas = new ArchivingReplicas(15, KEEP_NOTHING);
+        fill(replicas);
+        Map<String, byte[]> objects = replicas.cluster.getArchive().getObjects();
+        Map<String, byte[]> previousObjects = Map.copyOf(objects);
+        objects.clear();
+        History history = replicas.histories[0];
+        history.store.isCopyPending = _ -> wasCopyPending;
+        var context = new ArchiveContext(
+                replicas.machines.getFirst().getRunningProcess(), 0, history, replicas.openArchive());
+        var completions = new ArrayList<Runnable>();
+        var scrubber = new ArchiveScrubber(context, (task, onCompleted) -> {
+            task.run();
+            completions.add(onCompleted);
+        });
+        long firstStepNanos = scrubber.doWork(0);
+        scrubber.doWork(firstStepNanos);
+        assertThat(completions).hasSize(1);
+
+        objects.putAll(previousObjects);
+        history.store.isCopyPending = _ -> false;
+        completions.getFirst().run();
+
+        assertThat(context.failureCount).isZero();
+        assertThat(scrubber.getDamagedCount()).isEqualTo(wasCopyPending ? 0 : 1);
+    }
+
     @Test
     void scrubUploadsALostObjectAgain() {
         var replicas = new ArchivingReplicas(6, SCRUB_OFTEN);
