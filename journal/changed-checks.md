@@ -212,3 +212,42 @@ Each row is one run of a copy of the test.
 | A restarted gateway gets empty id intervals, and so sequences the retry | 2,349 | 0 | Pass, as do the old ones |
 
 The last row shows that the change hides no defect of the sequenced retry. The committed test accepts that path, but its schedule no longer takes it.
+
+## Seventh review
+
+A seventh model read the changes to existing tests in `31a1203d..d412b002`, and compared ten more files with `d98f370`. It wrote none of them. Its own changes have had no independent check.
+
+| Made strict again | Weakness | Now |
+|---|---|---|
+| `AbsentCopyHeapTest`, settings | `d71ca25d` gave the whole class the settings of one new test. In `inputStopsAtTheHeapsLimitAndResumesWithALargerHeap`, and in one case of `nodeServesAccountsAboveTheirShareOfTheHeap`, a snapshot then replaced the execution of openings. | Only the new test has those settings. No other case installs a snapshot. |
+| `AbsentCopyHeapTest`, expected failures | Both are known issues since [the node's limit was removed](account-limit-stopped-upgrades.md), with the message that one asserted. But they stopped before the restart with a larger heap, which is the documented remedy. | The recovery is asserted first, and must pass. |
+| `QueryAnswersTest` | Since `d98f370`, the test of 200,000 accounts built a snapshot for each page, so each page started at the first row. The other changes are stricter, or new cases. | `oneSnapshotAnswersEveryPage` |
+
+The product passes all three.
+
+**`LogBranchTest` is weaker.** Two cases became expected failures and a known issue in `daba7bcc`. They keep their faults, but stop at the first assertion. The review ran their final steps once, and passed the results to the model that was changing that class.
+
+| Expected failure | Its skipped final steps at `d412b002` |
+|---|---|
+| `electionsDoNotClearARollbackWithoutALaterState` | They pass: a new store gets a complete backup. That check was lost without need. |
+| `abandonedStoreWithoutALaterStateIsRefused` | They fail: the running cluster does not answer a read of its log, although no node reports a problem. The cause was not investigated. |
+
+| Accepted | Verdict |
+|---|---|
+| `LostLedgerBacklogTest` | `submitFrames` seemed to miss a duplicate result, which was a wrong guess: an injected one fails in `FrameConnection`, before any callback. It now counts the results again, so that it does not depend on that. |
+| `LogLineageTest` | `findSharedEnd` is gone. Its five assertions keep their inputs, and require the equivalent result of `hasBranchAfter`. |
+| `ComparedAnswersTest`, `OldRetryTest`, `SnapshotTest` | The extracted methods keep their values and order. Both new expected failures are separate cases, and known issues. |
+| `RestoredBackupTest` | One new case, and the change that the previous section accepts |
+| `CopiedSegmentArchivingTest` | Stricter: it also checks the metric. |
+| `AccountFileTest`, `IdVerificationTest`, `RestoreCommandTest`, `alerts-test.yml` | Added cases only |
+| `AdoptedOutcomeTest`, `ReplicaBenchmark` | A method's visibility, and a removed parameter |
+
+| Accepted against `d98f370` | Verdict |
+|---|---|
+| `StalledLedgerTest` | A read now goes to several replicas. The old bounds apply to attempts, and an attempt has no more answers than there are replicas. |
+| `EngineHarness` | Visibility, and a new parameter |
+| `AccountTableTest`, `IdIntervalsTest` | They pass a fixed hash key. Their seeds, sizes and assertions are unchanged; the first gains cases. |
+| `DataDirectoryTest` | The refused format is still the next one. The upgrade case covers both older formats. The rest is added. |
+| `HttpScenarios`, `OverloadScenarios` | Another overload creates the same unscoped token. |
+| `HistoryArchiveTest` | The diverged replica may delete its segments, but must have repaired all ten. The snapshot case resolves `WHOLE_FILE`, with the same assertions. The rest is added. |
+| `SimulatedArchive` | Its new faults are off by default, and it enforces the maximum object size. |

@@ -229,17 +229,29 @@ class QueryAnswersTest {
         assertThat(cluster.zones).allMatch(zone -> listSummaries(zone.getDisk()).isEmpty());
     }
 
+    @Test
+    void oneSnapshotAnswersEveryPage() {
+        checkSnapshotPages(200_000, true);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {30_000, 200_000})
     void snapshotsKeepTheLowestNumbersThatFit(int maxRowCount) {
+        checkSnapshotPages(maxRowCount, false);
+    }
+
+    private static void checkSnapshotPages(int maxRowCount, boolean reusesSnapshot) {
+        AccountSnapshot snapshot = null;
         long[] numbers = new Random(1).longs(200_000, 0, Long.MAX_VALUE).toArray();
         var actual = new ArrayList<Reply.Account>();
         for (long next = 0; next >= 0; ) {
             var query = new Query.Accounts(0, List.of(new ScopeRange(0, next, Long.MAX_VALUE)), 9999, false);
-            var collector = new AccountCollector(query.ranges(), 0, maxRowCount);
-            LongStream.of(numbers).forEach(number -> collector.visitAccount(number, -number, number / 2, 1));
-            assertThat(collector.finishRows()).isLessThanOrEqualTo(maxRowCount);
-            var snapshot = new AccountSnapshot(0, collector, null);
+            if (snapshot == null || !reusesSnapshot) {
+                var collector = new AccountCollector(query.ranges(), 0, maxRowCount);
+                LongStream.of(numbers).forEach(number -> collector.visitAccount(number, -number, number / 2, 1));
+                assertThat(collector.finishRows()).isLessThanOrEqualTo(maxRowCount);
+                snapshot = new AccountSnapshot(0, collector, null);
+            }
             assertThat(snapshot.canAnswer(query)).isTrue();
             Reply.Accounts page = snapshot.readPage(query.ranges(), query.limit());
             actual.addAll(page.accounts());

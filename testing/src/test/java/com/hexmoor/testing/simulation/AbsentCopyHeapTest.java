@@ -12,6 +12,7 @@ import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -33,25 +34,21 @@ class AbsentCopyHeapTest {
     private static final long LARGE_HEAP_BYTES = 256 << 20;
     private static final long FIRST_ACCOUNT = 4_000_000;
     private static final int BATCH_SIZE = 250;
+    private static final Map<String, String> SNAPSHOT_SETTINGS = Map.of(
+            "archive_url", "file:/archive",
+            "archive_interval_millis", "200",
+            "checkpoint_interval_millis", "1000",
+            "history_segment_bytes", "65536",
+            "relay_window_positions", "256",
+            "snapshot_min_lag_bytes", "10000");
 
-    private final StartedCluster cluster = new StartedCluster(
-            new Topology(LEDGERS, 2, 1, 1),
-            Map.of(
-                    "archive_url",
-                    "file:/archive",
-                    "archive_interval_millis",
-                    "200",
-                    "checkpoint_interval_millis",
-                    "1000",
-                    "history_segment_bytes",
-                    "65536",
-                    "relay_window_positions",
-                    "256",
-                    "snapshot_min_lag_bytes",
-                    "10000"),
-            Link.MAX_MESSAGE_BYTES);
-    private final SimulatedMachine standby = cluster.getMachine("standby-0");
+    private StartedCluster cluster;
+    private SimulatedMachine standby;
     private long nextAccount = FIRST_ACCOUNT;
+
+    AbsentCopyHeapTest() {
+        startCluster(Map.of());
+    }
 
     @Test
     void standbyThatIsDownLimitsTheOpeningsOfAllItsLedgers() {
@@ -115,6 +112,7 @@ class AbsentCopyHeapTest {
 
     @Test
     void openingsCommitWhileAnEmptiedNodeLoadsSnapshots() {
+        startCluster(SNAPSHOT_SETTINGS);
         assertThat(openAccounts(3500)).allMatch(Result::isCommitted);
         // Only USD gets a history long enough for a snapshot, so EUR reports while it loads.
         for (int round = 0; round < 30; round++) {
@@ -178,19 +176,25 @@ class AbsentCopyHeapTest {
         assertThat(standby.getRunningProcess().sumMetric(ACCOUNT_RATIO)).isBetween(1.0, 1.05);
     }
 
+    /** The recovery is asserted first, so that an expected failure of the refusal does not skip it. */
     private void checkRefusalAndRecovery() {
-        // All accounts would give 4.9, and 2.5 is the whole usable heap.
-        assertThat(standby.getRunningProcess().sumMetric(ACCOUNT_RATIO))
-                .as("the accounts fit in the heap")
-                .isLessThan(2.5);
-        assertThat(standby.getStatus().ready()).isFalse();
-        assertThat(standby.getStatus().problems()).anyMatch(problem -> problem.contains("heap_mebibytes"));
+        double smallHeapRatio = standby.getRunningProcess().sumMetric(ACCOUNT_RATIO);
+        NodeStatus smallHeapStatus = standby.getStatus();
 
         restartMachine(standby, LARGE_HEAP_BYTES);
 
         assertThat(standby.getStatus().ready()).isTrue();
         assertThat(cluster.context.getCluster().getLogEvents())
                 .noneMatch(event -> event.name().equals("replica_rebuilding"));
+        // All accounts would give 4.9, and 2.5 is the whole usable heap.
+        assertThat(smallHeapRatio).as("the accounts fit in the heap").isLessThan(2.5);
+        assertThat(smallHeapStatus.ready()).isFalse();
+        assertThat(smallHeapStatus.problems()).anyMatch(problem -> problem.contains("heap_mebibytes"));
+    }
+
+    private void startCluster(Map<String, String> settings) {
+        cluster = new StartedCluster(new Topology(LEDGERS, 2, 1, 1), settings, Link.MAX_MESSAGE_BYTES);
+        standby = cluster.getMachine("standby-0");
     }
 
     private void enlargeReplicaHeaps() {

@@ -450,8 +450,12 @@ class LostLedgerBacklogTest {
     /** Sends transfers once on a new connection, and returns their result codes in the same order. */
     private List<ResultCode> submitFrames(int itemsPerFrame, Transfer... transfers) {
         var codes = new ResultCode[transfers.length];
+        var resultCounts = new int[transfers.length];
         List<Connection.Item> items = IntStream.range(0, transfers.length)
-                .mapToObj(index -> new Connection.Item(transfers[index], result -> codes[index] = result.code()))
+                .mapToObj(index -> new Connection.Item(transfers[index], result -> {
+                    codes[index] = result.code();
+                    resultCounts[index]++;
+                }))
                 .toList();
         int gatewayIndex = cluster.getMachine("gateway-0").getConfig().index();
         var connection = new FrameConnection(cluster.context, gatewayIndex, ClusterGenerator.ADMIN_TOKEN);
@@ -459,7 +463,7 @@ class LostLedgerBacklogTest {
             connection.submitItems(items.subList(start, Math.min(items.size(), start + itemsPerFrame)), 10_000);
         }
         scheduler.runFor(SECOND);
-        assertThat(codes).doesNotContainNull();
+        assertThat(resultCounts).as("results of each transfer").containsOnly(1);
         return List.of(codes);
     }
 
