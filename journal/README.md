@@ -129,6 +129,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [client-call-completion](client-call-completion.md) | Java calls threw, never completed or overran their timeout |
 | [client-name-resolution](client-name-resolution.md) | A silent name server stopped the Java client |
 | [client-stall-detection](client-stall-detection.md) | The Java client stayed on a gateway that could not serve it |
+| [clock-rounds](clock-rounds.md) | Batch time followed the leader's monotonic clock between probes |
 | [clock-source-jump](clock-source-jump.md) | A jump of the leader's clock source moved batch time |
 | [clock-witnesses](clock-witnesses.md) | Two wrong clocks, or one with a sequencer down, moved batch time |
 | [close-during-conflict-lookup](close-during-conflict-lookup.md) | Closing the client could leave a conflict without a result |

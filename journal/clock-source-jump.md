@@ -13,10 +13,10 @@ transfers could commit. The leader therefore appends no batch until new samples 
 
 **Tests.** In `SequencerClockTest`: `ignoresJumpOfTheLeadersClockSource`, `pauseOfAllSequencersDoesNotHoldTheTimeBack`.
 
-## Why it stays open
+## Shorter jumps
 
-A jump below 50 ms still moves batch time by that much, until the next probes. A leader that wakes for a chunk cannot tell it from time spent idle. Only a round trip before every batch could,
-or no extrapolation, which would leave every batch time behind by up to a heartbeat. Neither was built. `ignoresShortJumpOfTheLeadersClockSource` is the expected failure.
+A jump below 50 ms still moved batch time by that much, until the next probes. A leader that wakes for a chunk cannot tell it from time spent idle.
+[A round trip before each batch](clock-rounds.md) fixed it, after two cheaper attempts had failed. The test is `ignoresShortJumpOfTheLeadersClockSource`.
 
 | Attempt | Result |
 |---|---|

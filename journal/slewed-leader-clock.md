@@ -13,11 +13,7 @@ Counting it for the median was tried: sequencers that start with two wrong clock
 
 **Test.** `SequencerClockTest.ignoresSlowSlewOfTheLeadersClock`.
 
-## Why it stays open
+## Between two probes
 
-On a loaded machine, the slow slew still put batch time up to 8 ms behind. Two cases last until the next probes, at most 200 ms each time. No fix for them has been tried.
-
-| Case | Expected failure | Fix left to try |
-|---|---|---|
-| A slow slew begins, so no rate is known yet | `ignoresTheStartOfASlewOfTheLeadersClock` | Probe at once when both peers' lower bounds exceed their upper bounds. |
-| A fast slew also moves the peers' upper bounds | `ignoresFastSlewOfTheLeadersClock` | Take upper bounds from the heartbeats' round trips. |
+On a loaded machine, the slow slew still put batch time up to 8 ms behind. The start of a slow slew, and a fast slew, moved it by up to 17 ms until the next probes.
+[A round trip before each batch](clock-rounds.md) ended both. The tests are `ignoresTheStartOfASlewOfTheLeadersClock` and `ignoresFastSlewOfTheLeadersClock`.

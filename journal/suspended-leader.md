@@ -12,7 +12,7 @@
 
 **Test.** `SequencerClockTest.ignoresSuspensionOfTheLeader`.
 
-## Why it stays open
+## A chunk before any peer's message
 
-A chunk that the leader handles before any peer's message still gets the old time: nothing that it has read shows the pause. `ignoresSuspensionOfTheLeaderThatNoPeerReports` is the expected failure.
-A send time in each chunk could start the same probes. That has not been tried; [using it to correct the time](clock-source-jump.md) failed.
+That fix left such a chunk with the old time, because nothing that the leader had read showed the pause. [A round trip before each batch](clock-rounds.md) has replaced it.
+The test is `ignoresSuspensionOfTheLeaderThatNoPeerReports`.

@@ -42,7 +42,7 @@ final class ScratchRuntime implements NodeRuntime {
             return new ScratchRuntime(this, nodeIndex);
         }
 
-        /** A node that is absent drops its messages. */
+        /** Messages to an absent node wait for their link's first message after its return. */
         Map<Integer, Node> getNodes() {
             return nodes;
         }
@@ -177,6 +177,7 @@ final class ScratchRuntime implements NodeRuntime {
     private final class MemoryLink implements Link {
         private final int peer;
         private final MemoryLink remote;
+        private final ArrayDeque<ByteReader> unsentMessages = new ArrayDeque<>();
         private long sentBytes;
 
         MemoryLink(int peer, @Nullable MemoryLink remote) {
@@ -192,9 +193,10 @@ final class ScratchRuntime implements NodeRuntime {
         @Override
         public void send(byte[] bytes, int offset, int length) {
             sentBytes += length;
-            var message = new ByteReader(Arrays.copyOfRange(bytes, offset, offset + length));
+            unsentMessages.add(new ByteReader(Arrays.copyOfRange(bytes, offset, offset + length)));
             Node receiver = group.nodes.get(peer);
-            if (receiver != null) {
+            while (receiver != null && !unsentMessages.isEmpty()) {
+                ByteReader message = unsentMessages.removeFirst();
                 group.events.add(() -> receiver.onMessage(remote, message));
             }
         }

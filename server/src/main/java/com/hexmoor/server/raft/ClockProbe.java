@@ -2,35 +2,69 @@ package com.hexmoor.server.raft;
 
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.PeerLinks;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one peer's clock periodically, since followers exchange no other Raft messages. It sends one TermQuery at a time
- * on a link of its own, so each message on that link answers the last request.
+ * Reads one peer's clock for each of the {@link ClockRounds}, and periodically, since followers exchange no other Raft
+ * messages. It sends only TermQuery on a link of its own, so each message on that link answers the oldest request.
  */
 final class ClockProbe {
     static final long INTERVAL_NANOS = 200_000_000;
+    private static final int MAX_REQUEST_COUNT = 64;
+
+    /** epochMillis is the result of {@link GroupClock#getCurrentEpochMillis} at sendNanos. */
+    private record Request(long round, long sendNanos, long epochMillis, long generation) {}
 
     private final RaftState state;
+    private final ClockRounds rounds;
     private final int peer;
     private final PeerLinks links;
+    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private final OffsetMonitor offsetMonitor = new OffsetMonitor();
     private @Nullable Link requestLink;
     private long requestNanos;
+    private long requestedRound;
     private long answeredRequestNanos = Long.MIN_VALUE;
 
-    ClockProbe(RaftState state, int peer) {
+    /** The generation of the witnesses' requests that started when the peer's offset last changed. */
+    private long generation;
+
+    ClockProbe(RaftState state, ClockRounds rounds, int peer) {
         this.state = state;
+        this.rounds = rounds;
         this.peer = peer;
         links = new PeerLinks(state.runtime);
     }
 
     void sendRequestIfDue(long nowNanos) {
-        if (nowNanos - requestNanos >= INTERVAL_NANOS && (requestLink == null || !requestLink.isOpen())) {
-            requestNanos = nowNanos;
-            requestLink = links.getLink(peer);
-            // Term 0 cannot change the peer's term.
-            state.send(requestLink, new RaftMessage.TermQuery(0));
+        boolean isIntervalOver = nowNanos - requestNanos >= INTERVAL_NANOS;
+        if (!isIntervalOver && rounds.getConfirmedRound() == rounds.getStartedRound()) {
+            return;
         }
+        Link link = links.getLink(peer);
+        if (!link.equals(requestLink)) {
+            requestLink = link;
+            requestedRound = 0;
+            requests.clear();
+        }
+        if ((isIntervalOver && requests.isEmpty())
+                || (requestedRound < rounds.getStartedRound() && requests.size() < MAX_REQUEST_COUNT)) {
+            long epochMillis = state.clock.getCurrentEpochMillis(generation);
+            requestNanos = state.runtime.getNanoTime();
+            requestedRound = rounds.getStartedRound();
+            requests.add(new Request(requestedRound, requestNanos, epochMillis, generation));
+            // Term 0 cannot change the peer's term.
+            state.send(link, new RaftMessage.TermQuery(0));
+        }
+    }
+
+    long getGeneration() {
+        return generation;
+    }
+
+    long getAnsweredRequestNanos() {
+        return answeredRequestNanos;
     }
 
     int getPeer() {
@@ -44,10 +78,21 @@ final class ClockProbe {
 
     /** Handles the sender's time in a Raft message from any link. */
     void onTimestamp(Link link, long epochMillis) {
-        if (link.equals(requestLink)) {
-            requestLink = null;
-            answeredRequestNanos = requestNanos;
-            state.clock.addUpperBound(peer, epochMillis, requestNanos);
+        Request request = link.equals(requestLink) ? requests.pollFirst() : null;
+        if (request == null) {
+            return;
+        }
+        answeredRequestNanos = request.sendNanos;
+        state.clock.addUpperBound(peer, epochMillis, request.sendNanos);
+        long nowMillis = state.runtime.getNanoTime() / 1_000_000;
+        if (!offsetMonitor.intersectBounds(epochMillis, request.sendNanos / 1_000_000, nowMillis)) {
+            // The other clocks decide which of the two has moved.
+            generation = state.clock.expediteWitnessRequests();
+        }
+        if (request.generation == generation && request.epochMillis != GroupClock.UNKNOWN_TIME) {
+            rounds.confirmRound(request.round, request.epochMillis);
+        } else {
+            rounds.deferRound(request.round, generation);
         }
     }
 }

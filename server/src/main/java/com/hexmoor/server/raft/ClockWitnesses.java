@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ClockWitnesses {
     private static final int COUNT_PER_ZONE = 2;
     static final int MAX_COUNT = COUNT_PER_ZONE * ClusterConfig.ZONE_COUNT;
+    private static final long ANSWER_TIMEOUT_MILLIS = 500;
 
     private final NodeRuntime runtime;
     private final PeerLinks links;
@@ -24,6 +25,7 @@ final class ClockWitnesses {
     private List<WitnessClock> clocks = List.of();
     private boolean isSupported = true;
     private long nextRequestNanos;
+    private long generation;
 
     ClockWitnesses(NodeRuntime runtime) {
         this.runtime = runtime;
@@ -58,27 +60,39 @@ final class ClockWitnesses {
     }
 
     void sendRequestsIfDue(long nowNanos) {
-        if (nowNanos >= nextRequestNanos) {
+        boolean isIntervalOver = nowNanos >= nextRequestNanos;
+        if (isIntervalOver) {
             nextRequestNanos = nowNanos + ClockProbe.INTERVAL_NANOS;
             updateSelection();
-            clocks.forEach(clock -> clock.sendRequest(nowNanos / 1_000_000));
+        }
+        for (WitnessClock clock : clocks) {
+            if (isIntervalOver || !clock.hasRequested(generation)) {
+                clock.sendRequest(nowNanos / 1_000_000, generation);
+            }
+        }
+        if (isIntervalOver) {
             isSupported = clocks.stream().noneMatch(WitnessClock::isUnsupported);
         }
     }
 
-    /** Makes the next requests due now. */
-    void expediteRequests() {
-        nextRequestNanos = 0;
+    /** Makes the next requests due now, and returns their generation. */
+    long expediteRequests() {
+        return ++generation;
     }
 
-    /** Returns whether over half of the witnesses, if any count, have answered a request sent at or after timeMillis. */
-    boolean haveMostAnsweredSince(long timeMillis) {
-        List<WitnessClock> counted = getClocks();
-        return counted.isEmpty()
-                || counted.stream()
-                                .filter(clock -> clock.hasAnsweredSince(timeMillis))
-                                .count()
-                        > counted.size() / 2;
+    /** Returns whether over half of the witnesses, or all that are not silent, have answered a request of minGeneration. */
+    boolean haveAnswered(long minGeneration) {
+        long nowMillis = runtime.getNanoTime() / 1_000_000;
+        int answerCount = 0;
+        boolean isAnswerExpected = false;
+        for (WitnessClock clock : getClocks()) {
+            if (clock.hasAnswered(minGeneration)) {
+                answerCount++;
+            } else {
+                isAnswerExpected |= clock.hasAnswered(0) && clock.getSilenceMillis(nowMillis) < ANSWER_TIMEOUT_MILLIS;
+            }
+        }
+        return answerCount > getClocks().size() / 2 || !isAnswerExpected;
     }
 
     void onReply(Link link, long epochMillis) {

@@ -15,6 +15,7 @@ import java.util.function.ToLongFunction;
  */
 final class GroupClock {
     static final long UNKNOWN_OFFSET = Long.MIN_VALUE / 2;
+    static final long UNKNOWN_TIME = Long.MIN_VALUE;
     static final long NO_UPPER_OFFSET = Long.MAX_VALUE / 2;
     private static final long SAMPLE_LIFETIME_MILLIS = 1000;
 
@@ -22,10 +23,10 @@ final class GroupClock {
     private static final long SLEW_INTERVAL_MILLIS = 256;
 
     /** A clock that leaves the median by this much at once has jumped, and not drifted. */
-    private static final long MIN_JUMP_MILLIS = 50;
+    static final long MIN_JUMP_MILLIS = 50;
 
     /** An offset is the difference of two times that are each rounded to milliseconds. */
-    private static final long ROUNDING_ERROR_MILLIS = 2;
+    static final long ROUNDING_ERROR_MILLIS = 2;
 
     /** A smaller difference between clocks does not stop the log, since a delayed message can look the same. */
     private static final long MIN_DISPUTE_MILLIS = 1000;
@@ -72,9 +73,6 @@ final class GroupClock {
     private long gapDeadlineMillis;
     private boolean hasProbedSinceGap;
 
-    /** When a peer's clock last passed its upper bound, as it also does if this node's clocks stop during a pause. */
-    private long peerJumpMillis = Long.MIN_VALUE / 2;
-
     /** Whether this node's clock had jumped or drifted away from both peers, when neither was silent. */
     private boolean isOwnClockWrong;
 
@@ -107,8 +105,6 @@ final class GroupClock {
             discountGap(nowMillis);
             if (epochMillis - nowMillis >= peerClocks[slot].getUpperOffset(nowMillis) + MIN_JUMP_MILLIS) {
                 peerClocks[slot].upperOffset = NO_UPPER_OFFSET;
-                peerJumpMillis = nowMillis;
-                witnesses.expediteRequests();
             }
             peerClocks[slot].lowerOffset = epochMillis - nowMillis;
             peerClocks[slot].sampleMillis = nowMillis;
@@ -139,13 +135,25 @@ final class GroupClock {
         return isDisputed;
     }
 
-    /** Returns whether the time may be behind by a pause of this node, because too few samples have arrived since. */
-    boolean isStale() {
-        long nowMillis = getMonotonicMillis();
-        discountGap(nowMillis);
-        return isGapUnresolved(nowMillis)
-                || (nowMillis < peerJumpMillis + GAP_TIMEOUT_MILLIS
-                        && !witnesses.haveMostAnsweredSince(peerJumpMillis));
+    /**
+     * Returns the group's time, or UNKNOWN_TIME if it is disputed, may be behind by a pause of this node, or lacks the
+     * witnesses' answers of generation.
+     */
+    long getCurrentEpochMillis(long generation) {
+        long epochMillis = getEpochMillis();
+        boolean isCurrent = !isDisputed && !isGapUnresolved(lastUpdateMillis) && witnesses.haveAnswered(generation);
+        return isCurrent ? epochMillis : UNKNOWN_TIME;
+    }
+
+    /** Returns whether a witness has answered a request of generation with the offset that it had at sinceNanos. */
+    boolean hasUnchangedWitness(long generation, long sinceNanos) {
+        return witnesses.getClocks().stream()
+                .anyMatch(clock -> clock.hasAnswered(generation) && clock.isUnchangedSince(sinceNanos / 1_000_000));
+    }
+
+    /** Makes the witnesses' next requests due now, and returns their generation. */
+    long expediteWitnessRequests() {
+        return witnesses.expediteRequests();
     }
 
     void onWitnessReply(Link link, long epochMillis) {
@@ -327,7 +335,7 @@ final class GroupClock {
         return sortedOffsets[peerClocks.length / 2];
     }
 
-    private long getMonotonicMillis() {
+    long getMonotonicMillis() {
         return runtime.getNanoTime() / 1_000_000;
     }
 }

@@ -51,6 +51,7 @@ public final class Raft {
     private final Election election;
     private final BackgroundQueue readQueue;
     private final SegmentRepair repair;
+    private final ClockRounds clockRounds;
     private final List<ClockProbe> clockProbes;
     private @Nullable Leader leader;
     private @Nullable Follower follower;
@@ -63,8 +64,10 @@ public final class Raft {
         election = new Election(state, restartRule);
         readQueue = runtime.createBackgroundQueue("log-read");
         repair = new SegmentRepair(state, readQueue);
-        clockProbes =
-                state.peers.stream().map(peer -> new ClockProbe(state, peer)).toList();
+        clockRounds = new ClockRounds(state.clock);
+        clockProbes = state.peers.stream()
+                .map(peer -> new ClockProbe(state, clockRounds, peer))
+                .toList();
         state.commitThrough(log.getRecoveredCommitIndex());
         registerMetrics(runtime);
     }
@@ -77,19 +80,13 @@ public final class Raft {
         return state.getCommitIndex();
     }
 
-    /** Returns the time of the {@link GroupClock}. It may decrease. */
-    public long getEpochMillis() {
-        return state.clock.getEpochMillis();
-    }
-
     /** Returns whether too few clocks have answered to decide between sequencers' clocks that disagree. */
     public boolean isTimeDisputed() {
         return state.clock.isDisputed();
     }
 
-    /** Returns whether a batch should wait for the peers' next messages, which correct the time after a pause. */
-    public boolean isTimeStale() {
-        return state.clock.isStale();
+    public ClockRounds getClockRounds() {
+        return clockRounds;
     }
 
     /** Handles a reply to FETCH_CLOCK. */
@@ -225,6 +222,7 @@ public final class Raft {
 
     /** Advances the role and the commit index. A new leader must append an entry before {@link #sendOutput}. */
     public void updateState() {
+        clockRounds.updateRounds();
         if (election.hasWonPreVote()) {
             startElection();
         }
@@ -255,8 +253,9 @@ public final class Raft {
         state.sendHeldMessages();
         restartRule.sendQueries(nowNanos);
         clockProbes.forEach(probe -> probe.sendRequestIfDue(nowNanos));
+        long clockDeadlineNanos = Math.min(
+                clockRounds.askWitnessesIfDue(clockProbes, nowNanos), nowNanos + GroupClock.MAX_UPDATE_INTERVAL_NANOS);
         state.clock.doWork(nowNanos);
-        long clockDeadlineNanos = nowNanos + GroupClock.MAX_UPDATE_INTERVAL_NANOS;
         if (leader != null) {
             return Math.min(clockDeadlineNanos, leader.replicate(nowNanos, expectsAppend));
         }
@@ -383,7 +382,7 @@ public final class Raft {
         runtime.registerMetric(
                 "hexmoor_raft_clock_offset_seconds",
                 "This node's wall clock minus the time that it would give to a batch.",
-                () -> (runtime.getEpochMillis() - getEpochMillis()) / 1e3);
+                () -> (runtime.getEpochMillis() - state.clock.getEpochMillis()) / 1e3);
         runtime.registerMetric("hexmoor_log_appended_bytes_total", "Bytes appended.", writer::getAppendedBytes);
         runtime.registerMetric("hexmoor_log_unwritten_bytes", "Bytes not yet durable.", writer::getUnwrittenBytes);
         runtime.registerMetric("hexmoor_log_syncs_total", "Groups of writes made durable.", writer::getGroupCount);

@@ -20,9 +20,12 @@ final class WitnessClock {
 
     private final NodeRuntime runtime;
     private final PeerLinks links;
+    private final OffsetMonitor offsetMonitor = new OffsetMonitor();
+    private long offsetChangeMillis;
     private @Nullable Link requestLink;
     private long requestMillis;
-    private long answeredRequestMillis = Long.MIN_VALUE;
+    private long requestGeneration;
+    private long answeredGeneration = -1;
     private long sampleMillis;
     private long lowerOffset = GroupClock.UNKNOWN_OFFSET;
     private long upperOffset = GroupClock.NO_UPPER_OFFSET;
@@ -46,8 +49,16 @@ final class WitnessClock {
         return isUnsupported;
     }
 
-    boolean hasAnsweredSince(long timeMillis) {
-        return answeredRequestMillis >= timeMillis;
+    boolean hasRequested(long generation) {
+        return requestGeneration >= generation;
+    }
+
+    boolean hasAnswered(long generation) {
+        return answeredGeneration >= generation;
+    }
+
+    boolean isUnchangedSince(long timeMillis) {
+        return offsetChangeMillis < timeMillis;
     }
 
     long getLowerOffset(long nowMillis) {
@@ -73,7 +84,7 @@ final class WitnessClock {
     }
 
     /** Sends a request, unless the previous one is unanswered. */
-    void sendRequest(long nowMillis) {
+    void sendRequest(long nowMillis, long generation) {
         Link link = links.getLink(peer);
         PeerSupport support = runtime.getClockSupport(link);
         if (support != PeerSupport.UNKNOWN) {
@@ -82,6 +93,7 @@ final class WitnessClock {
         if (support == PeerSupport.SUPPORTED && !link.equals(requestLink)) {
             requestLink = link;
             requestMillis = nowMillis;
+            requestGeneration = generation;
             link.send(new ByteWriter(1).writeByte(MessageType.FETCH_CLOCK));
         }
     }
@@ -92,7 +104,10 @@ final class WitnessClock {
             return;
         }
         requestLink = null;
-        answeredRequestMillis = requestMillis;
+        answeredGeneration = requestGeneration;
+        if (!offsetMonitor.intersectBounds(epochMillis, requestMillis, nowMillis)) {
+            offsetChangeMillis = nowMillis;
+        }
         long ageMillis = nowMillis - sampleMillis;
         excessRate = 0;
         long lower = Math.max(epochMillis - nowMillis, getLowerOffset(nowMillis));

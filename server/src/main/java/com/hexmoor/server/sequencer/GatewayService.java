@@ -33,7 +33,7 @@ final class GatewayService {
 
     private record TokenCheck(long checkNanos, long gatewayVersion) {}
 
-    private record HeldCommand(long requestId, AdminCommand command) {}
+    private record HeldCommand(long requestId, AdminCommand command, long clockRound) {}
 
     private static final class Gateway {
         final Link link;
@@ -44,6 +44,9 @@ final class GatewayService {
 
         /** Commands wait for the rollback check, because their versions could hide the loss of archived ones. */
         final ArrayDeque<HeldCommand> commands = new ArrayDeque<>();
+
+        /** The chunks that have arrived while a token command waits for the pending ones to get their time. */
+        final ArrayDeque<SubmittedChunk> heldChunks = new ArrayDeque<>();
 
         @Nullable
         TokenTable sentTokens;
@@ -72,6 +75,8 @@ final class GatewayService {
     private final ByteWriter out = new ByteWriter();
     private @Nullable Proposer proposer;
     private boolean isAdmitting;
+    private boolean isTokenCommandWaiting;
+    private long heldBytes;
     private long admissionEpoch;
     private BitSet refusedLedgers = new BitSet();
     private boolean dropsRefusedLedgers;
@@ -92,14 +97,21 @@ final class GatewayService {
     /** Starts serving a term as its leader, or stops if newProposer is null. */
     void setProposer(@Nullable Proposer newProposer) {
         proposer = newProposer;
+        isTokenCommandWaiting = false;
+        heldBytes = 0;
         for (Gateway gateway : gateways.values()) {
             gateway.reads.clear();
             gateway.replies.clear();
             gateway.commands.clear();
+            gateway.heldChunks.clear();
             gateway.placements.clear();
             gateway.sentTokens = null;
             sendLeaderState(gateway);
         }
+    }
+
+    long getHeldBytes() {
+        return heldBytes;
     }
 
     void setAdmitting(boolean admits) {
@@ -138,7 +150,10 @@ final class GatewayService {
             case GatewayProtocol.READ_INDEX ->
                 gateway.reads.add(new PendingRead(message.readVarint(), raft.requestRound()));
             case GatewayProtocol.COMMAND -> {
-                gateway.commands.add(new HeldCommand(message.readVarint(), AdminCommand.decode(message)));
+                gateway.commands.add(new HeldCommand(
+                        message.readVarint(),
+                        AdminCommand.decode(message),
+                        raft.getClockRounds().startRound()));
                 executeCommands(gateway, proposer);
             }
             default -> throw new MalformedDataException("unknown gateway message type=" + type);
@@ -162,6 +177,22 @@ final class GatewayService {
         }
     }
 
+    /** Executes the commands that no longer wait, and then offers the chunks that were held for them. */
+    void executeHeldCommands(Proposer currentProposer) {
+        isTokenCommandWaiting = false;
+        for (Gateway gateway : gateways.values()) {
+            executeCommands(gateway, currentProposer);
+        }
+        if (heldBytes > 0 && !isTokenCommandWaiting) {
+            heldBytes = 0;
+            for (Gateway gateway : gateways.values()) {
+                while (!gateway.heldChunks.isEmpty()) {
+                    offerChunk(gateway, currentProposer, gateway.heldChunks.removeFirst());
+                }
+            }
+        }
+    }
+
     void sendOutput(long nowNanos, boolean answersReads) {
         if (!unconfirmedChecks.isEmpty() && !mayLackRevocation.getAsBoolean()) {
             new LinkedHashMap<>(unconfirmedChecks).forEach(this::answerTokenCheck);
@@ -170,7 +201,6 @@ final class GatewayService {
             return;
         }
         for (Gateway gateway : gateways.values()) {
-            executeCommands(gateway, proposer);
             if (nowNanos >= gateway.nextHeartbeatNanos) {
                 gateway.nextHeartbeatNanos = nowNanos + GatewayProtocol.HEARTBEAT_INTERVAL_NANOS;
                 sendLeaderState(gateway);
@@ -214,22 +244,33 @@ final class GatewayService {
             placement.encode(gateway.placements);
         } else if (dropsRefusedLedgers && submitted.ledgers().intersects(refusedLedgers)) {
             gateway.isBlocked = true;
+        } else if (isAdmitting && isTokenCommandWaiting) {
+            gateway.heldChunks.add(submitted);
+            heldBytes += submitted.chunk().length();
         } else if (isAdmitting) {
-            long[] revokedIds = currentProposer.offerChunk(submitted);
-            if (revokedIds.length > 0) {
-                var reply = new ByteWriter()
-                        .writeByte(GatewayProtocol.CHUNK_REFUSED)
-                        .writeVarint(submitted.chunk().sequenceNumber());
-                SubmittedChunk.encodeTokenIds(revokedIds, reply)
-                        .writeVarint(currentProposer.getEvictionLimitPosition());
-                gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex(), raft.requestRound()));
-            }
+            offerChunk(gateway, currentProposer, submitted);
+        }
+    }
+
+    private void offerChunk(Gateway gateway, Proposer currentProposer, SubmittedChunk submitted) {
+        long[] revokedIds = currentProposer.offerChunk(submitted);
+        if (revokedIds.length > 0) {
+            var reply = new ByteWriter()
+                    .writeByte(GatewayProtocol.CHUNK_REFUSED)
+                    .writeVarint(submitted.chunk().sequenceNumber());
+            SubmittedChunk.encodeTokenIds(revokedIds, reply).writeVarint(currentProposer.getEvictionLimitPosition());
+            gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex(), raft.requestRound()));
         }
     }
 
     private void executeCommands(Gateway gateway, Proposer currentProposer) {
-        while (!gateway.commands.isEmpty() && !rollbackCheck.mayLogBeLost() && currentProposer.canAppendCommand()) {
-            HeldCommand held = gateway.commands.removeFirst();
+        while (!gateway.commands.isEmpty() && !rollbackCheck.mayLogBeLost()) {
+            HeldCommand held = gateway.commands.getFirst();
+            if (!currentProposer.canAppendCommand(held.command, held.clockRound)) {
+                isTokenCommandWaiting |= held.command.entryType() == SequencerState.TOKEN_ENTRY;
+                return;
+            }
+            gateway.commands.removeFirst();
             onCommand(gateway, currentProposer, held.requestId, held.command);
         }
     }

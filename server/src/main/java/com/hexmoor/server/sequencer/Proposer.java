@@ -15,6 +15,7 @@ import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.raft.ClockRounds;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.raft.Segment;
@@ -41,8 +42,12 @@ final class Proposer {
     private static final long MAX_CUTOFF_WAIT_MILLIS = 1000;
     private static final long[] NO_TOKENS = {};
 
+    /** clockRound is the first that starts after the chunk's arrival. */
+    private record PendingChunk(SubmittedChunk submitted, long clockRound) {}
+
     private final NodeRuntime runtime;
     private final Raft raft;
+    private final ClockRounds clockRounds;
     private final SegmentLog log;
     private final long term;
     private final boolean hasStartedBranch;
@@ -53,18 +58,23 @@ final class Proposer {
     /** The state at the last index, including uncommitted entries. */
     private final SequencerState state;
 
-    private final ArrayDeque<SubmittedChunk> pendingChunks = new ArrayDeque<>();
+    private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
     private final Map<Long, Long> lastPendingNumbers = new HashMap<>();
     private long pendingBytes;
-    private long lastBatchNanos;
+    private long bytesSinceClockRound;
+    private long lastClockRoundNanos;
     private long timeEntryPosition = -1;
-    private boolean isLedgerCreationDeferred;
+
+    /** The clock round for which the creation of ledgers waits, or 0. */
+    private long ledgerCreationRound;
+
     private boolean isAdminTokenApplied;
 
     /** Appends the entries that open the term. They add a branch if isRestart, or if an earlier build has left no {@link LogLineage}. */
     Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState, boolean isRestart) {
         this.runtime = runtime;
         this.raft = raft;
+        clockRounds = raft.getClockRounds();
         this.log = log;
         term = raft.getTerm();
         maxBatchBytes = runtime.getCluster().settings().getInt("batch_max_bytes", 1 << 20);
@@ -90,7 +100,7 @@ final class Proposer {
         if (isNewLog || state.getTokens().getVersion() == 0) {
             applyAdminTokenHash();
         }
-        createMissingLedgers();
+        createMissingLedgers(false);
     }
 
     /**
@@ -143,12 +153,14 @@ final class Proposer {
 
     /** Returns whether a batch could be appended now, after the creation of every ledger. */
     boolean canAppendBatch() {
-        return !isLedgerCreationDeferred && !raft.isTimeDisputed();
+        return ledgerCreationRound == 0 && !raft.isTimeDisputed();
     }
 
-    /** Returns false while a command would append the pending chunks with a stale or disputed time. */
-    boolean canAppendCommand() {
-        return pendingChunks.isEmpty() || isTimeKnown();
+    /** Returns false until clockRound has given command a time, and likewise the chunks that must precede it. */
+    boolean canAppendCommand(AdminCommand command, long clockRound) {
+        return command.entryType() == SequencerState.TOKEN_ENTRY
+                ? pendingChunks.isEmpty() || isTimeKnown(pendingChunks.getLast().clockRound)
+                : raft.isTimeDisputed() || isTimeKnown(clockRound);
     }
 
     long getPendingBytes() {
@@ -175,7 +187,8 @@ final class Proposer {
                 }
             }
             lastPendingNumbers.put(chunk.session(), chunk.sequenceNumber());
-            pendingChunks.add(submitted);
+            pendingChunks.add(new PendingChunk(submitted, clockRounds.getStartedRound() + 1));
+            bytesSinceClockRound += chunk.length();
             pendingBytes += chunk.length();
         }
         return NO_TOKENS;
@@ -215,9 +228,7 @@ final class Proposer {
 
     /** Retires the source of move, unless a change of the layout is still uncommitted. */
     void finishMove(Layout.Move move) {
-        if (getLayout().version() == runtime.getCluster().layout().version()
-                && !runtime.isLayoutDisputed()
-                && canAppendCommand()) {
+        if (getLayout().version() == runtime.getCluster().layout().version() && !runtime.isLayoutDisputed()) {
             appendCommand(
                     SequencerState.LAYOUT_ENTRY,
                     LayoutChanges.finishMove(getLayout(), move).toBytes());
@@ -225,7 +236,7 @@ final class Proposer {
     }
 
     /**
-     * Appends the batches that are due, and returns when the next one is. An idle leader does not wait. The interval
+     * Appends the chunks whose time is confirmed, and returns when the next clock round is due. An idle leader does not wait. The interval
      * grows with the uncommitted entries, so slower disks or links get fewer and larger batches.
      */
     long appendBatches(long nowNanos) {
@@ -236,27 +247,27 @@ final class Proposer {
             pendingBytes = 0;
             return Long.MAX_VALUE;
         }
-        if (raft.isTimeStale()) {
-            return Long.MAX_VALUE;
+        if (ledgerCreationRound != 0 && isTimeKnown(ledgerCreationRound)) {
+            createMissingLedgers(true);
         }
-        if (isLedgerCreationDeferred) {
-            createMissingLedgers();
-        }
-        while (!pendingChunks.isEmpty()) {
+        appendConfirmedChunks();
+        if (pendingChunks.isEmpty()) {
+            lastPendingNumbers.clear();
+        } else if (pendingChunks.getLast().clockRound > clockRounds.getStartedRound()) {
             long uncommittedCount = log.getLastIndex() - raft.getCommitIndex();
-            long dueNanos = lastBatchNanos + batchIntervalNanos * Math.clamp(uncommittedCount / 2, 1, 10);
-            if (nowNanos < dueNanos && pendingBytes < maxBatchBytes) {
+            long dueNanos = lastClockRoundNanos + batchIntervalNanos * Math.clamp(uncommittedCount / 2, 1, 10);
+            if (nowNanos < dueNanos && bytesSinceClockRound < maxBatchBytes) {
                 return dueNanos;
             }
-            appendPendingBatch();
-            lastBatchNanos = nowNanos;
+            clockRounds.startRound();
+            lastClockRoundNanos = nowNanos;
+            bytesSinceClockRound = 0;
         }
-        lastPendingNumbers.clear();
         return Long.MAX_VALUE;
     }
 
-    private boolean isTimeKnown() {
-        return !raft.isTimeDisputed() && !raft.isTimeStale();
+    private boolean isTimeKnown(long clockRound) {
+        return !raft.isTimeDisputed() && clockRounds.getConfirmedRound() >= clockRound;
     }
 
     /** The log has no layout before the first change, and may lack the latest after all sequencers lost data. */
@@ -284,11 +295,11 @@ final class Proposer {
 
     /** Refuses with OVERLOADED if a later attempt will succeed. */
     private Reply.@Nullable Failure advanceTimePast(long cutoffMillis) {
-        long clockMillis = raft.getEpochMillis();
+        long clockMillis = clockRounds.getConfirmedEpochMillis();
         if (state.getTimeMillis() > cutoffMillis) {
             return null;
         }
-        if (!isTimeKnown()) {
+        if (raft.isTimeDisputed()) {
             return new Reply.Failure(ErrorCode.OVERLOADED, "the leader waits for other nodes' clocks");
         }
         if (cutoffMillis > clockMillis + MAX_CUTOFF_WAIT_MILLIS) {
@@ -312,14 +323,12 @@ final class Proposer {
 
     private void appendCommand(int entryType, byte[] payload) {
         // The pending chunks were checked against the tokens before this command.
-        while (!pendingChunks.isEmpty()) {
-            appendPendingBatch();
-        }
+        appendConfirmedChunks();
         appendEntry(
                 entryType,
                 state.getPosition(),
                 LogEntry.createBuffer(payload.length).writeBytes(payload, 0, payload.length));
-        createMissingLedgers();
+        createMissingLedgers(canAppendBatch());
     }
 
     private LogLineage createLineage(boolean isNewLog) {
@@ -350,18 +359,24 @@ final class Proposer {
                 state.encodeNoOp(LogEntry.createBuffer(256), logId, restartTerm, lineage, settings, hashes));
     }
 
-    private void appendPendingBatch() {
-        var chunks = new ArrayList<SubmittedChunk>();
-        for (long limit = pendingBytes - maxBatchBytes; !pendingChunks.isEmpty() && pendingBytes > limit; ) {
-            chunks.add(pendingChunks.removeFirst());
-            pendingBytes -= chunks.getLast().chunk().length();
+    private void appendConfirmedChunks() {
+        while (hasConfirmedChunk()) {
+            var chunks = new ArrayList<SubmittedChunk>();
+            for (long limit = pendingBytes - maxBatchBytes; hasConfirmedChunk() && pendingBytes > limit; ) {
+                chunks.add(pendingChunks.removeFirst().submitted);
+                pendingBytes -= chunks.getLast().chunk().length();
+            }
+            appendBatch(chunks);
         }
-        appendBatch(chunks);
+    }
+
+    private boolean hasConfirmedChunk() {
+        return !pendingChunks.isEmpty() && isTimeKnown(pendingChunks.getFirst().clockRound);
     }
 
     private void appendBatch(List<SubmittedChunk> chunks) {
         LogCursor start = state.getCursor();
-        long timeMillis = Math.max(state.getTimeMillis(), raft.getEpochMillis());
+        long timeMillis = Math.max(state.getTimeMillis(), clockRounds.getConfirmedEpochMillis());
         long epoch = start.checksum() == 0 ? runtime.getRandom().nextLong() : 0;
         LogCursor end = BatchEntry.computeEnd(start, epoch, timeMillis, chunks);
         ByteWriter buffer = BatchEntry.encode(start, end, timeMillis, chunks);
@@ -408,7 +423,7 @@ final class Proposer {
                 raft.append(LogEntry.SEGMENT_END, state.getPosition(), LogEntry.createBuffer(0)), (_, _) -> {});
     }
 
-    private void createMissingLedgers() {
+    private void createMissingLedgers(boolean isTimeConfirmed) {
         List<String> codes = getLayout().ledgers();
         var records = new ByteWriter();
         var ledgers = new BitSet();
@@ -426,8 +441,8 @@ final class Proposer {
                 ledgers.set(ledger);
             }
         }
-        isLedgerCreationDeferred = !ledgers.isEmpty() && !isTimeKnown();
-        if (!ledgers.isEmpty() && !isLedgerCreationDeferred) {
+        ledgerCreationRound = ledgers.isEmpty() || isTimeConfirmed ? 0 : clockRounds.startRound();
+        if (!ledgers.isEmpty() && isTimeConfirmed) {
             long number = state.getSessions().getLastSequenceNumber(0) + 1;
             var chunk = new Batch.Chunk(0, number, ledgers.cardinality(), records.getArray(), 0, records.getLength());
             appendBatch(List.of(new SubmittedChunk(number, ledgers, new BitSet(), NO_TOKENS, chunk)));

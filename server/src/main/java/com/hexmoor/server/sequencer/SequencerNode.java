@@ -185,7 +185,7 @@ public final class SequencerNode implements Node {
                 Math.min(deadlineNanos, raft.sendOutput(nowNanos, proposer != null && proposer.getPendingBytes() > 0));
         deadlineNanos = Math.min(deadlineNanos, batchFeed.sendOutput(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, assembler.doWork(nowNanos));
-        gateways.sendOutput(nowNanos, !mayLogBeLost() && !isNewLogUnconfirmed());
+        gateways.sendOutput(nowNanos, hasCreatedLedgers() && !mayLogBeLost() && !isNewLogUnconfirmed());
         slices.startScans();
         answerLogEndRequests();
         // The successor may need this node's vote, so it stays until that election has ended.
@@ -223,6 +223,7 @@ public final class SequencerNode implements Node {
             problems.add("Admits nothing until it has committed in its term and replicas in two zones have reported.");
         }
         boolean isReady = retention.hasRecovered()
+                && hasCreatedLedgers()
                 && !raft.hasDamagedSegment()
                 && raft.isCurrent()
                 && (!raft.isLeader() || (raft.hasHealthyQuorum() && isLogVerified()));
@@ -271,6 +272,10 @@ public final class SequencerNode implements Node {
     /** One ledger node on an empty disk agrees with a log that has only the ledgers' creations, so that needs two zones. */
     private boolean isNewLogUnconfirmed() {
         return log.getLastPosition() <= runtime.getCluster().ledgers().size() && !retention.hasReportsFromTwoZones();
+    }
+
+    private boolean hasCreatedLedgers() {
+        return committedState.getPosition() > 0;
     }
 
     private boolean mayLogBeLost() {
@@ -353,6 +358,7 @@ public final class SequencerNode implements Node {
     }
 
     private long appendBatches(Proposer currentProposer, long nowNanos) {
+        gateways.executeHeldCommands(currentProposer);
         boolean hasSpace = log.getDiskSpace() == DiskSpace.SUFFICIENT;
         boolean isDiskBehind = log.getUnwrittenBytes() > maxUnwrittenBytes;
         // Followers that have committed what this disk has not written, or that have space, would lead better.
@@ -362,7 +368,7 @@ public final class SequencerNode implements Node {
             raft.transferLeadership();
         }
         // Each gateway bounds its own chunks in flight, but their sum could exceed the heap.
-        boolean hasMemory = currentProposer.getPendingBytes() < maxUnwrittenBytes;
+        boolean hasMemory = currentProposer.getPendingBytes() + gateways.getHeldBytes() < maxUnwrittenBytes;
         gateways.setRefusedLedgers(retention.getRefusedLedgers(), retention.isIndexReserveExhausted());
         gateways.setAdmitting(hasSpace
                 && hasMemory

@@ -313,13 +313,11 @@ class SequencerClockTest {
     }
 
     @Test
-    @ExpectedFailure("to be between")
     void ignoresShortJumpOfTheLeadersClockSource() {
         checkBatchTimeAfterClockSourceJump(20);
     }
 
     @Test
-    @ExpectedFailure("to be between")
     void ignoresShortJumpJustBeforeAGatewayConnects() {
         SimulatedMachine machine =
                 findMachines(node -> node.role() == Role.GATEWAY).getFirst();
@@ -342,7 +340,6 @@ class SequencerClockTest {
     }
 
     @Test
-    @ExpectedFailure("to be between")
     void cutoffAfterAShortJumpDoesNotAdvanceTheTime() {
         group.scheduler.runFor(SECOND);
         advanceLeaderClockSource(20);
@@ -353,6 +350,45 @@ class SequencerClockTest {
         group.waitUntil("the log has passed the cut-off", isPassed::get);
 
         checkBatchTime();
+    }
+
+    /** The jump comes before, during or after the batch's round trip. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresShortJumpAtAnyPointOfABatch(boolean isZoneDead) {
+        group.scheduler.runFor(SECOND);
+        findMachines(node -> isZoneDead && node.zone() == secondFollower && node.role() != Role.GATEWAY)
+                .forEach(SimulatedMachine::crash);
+        var random = new Random(1);
+        for (int repeat = 0; repeat < 200; repeat++) {
+            group.scheduler.runFor(SECOND + random.nextLong(SECOND));
+            group.scheduler.schedule(
+                    random.nextLong(2 * SECOND / 1000), () -> advanceLeaderClockSource(random.nextLong(1, 50)));
+            for (int batch = 0; batch < 4; batch++) {
+                checkBatchTime(0, ROUNDING_ERROR_MILLIS);
+            }
+        }
+    }
+
+    /** Some chunk always waits for its round trip here. */
+    @Test
+    void tokenCommandCommitsDuringAStreamOfChunks() {
+        group.cluster.getNetwork().setRouteDelayNanos(leader, firstFollower, SECOND / 250);
+        group.cluster.getNetwork().setRouteDelayNanos(leader, secondFollower, SECOND / 250);
+        var creation = new TokenCommand.Create("hash", "reader", TokenRole.READ, Scope.UNRESTRICTED);
+        for (int step = 0; step < 200; step++) {
+            group.runOnGateway(step % 2, gateway -> gateway.appendTransfers(USD, 1));
+            if (step == 40) {
+                group.runOnGateway(
+                        0, gateway -> gateway.client.changeTokens(TestGateway.ADMIN_TOKEN_ID, creation, _ -> {}));
+            }
+            group.scheduler.runFor(SECOND / 4000);
+        }
+
+        assertThat(group.gateways.getFirst().client.getTokenTable().findValidToken("hash"))
+                .isNotNull();
+        group.scheduler.runFor(SECOND / 20);
+        assertThat(group.gateways).allMatch(TestGateway::hasPlacedAll);
     }
 
     /** Short pauses, as on a loaded machine, must neither hold up a batch nor put its time before the chunk's send. */
@@ -399,7 +435,6 @@ class SequencerClockTest {
     }
 
     @Test
-    @ExpectedFailure("to be between")
     void ignoresFastSlewOfTheLeadersClock() {
         group.getMachine(leader).getRunningProcess().startClockDrift(MAX_SLEW_PARTS_PER_MILLION);
         group.scheduler.runFor(SECOND);
@@ -408,7 +443,6 @@ class SequencerClockTest {
     }
 
     @Test
-    @ExpectedFailure("to be between")
     void ignoresTheStartOfASlewOfTheLeadersClock() {
         group.scheduler.runFor(SECOND + SECOND / 8);
         group.getMachine(leader).getRunningProcess().startClockDrift(-MAX_SLEW_PARTS_PER_MILLION);
@@ -424,7 +458,6 @@ class SequencerClockTest {
 
     /** No message shows the pause before the chunk is appended. */
     @Test
-    @ExpectedFailure("to be between")
     void ignoresSuspensionOfTheLeaderThatNoPeerReports() {
         checkBatchTimeAfterSuspension(() -> {
             group.getMachine(firstFollower).pause();

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -21,9 +24,14 @@ class StatementPermitsTest {
         var request = new Request.ReadStatement(
                 Request.LATEST, 0, AccountUniverse.FUNDED_ACCOUNTS.getFirst(), 0, Long.MAX_VALUE, "", 10_000);
         var replies = new ArrayList<Reply>();
+        // Every request must arrive before the first has returned its permits.
+        List<SimulatedMachine> gateways = cluster.context.findMachines(node -> node.role() == Role.GATEWAY);
+        gateways.forEach(SimulatedMachine::pause);
         for (int index = 0; index < REQUEST_COUNT; index++) {
             cluster.started.workload.getAdmin().sendRequest(request, replies::add);
         }
+        cluster.context.getScheduler().runFor(20_000_000);
+        gateways.forEach(SimulatedMachine::resume);
         cluster.waitUntil("every request has ended", () -> replies.size() == REQUEST_COUNT);
 
         long answeredCount =
