@@ -102,6 +102,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 
 | Entry | Subject |
 |---|---|
+| [abandoned-store-without-a-later-state](abandoned-store-without-a-later-state.md) | An abandoned store passed if none of its states conflicted |
 | [absent-copy-account-heap](absent-copy-account-heap.md) | Accounts that were opened while the standby was down exhausted its heap |
 | [account-limit-stopped-upgrades](account-limit-stopped-upgrades.md) | A node's account limit stopped a cluster that version 1.0.0 serves |
 | [account-page-heap](account-page-heap.md) | One account page exhausted the heap of every replica |

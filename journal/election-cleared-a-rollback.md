@@ -23,6 +23,6 @@ each write. A state without a branch cannot count as abandoned, because an earli
 
 **Cost: availability.** A ledger node with an archive asks each sequencer for the lineage once a second. After a restart of the sequencers its uploads wait for their first state.
 
-**Still open.** A store without a known branch passes: an earlier build wrote its states, it has lost them all, none is past the fork, or it is over 256 branches old. `LogBranchTest.abandonedStoreWithoutAnyStateIsRefused` is expected to fail.
+**Limit.** The states do not show a store if an earlier build wrote them, it has lost them all, none is past the fork, or it is over 256 branches old. Its [records](abandoned-store-without-a-later-state.md) show most of those.
 
 **Tests.** `LogBranchTest.electionsDoNotClearARollbackThatWasTrustedDuringAnOutage` and `damagedStatesDoNotHideTheAbandonedBranch`. Its tests that keep the backup, and `LogLineageTest`, guard against false verdicts.

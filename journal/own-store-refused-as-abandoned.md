@@ -11,9 +11,8 @@ or if the sequencers restart while an operator copies the store. After that verd
 
 **Wrong guess.** That only an earlier build's node could upload too early, and that another `archive_url` would always recover.
 
-**Not built.** A limit on the replicas' uploads would not cover the operator's copy. A comparison of the objects' content with the log could give proof, and was not tried.
+**Not built.** A limit on the replicas' uploads would not cover the operator's copy.
 
-**Cost: one case is open again.** An abandoned store passes if only ledgers' objects, and no state, are past the fork, once the log has passed their position. The backup then mixes both logs.
-`LogBranchTest.abandonedStoreWithoutALaterStateIsRefused` and `electionsDoNotClearARollbackWithoutALaterState` are expected to fail. A single replica left on such a store still writes nothing, but its fence allows reads.
+**Cost: one case was open again.** An abandoned store passed if only ledgers' objects, and no state, were past the fork. A [check of their records](abandoned-store-without-a-later-state.md) now refuses it.
 
 **Tests.** `LogBranchTest.restartDuringTheOperatorsCopyKeepsTheNewStore` and `ledgerObjectsBeforeTheFirstStateOfTheirBranchKeepTheBackup` fail without the fix. The four reported triggers pass on real processes.

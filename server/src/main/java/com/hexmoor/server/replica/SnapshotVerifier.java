@@ -8,6 +8,7 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.CheckpointReader;
 import com.hexmoor.server.storage.FileOwner;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.storage.history.HistoryVerifier;
 import com.hexmoor.server.storage.ids.IdIndex;
 import java.util.List;
@@ -50,6 +51,17 @@ public final class SnapshotVerifier {
     public static byte[] readIdManifest(
             String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
         return readMetadata(location, owner, manifest, openFile).idManifest();
+    }
+
+    /** See {@link HistoryVerifier#readTip}. The parameters are those of {@link #verifySnapshot}. */
+    public static HistoryTip readHistoryTip(
+            String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
+        return new HistoryVerifier(
+                        location,
+                        owner,
+                        createOpener(manifest, ReplicaPart.HISTORY, openFile),
+                        manifest.checkpointPosition())
+                .readTip();
     }
 
     /** Visits each account in the snapshot's checkpoint at least once. The other parameters are those of {@link #verifySnapshot}. */

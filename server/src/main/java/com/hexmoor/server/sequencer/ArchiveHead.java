@@ -58,6 +58,7 @@ public final class ArchiveHead {
     /**
      * Compares the states with lineage. A ledger's object after the end of the states' branch proves nothing: a ledger node
      * that has not learned the lineage, or an operator's copy, can store one of this log before the next branch's first state.
+     * {@link AbandonedRecordScan} checks the content of such objects.
      */
     public BranchStatus compareLineage(LogLineage lineage) {
         if (streamStates().anyMatch(state -> lineage.isConflicting(state.position(), state.tag()))) {
@@ -68,10 +69,16 @@ public final class ArchiveHead {
         return isAncestor ? BranchStatus.ANCESTOR : BranchStatus.CURRENT;
     }
 
+    /** Returns the branches of lineage that have started since the newest state. */
+    List<LogLineage.Branch> listUnarchivedBranches(LogLineage lineage) {
+        return lineage.listBranchesAfter(streamStates().map(StateVersion::tag).toList());
+    }
+
     /** Returns the position after which archive has an abandoned log, 0 if that is unknown, or Long.MAX_VALUE if it has none. */
     public long findForkPosition(Archive archive, LogLineage lineage) {
         if (compareLineage(lineage) != BranchStatus.ABANDONED) {
-            return Long.MAX_VALUE;
+            AbandonedRecordScan.Conflict conflict = new AbandonedRecordScan().findConflict(archive, this, lineage);
+            return conflict == null ? Long.MAX_VALUE : conflict.forkPosition();
         }
         return readNewestStates(archive).stream()
                 .mapToLong(state -> lineage.findForkPosition(state.lineage()))

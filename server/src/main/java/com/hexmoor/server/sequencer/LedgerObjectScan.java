@@ -24,10 +24,10 @@ final class LedgerObjectScan {
     long findLastPosition(Archive store, long knownPosition) {
         Archive archive = store.excludeRestoreSource();
         position = Math.max(position, knownPosition);
-        for (String name : archive.list("ledgers/", "", Integer.MAX_VALUE)) {
-            if (name.endsWith("/") && !scannedLedgers.contains(name)) {
-                scanLedger(archive, name.substring(0, name.length() - 1));
-                scannedLedgers.add(name);
+        for (String ledgerCode : ArchivedHistory.listLedgerCodes(archive)) {
+            if (!scannedLedgers.contains(ledgerCode)) {
+                scanLedger(archive, ledgerCode);
+                scannedLedgers.add(ledgerCode);
             }
         }
         return position;

@@ -18,9 +18,31 @@ public record LogLineage(List<Branch> branches) {
 
     private static final long UNKNOWN_ID = 0;
     private static final long ROOT_ID = 1;
+    private static final long UNKNOWN_TIME = 0;
 
-    /** Has the positions after startPosition, through the startPosition of the next branch. */
-    public record Branch(long id, long startPosition) {}
+    /**
+     * Has the positions after startPosition, through the startPosition of the next branch.
+     *
+     * @param firstTimeMillis the time of its first batch, or UNKNOWN_TIME before that batch or from an earlier build
+     */
+    public record Branch(long id, long startPosition, long firstTimeMillis) {
+        Branch(long id, long startPosition) {
+            this(id, startPosition, UNKNOWN_TIME);
+        }
+
+        boolean hasFirstTime() {
+            return firstTimeMillis != UNKNOWN_TIME;
+        }
+
+        /** Returns whether a log with this branch cannot have a record at position with timeMillis. */
+        boolean excludesRecord(long position, long timeMillis) {
+            return position > startPosition && timeMillis < firstTimeMillis;
+        }
+
+        private Branch withFirstTime(long timeMillis) {
+            return new Branch(id, startPosition, timeMillis);
+        }
+    }
 
     /** The ids of the branch that has a state's position, and of its writer's last branch, which may have no position yet. */
     record Tag(long positionBranchId, long writerBranchId) {
@@ -34,15 +56,30 @@ public record LogLineage(List<Branch> branches) {
 
     /** Returns EMPTY at the end of in, where the data of an earlier build stops. */
     static LogLineage decode(ByteReader in) {
-        return new LogLineage(Stream.generate(() -> new Branch(in.readLong(), in.readVarint()))
+        List<Branch> branches = Stream.generate(() -> new Branch(in.readLong(), in.readVarint()))
                 .limit(in.hasRemaining() ? in.readCount() : 0)
+                .toList();
+        return new LogLineage(branches.stream()
+                .map(branch -> in.hasRemaining() ? branch.withFirstTime(in.readVarint()) : branch)
                 .toList());
     }
 
+    /** The times follow all branches, because an earlier build neither writes nor reads them. */
     ByteWriter encode(ByteWriter out) {
         out.writeVarint(branches.size());
         branches.forEach(branch -> out.writeLong(branch.id).writeVarint(branch.startPosition));
+        branches.forEach(branch -> out.writeVarint(branch.firstTimeMillis));
         return out;
+    }
+
+    /** Returns this lineage after the batch that follows startPosition, which changes it only if that is a branch's first. */
+    LogLineage addBatch(long startPosition, long timeMillis) {
+        if (branches.isEmpty() || branches.getLast().startPosition != startPosition) {
+            return this;
+        }
+        return new LogLineage(branches.stream()
+                .map(branch -> branch.startPosition == startPosition ? branch.withFirstTime(timeMillis) : branch)
+                .toList());
     }
 
     /** Returns this lineage with a new branch after startPosition, which replaces a last branch without positions. */
@@ -70,6 +107,15 @@ public record LogLineage(List<Branch> branches) {
                 .anyMatch(branch -> branch.startPosition >= position && branch.id != tag.writerBranchId);
     }
 
+    /** Returns the branches after the last one that any of tags names. */
+    List<Branch> listBranchesAfter(List<Tag> tags) {
+        return branches.reversed().stream()
+                .takeWhile(branch -> tags.stream()
+                        .noneMatch(tag -> tag.writerBranchId == branch.id || tag.positionBranchId == branch.id))
+                .toList()
+                .reversed();
+    }
+
     /** Returns the position after which the first of the two logs left their last common branch, or Long.MAX_VALUE. */
     long findForkPosition(LogLineage other) {
         return Math.min(findStartAfterCommonBranches(other), other.findStartAfterCommonBranches(this));
@@ -77,7 +123,8 @@ public record LogLineage(List<Branch> branches) {
 
     private long findStartAfterCommonBranches(LogLineage other) {
         return branches.reversed().stream()
-                .takeWhile(branch -> !other.branches.contains(branch))
+                .takeWhile(branch -> other.branches.stream()
+                        .noneMatch(common -> common.id == branch.id && common.startPosition == branch.startPosition))
                 .mapToLong(Branch::startPosition)
                 .reduce(Long.MAX_VALUE, Math::min);
     }

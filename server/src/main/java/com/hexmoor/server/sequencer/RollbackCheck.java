@@ -80,6 +80,7 @@ final class RollbackCheck {
     // The scan for the answer at scanRestartTerm. Only the background thread uses them.
     private LedgerObjectScan scan = new LedgerObjectScan();
     private long scanRestartTerm;
+    private long scannedPosition = Long.MAX_VALUE;
 
     RollbackCheck(NodeRuntime runtime, SegmentLog log) {
         this.runtime = runtime;
@@ -239,13 +240,22 @@ final class RollbackCheck {
         }
         if (storeState == StoreState.PERMANENT && answeredRestartTerm != readRestartTerm && !hasPassed) {
             archivedPosition = scanLedgerObjects(store, readRestartTerm, archivedPosition);
+            scannedPosition = archivedPosition;
         }
         if (storeState == StoreState.PERMANENT && store.getStoreState() == StoreState.PERMANENT) {
             answeredRestartTerm = readRestartTerm;
         } else {
             scan = new LedgerObjectScan();
+            scannedPosition = Long.MAX_VALUE;
         }
         return head;
+    }
+
+    /** Returns how far the archive's objects reach if {@link #readHead} has scanned them since the last call, or else Long.MAX_VALUE. */
+    long pollScannedPosition() {
+        long position = scannedPosition;
+        scannedPosition = Long.MAX_VALUE;
+        return position;
     }
 
     private long scanLedgerObjects(Archive store, long readRestartTerm, long knownPosition) {

@@ -262,6 +262,7 @@ final class SequencerState {
         }
         summary.addBatch(batch.end(), entry.ledgers());
         timeMillis = batch.timeMillis();
+        lineage = lineage.addBatch(batch.start().position(), timeMillis);
         BitSet ledgers = entry.ledgers();
         if (ledgers.length() > lastBatchTimes.length) {
             lastBatchTimes = Arrays.copyOf(lastBatchTimes, ledgers.length());

@@ -36,6 +36,10 @@ public final class StateArchiver {
 
     private static final int KEPT_VERSION_COUNT = 2;
 
+    private static final String ABANDONED_CAUSE =
+            "it holds another history of this cluster id, which a rollback of the disks has"
+                    + " abandoned, so nothing is uploaded; set another archive_url on every node";
+
     /** An immutable copy of what a background task uploads. */
     private record Upload(
             StateVersion version,
@@ -65,6 +69,7 @@ public final class StateArchiver {
     private final long restoredPosition;
     private final RollbackCheck rollbackCheck;
     private final StateLag lag = new StateLag();
+    private final AbandonedRecordScan recordScan = new AbandonedRecordScan();
 
     /** The objects are renewed this often, since they can be damaged or lost. A new position waits for a third of it. */
     private final long intervalNanos;
@@ -199,6 +204,7 @@ public final class StateArchiver {
         startTask(
                 store -> {
                     ArchiveHead head = rollbackCheck.readHead(store, ArchiveHead::readVersions);
+                    long scannedPosition = rollbackCheck.pollScannedPosition();
                     archivedPosition = head.listOwners().equals(List.of(version.logId())) ? head.getPosition() : 0;
                     if (expected != null && head.versions.stream().allMatch(stored -> stored.isBefore(expected))) {
                         head = rollbackCheck.readHead(store, ArchiveHead::read);
@@ -206,6 +212,7 @@ public final class StateArchiver {
                                 && head.getPosition() <= version.position()
                                 && !rollbackCheck.hasNewerArchivedCommands(version.logId(), upload.getCommandVersions())
                                 && head.compareLineage(upload.lineage) != ArchiveHead.BranchStatus.ABANDONED) {
+                            verifyRecords(store, head, upload, scannedPosition);
                             writeVersion(store, head, version, createState(store, head, upload));
                         }
                     }
@@ -224,6 +231,7 @@ public final class StateArchiver {
             store.createProvisionalStore();
         }
         ArchiveHead head = rollbackCheck.readHead(store, ArchiveHead::read);
+        long scannedPosition = rollbackCheck.pollScannedPosition();
         if (head.listOwners().stream().anyMatch(owner -> owner != version.logId())
                 || rollbackCheck.hasLaterLeaderUploaded()) {
             throw new CorruptDataException("it holds another history of this cluster id, so nothing is uploaded;"
@@ -235,10 +243,9 @@ public final class StateArchiver {
             return;
         }
         if (head.compareLineage(upload.lineage) == ArchiveHead.BranchStatus.ABANDONED) {
-            throw new CorruptDataException(
-                    "it holds another history of this cluster id, which a rollback of the disks has"
-                            + " abandoned, so nothing is uploaded; set another archive_url on every node");
+            throw new CorruptDataException(ABANDONED_CAUSE);
         }
+        verifyRecords(store, head, upload, scannedPosition);
         ArchivedState state = createState(store, head, upload);
         writeVersion(store, head, version, state);
         rollbackCheck.onLeaderUpload(version.position());
@@ -247,6 +254,23 @@ public final class StateArchiver {
         if (restoredPosition > 0) {
             restoreSource = RestoreSource.repair(store, restoreSource);
             isRestoreSourceLost = restoreSource == null;
+        }
+    }
+
+    /** Throws if a ledger's record in store is not of this log. A branch's first state lets the ledger nodes extend those records. */
+    private void verifyRecords(Archive store, ArchiveHead head, Upload upload, long scannedPosition) {
+        long position = upload.version.position();
+        // A branch without a batch excludes every later record. If the log has advanced meanwhile, the next attempt
+        // passes.
+        LogLineage lineage = upload.lineage.addBatch(position, Long.MAX_VALUE);
+        AbandonedRecordScan.Conflict conflict = recordScan.findConflict(store, head, lineage, scannedPosition);
+        if (conflict != null) {
+            String evidence = conflict.record().key() + " has a record at position "
+                    + conflict.record().position();
+            throw new CorruptDataException(
+                    conflict.forkPosition() == position
+                            ? evidence + ", but the log ends at " + position + ", so nothing is uploaded"
+                            : ABANDONED_CAUSE + " (" + evidence + " that this log lacks)");
         }
     }
 

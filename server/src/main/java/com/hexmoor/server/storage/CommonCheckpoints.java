@@ -9,12 +9,14 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.archive.ArchiveCache;
+import com.hexmoor.server.storage.history.ArchivedRecord;
 import com.hexmoor.server.storage.history.HistoryTip;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One ledger's accounts in the archive, exactly as they were after the positions at which every ledger takes such a
@@ -57,6 +59,24 @@ public final class CommonCheckpoints {
             }
         }
         return 0;
+    }
+
+    /** Returns the record that the last checkpoint names, or null unless that is intact, follows afterPosition and names one. */
+    public @Nullable ArchivedRecord findLastRecord(long afterPosition) {
+        long position = findAtOrBefore(Long.MAX_VALUE);
+        if (position <= afterPosition) {
+            return null;
+        }
+        String key = getKey(position, SUFFIX);
+        try {
+            ByteReader metadata = readObject(key, (_, _, _, _) -> {});
+            metadata.readSizedBytes();
+            HistoryTip tip = HistoryTip.decode(metadata);
+            return tip.hasTime() ? new ArchivedRecord(key, tip.position(), tip.timeMillis()) : null;
+        } catch (ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+            return null;
+        }
     }
 
     /** Like {@link #findAtOrBefore}, but skips each damaged checkpoint, and passes its key to onDamage. */

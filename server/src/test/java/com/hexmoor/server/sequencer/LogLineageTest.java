@@ -62,6 +62,35 @@ class LogLineageTest {
     }
 
     @Test
+    void branchExcludesOnlyLaterPositionsThatAreOlderThanItsFirstBatch() {
+        LogLineage started = root.addBranch(10, random);
+        LogLineage lineage = started.addBatch(10, 500).addBatch(15, 900);
+        LogLineage.Branch branch = lineage.branches().getLast();
+
+        assertThat(branch.excludesRecord(11, 499)).isTrue();
+        assertThat(branch.excludesRecord(11, 500)).isFalse();
+        assertThat(branch.excludesRecord(10, 499)).isFalse();
+        assertThat(started.addBatch(15, 900)).isEqualTo(started);
+        assertThat(lineage.findForkPosition(started)).isEqualTo(Long.MAX_VALUE);
+        assertThat(lineage.listBranchesAfter(List.of(root.createTag(10)))).containsExactly(branch);
+        assertThat(lineage.listBranchesAfter(List.of(started.createTag(10)))).isEmpty();
+    }
+
+    @Test
+    void firstTimesAreOptionalInTheEncoding() {
+        LogLineage lineage = root.addBatch(0, 500);
+        byte[] encoded = lineage.encode(new ByteWriter()).toByteArray();
+        byte[] withoutTimes =
+                new ByteWriter().writeVarint(1).writeLong(1).writeVarint(0).toByteArray();
+
+        assertThat(encoded).startsWith(withoutTimes);
+        assertThat(LogLineage.decode(new ByteReader(encoded)))
+                .isEqualTo(lineage)
+                .isNotEqualTo(root);
+        assertThat(LogLineage.decode(new ByteReader(withoutTimes))).isEqualTo(root);
+    }
+
+    @Test
     void reportFollowsTheRollbackResultAndIsOptional() {
         var expected = new LineageReport(7, root.addBranch(10, random));
         var absent = new LineageReport(0, LogLineage.EMPTY);

@@ -1,7 +1,9 @@
 package com.hexmoor.testing.simulation;
 
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
@@ -18,6 +20,8 @@ import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.storage.ChecksummedBlock;
+import com.hexmoor.server.storage.history.HistoryRecord;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +40,7 @@ class LogBranchTest {
     private static final String THIRD_URL = "file:/third";
     private static final String ALL_SEQUENCERS = "sequencer-0,sequencer-1,sequencer-2";
     private static final String PROMISE = "the abandoned store is unchanged";
+    private static final long HOUR_MILLIS = 3_600_000;
 
     /** When the disks were copied, and whether the abandoned log uploaded a state after that. */
     enum Rollback {
@@ -53,14 +58,8 @@ class LogBranchTest {
     private final SimulatedArchive secondStore = addStore(SECOND_URL);
     private long nextId = 1_000_000;
 
-    @Test
-    @ExpectedFailure(PROMISE)
-    void electionsDoNotClearARollbackWithoutALaterState() {
-        electionsDoNotClearARollbackThatWasTrustedDuringAnOutage(Rollback.RUNNING_COPY_WITHOUT_LATER_STATE);
-    }
-
     @ParameterizedTest
-    @EnumSource(names = {"STOPPED_COPY", "RUNNING_COPY"})
+    @EnumSource
     void electionsDoNotClearARollbackThatWasTrustedDuringAnOutage(Rollback rollback) {
         rollBackDisks(rollback);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
@@ -74,7 +73,6 @@ class LogBranchTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void abandonedStoreWithoutAnyStateIsRefused() {
         rollBackDisks(Rollback.STOPPED_COPY);
         firstStore.getObjects().keySet().removeIf(key -> key.startsWith(ArchivedState.KEY));
@@ -87,6 +85,13 @@ class LogBranchTest {
 
     @Test
     void abandonedStoreIsRefusedAfterARollingUpgrade() throws ReflectiveOperationException {
+        simulateRollingUpgrade();
+        getStates(firstStore).clear();
+
+        returnToTheAbandonedStoreKeepsTheTemporaryOne(Rollback.RUNNING_COPY);
+    }
+
+    private void simulateRollingUpgrade() throws ReflectiveOperationException {
         var nodes = new ArrayList<Node>();
         for (SimulatedMachine sequencer : sequencers) {
             sequencer.crash();
@@ -108,9 +113,141 @@ class LogBranchTest {
                         .toList(),
                 "archive_url",
                 FIRST_URL);
+    }
+
+    @Test
+    void abandonedStoreWithTheStatesOfAnEarlierBuildIsRefused() {
+        rollBackDisks(Rollback.RUNNING_COPY);
+        removeBranchesFromStates();
+        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
+
+        continueDuringOutage();
+
+        requireUnchanged(expectedObjects);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/tails/", "/history/", "/checkpoints/"})
+    void eachKindOfObjectShowsTheAbandonedLog(String directory) {
+        rollBackDisks(Rollback.RUNNING_COPY_WITHOUT_LATER_STATE);
+        firstStore.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/") && !key.contains(directory));
+        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
+
+        continueDuringOutage();
+        restartTogether(machines, "archive_url", FIRST_URL);
+        commitTransfers(100, 1);
+
+        requireUnchanged(expectedObjects);
+        assertThat(listMessages())
+                .anyMatch(message -> message.contains("another history") && message.contains(directory));
+    }
+
+    @Test
+    void returnBeforeTheFirstOperationIsRefused() {
+        rollBackDisks(Rollback.RUNNING_COPY_WITHOUT_LATER_STATE);
+        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
+        restartTogether(machines, "archive_url", SECOND_URL);
+        cluster.runFor(10);
+
+        // The outage makes each sequencer take the result of the rollback check from its peers.
+        firstStore.setFailureProbability(1);
+        restartInTurn(machines, "archive_url", FIRST_URL);
+        firstStore.setFailureProbability(0);
+        cluster.runFor(10);
+
+        requireUnchanged(expectedObjects);
+        assertThat(listMessages()).anyMatch(message -> message.contains("but the log ends at"));
+        commitTransfers(1000, 1);
+        requireUnchanged(expectedObjects);
+    }
+
+    @Test
+    void replicaWithoutACatalogReadsNothingFromAnAbandonedStoreWithoutStates() {
+        rollBackDisks(Rollback.RUNNING_COPY);
         getStates(firstStore).clear();
 
-        returnToTheAbandonedStoreKeepsTheTemporaryOne(Rollback.RUNNING_COPY);
+        // With equal lengths, the abandoned store has every segment that the read needs.
+        requireNoReadFromTheAbandonedStore(800);
+    }
+
+    @Test
+    @ExpectedFailure(PROMISE)
+    void abandonedRecordsThatAreNewerThanTheRollbackAreRefused() {
+        rollBackDisks(Rollback.RUNNING_COPY_WITHOUT_LATER_STATE);
+        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
+        shiftClocks(-HOUR_MILLIS);
+
+        continueDuringOutage();
+
+        requireUnchanged(expectedObjects);
+    }
+
+    @Test
+    @ExpectedFailure(PROMISE)
+    void storeThatWasAbandonedBeforeTheUpgradeIsRefused() throws ReflectiveOperationException {
+        rollBackDisks(Rollback.RUNNING_COPY);
+        removeBranchesFromStates();
+        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
+        firstStore.setFailureProbability(1);
+        restartTogether(machines, "trusted_sequencers", ALL_SEQUENCERS);
+        commitTransfers(1000, 1);
+        restartInTurn(sequencers, "trusted_sequencers", "");
+        simulateRollingUpgrade();
+
+        firstStore.setFailureProbability(0);
+        commitTransfers(100, 1);
+
+        requireUnchanged(expectedObjects);
+    }
+
+    @Test
+    void abandonedTailOfAnIdleLedgerIsReplaced() {
+        rollBackIdleLedger("ledgers/EUR/tails/");
+
+        restartInTurn(machines, "archive_url", FIRST_URL);
+
+        requireCompleteBackup(firstStore);
+    }
+
+    @Test
+    @ExpectedFailure("a restore has every transfer through its position")
+    void abandonedTailOfAnIdleLedgerIsNotRestoredBeforeItsReplacement() {
+        rollBackIdleLedger("ledgers/EUR/tails/");
+
+        restartInTurn(cluster.context.findMachines(node -> !node.ledgers().contains(1)), "archive_url", FIRST_URL);
+        cluster.runFor(10);
+
+        var request = new Request.ListAccounts(new ClusterBackup(firstStore).getPosition(), 1, 0, 100, "");
+        SimulationContext restored = restoreCluster(firstStore);
+        assertThat(sendRequest(restored, new Workload(restored), request))
+                .isInstanceOf(Reply.Accounts.class)
+                .as("a restore has every transfer through its position")
+                .isEqualTo(sendRequest(cluster.context, cluster.started.workload, request));
+    }
+
+    @Test
+    void abandonedSnapshotOfAnIdleLedgerIsNotRestored() {
+        rollBackIdleLedger("ledgers/EUR/");
+
+        restartInTurn(machines, "archive_url", FIRST_URL);
+
+        requireCompleteBackup(firstStore);
+    }
+
+    /** Continues on secondStore. In firstStore, only the objects with keyPrefix pass the fork, and they have no record after it. */
+    private void rollBackIdleLedger(String keyPrefix) {
+        commitTransfers(300, 1);
+        Runnable restoreDisks = copyDisks();
+        var objects = new HashMap<>(firstStore.getObjects());
+        commitTransfers(800, 2);
+        restoreDisks.run();
+        objects.keySet().removeIf(key -> key.startsWith(keyPrefix));
+        firstStore.getObjects().keySet().removeIf(key -> !key.startsWith(keyPrefix));
+        firstStore.getObjects().putAll(objects);
+        restartTogether(machines, "archive_url", SECOND_URL);
+        cluster.runFor(10);
+        cluster.commitTransfers("EUR", 10);
+        commitTransfers(1000, 1);
     }
 
     @Test
@@ -124,14 +261,8 @@ class LogBranchTest {
         requireUnchanged(expectedObjects);
     }
 
-    @Test
-    @ExpectedFailure(PROMISE)
-    void abandonedStoreWithoutALaterStateIsRefused() {
-        returnToTheAbandonedStoreKeepsTheTemporaryOne(Rollback.RUNNING_COPY_WITHOUT_LATER_STATE);
-    }
-
     @ParameterizedTest
-    @EnumSource(names = {"STOPPED_COPY", "RUNNING_COPY"})
+    @EnumSource
     void returnToTheAbandonedStoreKeepsTheTemporaryOne(Rollback rollback) {
         rollBackDisks(rollback);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
@@ -172,8 +303,13 @@ class LogBranchTest {
     @EnumSource
     void replicaWithoutACatalogReadsNothingFromTheAbandonedStore(Rollback rollback) {
         rollBackDisks(rollback);
+
+        requireNoReadFromTheAbandonedStore(1500);
+    }
+
+    private void requireNoReadFromTheAbandonedStore(int transferCount) {
         restartTogether(machines, "archive_url", SECOND_URL);
-        commitTransfers(1500, 1);
+        commitTransfers(transferCount, 1);
         SimulatedMachine replica = cluster.replicas.getFirst();
         Reply expected = readPastAccounts(replica);
         assertThat(expected).isInstanceOf(Reply.Accounts.class);
@@ -248,6 +384,79 @@ class LogBranchTest {
         restartTogether(machines, "archive_url", url);
 
         requireCompleteBackup(url.equals(FIRST_URL) ? firstStore : secondStore);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownRecordsKeepTheBackupWhateverTheClocks(boolean hasOldStates) {
+        Map<String, byte[]> oldStates = commitAcrossRestart();
+        for (long shiftMillis : List.of(-HOUR_MILLIS, 2 * HOUR_MILLIS, -HOUR_MILLIS)) {
+            machines.forEach(SimulatedMachine::crash);
+            shiftClocks(shiftMillis);
+            restartTogether(machines, "archive_url", FIRST_URL);
+            cluster.runFor(5);
+            // Another leader than the one that has started the branch appends its first batch.
+            restartInTurn(sequencers, "archive_url", FIRST_URL);
+            commitTransfers(200, 1);
+
+            replaceStates(firstStore, hasOldStates ? oldStates : Map.of());
+            cluster.runFor(5);
+
+            assertThat(listMessages()).isEmpty();
+        }
+        requireCompleteBackup(firstStore);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alteredTimeInATailKeepsTheBackup(boolean hasValidChecksum) {
+        Map<String, byte[]> oldStates = commitAcrossRestart();
+        String key = firstStore.getObjects().lowerKey("ledgers/USD/tails0");
+        byte[] original = firstStore.readAll(key);
+        byte[] altered = encodeWithEarlierLastRecord(original);
+        if (!hasValidChecksum) {
+            System.arraycopy(original, 0, altered, 0, ChecksummedBlock.HEADER_BYTES);
+        }
+        cluster.replicas.forEach(SimulatedMachine::crash);
+        firstStore.getObjects().put(key, altered);
+
+        replaceStates(firstStore, oldStates);
+        cluster.runFor(5);
+
+        assertThat(ArchivedState.read(firstStore).position()).isGreaterThan(1100);
+        restartTogether(cluster.replicas, "archive_url", FIRST_URL);
+        commitTransfers(300, 1);
+        requireCompleteBackup(firstStore);
+    }
+
+    @Test
+    void ownStoreWithTheStatesOfAnEarlierBuildKeepsTheBackup() throws ReflectiveOperationException {
+        commitTransfers(300, 1);
+        simulateRollingUpgrade();
+        commitTransfers(300, 1);
+
+        removeBranchesFromStates();
+        cluster.restartWithEmptyDisk(cluster.replicas.getFirst());
+
+        requireCompleteBackup(firstStore);
+    }
+
+    @Test
+    void restoredClusterWithoutStatesKeepsItsBackup() {
+        commitAcrossRestart();
+        long restoredPosition = cluster.started.getDecidedPosition();
+        SimulationContext restored = restoreCluster(firstStore);
+        SimulatedArchive store = restored.getCluster().getArchive();
+        var workload = new Workload(restored);
+        // The source of the restore gets records after restoredPosition, which precede the restored log's first batch.
+        commitTransfers(300, 2);
+
+        for (int round = 0; round < 2; round++) {
+            store.getObjects().keySet().removeIf(key -> key.startsWith(ArchivedState.KEY));
+            RestoredBackupTest.commitOperations(restored, workload, createTransfers(200, 1));
+        }
+
+        assertThat(new ClusterBackup(store).getPosition()).isEqualTo(restoredPosition + 400);
     }
 
     @Test
@@ -371,6 +580,33 @@ class LogBranchTest {
         getStates(store).putAll(states);
     }
 
+    /** Leaves only the versions, under keys without the two branch ids. */
+    private void removeBranchesFromStates() {
+        var states = new HashMap<String, byte[]>();
+        getStates(firstStore).forEach((key, state) -> states.put(key.replaceFirst("(-[0-9a-f]{16}){2}$", ""), state));
+        states.remove(ArchivedState.KEY);
+        replaceStates(firstStore, states);
+    }
+
+    private static byte[] encodeWithEarlierLastRecord(byte[] tail) {
+        var records = new ArrayList<HistoryRecord>();
+        for (int offset = ChecksummedBlock.HEADER_BYTES; offset < tail.length; ) {
+            records.add(new HistoryRecord());
+            offset = records.getLast().parse(tail, offset);
+        }
+        records.stream().filter(record -> !record.isMark()).toList().getLast().timeMillis -= HOUR_MILLIS;
+        var block = new ByteWriter();
+        ChecksummedBlock.begin(block);
+        records.forEach(record -> record.encode(block));
+        ChecksummedBlock.seal(block, 0, 0);
+        return block.toByteArray();
+    }
+
+    private void shiftClocks(long shiftMillis) {
+        machines.forEach(machine ->
+                cluster.context.getClockCheck().setClockOffset(machine, machine.getClockOffsetMillis() + shiftMillis));
+    }
+
     private void continueDuringOutage() {
         firstStore.setFailureProbability(1);
         restartTogether(machines, "trusted_sequencers", ALL_SEQUENCERS);
@@ -421,16 +657,17 @@ class LogBranchTest {
     }
 
     private Reply readPastAccounts(SimulatedMachine replica) {
+        return sendRequest(
+                cluster.context,
+                cluster.started.workload,
+                new Request.ListAccounts(500, 0, 0, 100, replica.getConfig().id()));
+    }
+
+    private static Reply sendRequest(SimulationContext context, Workload workload, Request request) {
         List<Reply> replies = new ArrayList<>();
-        cluster.started
-                .workload
-                .getAdmin()
-                .sendRequest(
-                        new Request.ListAccounts(
-                                500, 0, 0, 100, replica.getConfig().id()),
-                        replies::add);
-        cluster.waitUntil("the accounts are read", () -> !replies.isEmpty());
-        cluster.runFor(1);
+        workload.getAdmin().sendRequest(request, replies::add);
+        context.requireProgress("the accounts are read", 60 * SECOND, () -> !replies.isEmpty(), () -> "");
+        context.getScheduler().runFor(SECOND);
         return replies.getFirst();
     }
 

@@ -16,6 +16,7 @@ import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.SnapshotDirectories;
 import com.hexmoor.server.storage.archive.SplitObject;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.storage.ids.ArchivedIdCheck;
 import com.hexmoor.server.storage.ids.SnapshotIdSearch;
 import com.hexmoor.server.storage.ids.Version2Hash;
@@ -123,6 +124,10 @@ record ArchivedSnapshot(Archive archive, String directory) {
                         .findFirst()
                         .orElseThrow(() -> new CorruptDataException("snapshot=" + directory + " lacks file=" + name))),
                 openObject);
+    }
+
+    HistoryTip readHistoryTip(SnapshotManifest manifest) {
+        return SnapshotVerifier.readHistoryTip(directory, getOwner(), manifest, this::openFile);
     }
 
     void visitAccounts(SnapshotManifest manifest, AccountVisitor visitor) {

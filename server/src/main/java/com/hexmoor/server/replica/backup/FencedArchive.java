@@ -3,6 +3,7 @@ package com.hexmoor.server.replica.backup;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.sequencer.AbandonedRecordScan;
 import com.hexmoor.server.sequencer.ArchiveHead;
 import com.hexmoor.server.sequencer.ArchiveHead.BranchStatus;
 import com.hexmoor.server.sequencer.ArchivedState;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FencedArchive implements Archive {
     private final Archive archive;
+    private final AbandonedRecordScan recordScan = new AbandonedRecordScan();
 
     /** Only the node's thread uses it. */
     private final Map<Integer, LineageReport> reportsBySequencer = new TreeMap<>();
@@ -152,6 +154,7 @@ public final class FencedArchive implements Archive {
                         "the archive has the state of logIds=%s, but the sequencers have reported %d"
                                 .formatted(owners, logId));
             }
+            verifyRecords(key, head, lineage);
             return;
         }
         LogLineage checkedLineage = lineage;
@@ -161,9 +164,22 @@ public final class FencedArchive implements Archive {
             throw createRefusal(
                     key, "the archive has a branch of logId=" + logId + " that the sequencers have not reported");
         }
+        verifyRecords(key, head, checkedLineage);
         verification = new Verification(checkedLineage, status);
         if (isWrite && status == BranchStatus.ANCESTOR) {
             throw createRefusal(key, "the sequencers have uploaded no state since their restart");
+        }
+    }
+
+    private void verifyRecords(String key, ArchiveHead head, LogLineage checkedLineage) {
+        AbandonedRecordScan.Conflict conflict = recordScan.findConflict(archive, head, checkedLineage);
+        if (conflict != null) {
+            verification = null;
+            throw createRefusal(
+                    key,
+                    "archive object %s has an abandoned log's record at position=%d"
+                            .formatted(
+                                    conflict.record().key(), conflict.record().position()));
         }
     }
 

@@ -13,6 +13,7 @@ import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.storage.ids.ArchivedIdCheck;
 import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.storage.ids.IdPartitionBuilder;
@@ -136,7 +137,9 @@ final class LedgerBackup {
         for (ArchivedSnapshot snapshot : snapshots) {
             try {
                 SnapshotManifest manifest = snapshot.readManifest();
-                if (manifest != null && manifest.endPosition() <= position) {
+                if (manifest != null
+                        && manifest.endPosition() <= position
+                        && !omitsArchivedRecord(snapshot, manifest)) {
                     String lostKey = snapshot.findLostIdFile(manifest, ledgerCode);
                     if (lostKey != null && !lostIds.acceptLoss(lostKey, history.hasAllSegments())) {
                         continue;
@@ -152,6 +155,26 @@ final class LedgerBackup {
             }
         }
         return null;
+    }
+
+    /**
+     * Returns whether the history has a record between the snapshot's last one and its end. That is so if the snapshot is of an
+     * abandoned log, in which this ledger was idle after the fork.
+     */
+    private boolean omitsArchivedRecord(ArchivedSnapshot snapshot, SnapshotManifest manifest) {
+        HistoryTip tip = ChecksummedObjects.retryIfDamaged(() -> snapshot.readHistoryTip(manifest));
+        var records = new ByteWriter();
+        try {
+            for (long afterPosition = tip.position(); afterPosition < tip.endPosition(); ) {
+                afterPosition = readRecords(history, afterPosition, tip.endPosition(), 1, records.clear());
+                if (records.getLength() > HistoryRecord.MARK_BYTES) {
+                    return true;
+                }
+            }
+        } catch (LostHistoryException loss) {
+            // The snapshot may be the only copy of that range.
+        }
+        return false;
     }
 
     /**

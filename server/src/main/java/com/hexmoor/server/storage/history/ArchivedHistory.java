@@ -94,11 +94,59 @@ public final class ArchivedHistory {
 
     /** Returns the highest position in the name of any ledger's tail, or 0. */
     public static long findLastTailPosition(Archive objects) {
+        return listLedgerCodes(objects).stream()
+                .mapToLong(code -> new ArchivedHistory(objects, code).findLastTailPosition())
+                .reduce(0, Math::max);
+    }
+
+    public static List<String> listLedgerCodes(Archive objects) {
         return objects.list("ledgers/", "", Integer.MAX_VALUE).stream()
                 .filter(name -> name.endsWith("/"))
-                .mapToLong(name ->
-                        new ArchivedHistory(objects, name.substring(0, name.length() - 1)).findLastTailPosition())
-                .reduce(0, Math::max);
+                .map(name -> name.substring(0, name.length() - 1))
+                .toList();
+    }
+
+    /**
+     * Returns the last record of the last readable segment, and the newest of the last intact tail that has any. It omits the
+     * tails that end at or before afterPosition.
+     */
+    public List<ArchivedRecord> listLastRecords(long afterPosition) {
+        var records = new ArrayList<ArchivedRecord>();
+        // One damaged listing must not hide a tail.
+        Stream.generate(this::listTails)
+                .limit(2)
+                .flatMap(List::stream)
+                .filter(tail -> tail.lastPosition > afterPosition)
+                .distinct()
+                .sorted(Comparator.comparingLong(Tail::lastPosition).reversed())
+                .map(this::readNewestRecord)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresent(records::add);
+        findSegments();
+        SegmentRange last = segmentCount == 0 ? null : findRange(segmentCount - 1);
+        if (last != null) {
+            records.add(new ArchivedRecord(getSegmentKey(last.number()), last.lastPosition(), last.lastTimeMillis()));
+        }
+        return records;
+    }
+
+    /** Returns null if tail is unreadable, or has only marks. */
+    private @Nullable ArchivedRecord readNewestRecord(Tail tail) {
+        ByteReader in = readTail(tail);
+        if (in == null) {
+            return null;
+        }
+        String key = getKey(tail);
+        ArchivedRecord newest = null;
+        var record = new HistoryRecord();
+        for (int offset = in.getOffset(); offset < in.getArray().length; ) {
+            offset = record.parse(in.getArray(), offset);
+            if (!record.isMark() && (newest == null || record.timeMillis >= newest.timeMillis())) {
+                newest = new ArchivedRecord(key, record.position, record.timeMillis);
+            }
+        }
+        return newest;
     }
 
     /** Returns the highest position in the name of a tail, or 0. */

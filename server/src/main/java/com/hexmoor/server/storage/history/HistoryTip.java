@@ -11,7 +11,7 @@ public record HistoryTip(long position, long timeMillis, long endPosition) {
     /** The tip of a history that has no record, which every history continues. */
     public static final HistoryTip NONE = new HistoryTip(0, 0, 0);
 
-    private static final long UNKNOWN_TIME = 0;
+    static final long UNKNOWN_TIME = 0;
 
     public static HistoryTip readTip(History history) {
         long position = Math.max(
@@ -36,6 +36,10 @@ public record HistoryTip(long position, long timeMillis, long endPosition) {
         var record = new HistoryRecord();
         history.read(position, record);
         return record.timeMillis;
+    }
+
+    public boolean hasTime() {
+        return timeMillis != UNKNOWN_TIME;
     }
 
     /** Returns whether the last record may be from a batch of batchTimeMillis, which is 0 if it is unknown. */

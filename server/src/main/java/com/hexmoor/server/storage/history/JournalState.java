@@ -59,9 +59,23 @@ final class JournalState {
 
     /** Returns the encoded blocks that are in no segment yet, in order. */
     Collection<byte[]> getHeldBlocks() {
+        return blocksByFirstPosition.tailMap(getWrittenPosition(), false).values();
+    }
+
+    /** Returns the position of the last record, or 0. */
+    long findLastRecordPosition() {
+        long position = getWrittenPosition();
+        var block = new RecordBlock(0);
+        for (byte[] held : getHeldBlocks()) {
+            block.decode(new ByteReader(held));
+            position = block.getLastPosition();
+        }
+        return position;
+    }
+
+    private long getWrittenPosition() {
         int blockCount = activeIndex.getBlockCount();
-        long writtenPosition = blockCount == 0 ? activeAfterPosition : activeIndex.getLastPosition(blockCount - 1);
-        return blocksByFirstPosition.tailMap(writtenPosition, false).values();
+        return blockCount == 0 ? activeAfterPosition : activeIndex.getLastPosition(blockCount - 1);
     }
 
     private @Nullable ByteReader readLaterFrame(DiskFile file, String path) {
