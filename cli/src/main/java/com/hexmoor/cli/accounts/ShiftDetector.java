@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a row whose fields an unquoted separator, as in 250,000, may have shifted. A number after the last numeric column is
- * unambiguous only if no row, and not the header, has fewer fields. Two fields that read as one number are unambiguous only if
- * the header has no fewer.
+ * unambiguous only if no row, and not the header, has fewer fields. So are two fields that read as one number, except that
+ * other rows may be shorter if a word follows the last numeric column, since no shift has moved that out of it.
  */
 final class ShiftDetector {
     static final Pattern NUMBER = Pattern.compile("[+-]?[0-9][0-9.,]*");
@@ -27,7 +27,10 @@ final class ShiftDetector {
     private final char separator;
     private final CsvRecord header;
     private final int accountColumn;
-    private final int[] amountColumns;
+
+    /** The amounts, and the other columns whose split would shift a number. */
+    private final int[] splitColumns;
+
     private final int[] numericColumns;
     private final int lastNumericColumn;
     private CsvRecord shortestRow;
@@ -37,10 +40,12 @@ final class ShiftDetector {
         this.separator = separator;
         this.header = header;
         this.accountColumn = accountColumn;
-        this.amountColumns = amountColumns;
         numericColumns = IntStream.concat(IntStream.of(accountColumn), Arrays.stream(amountColumns))
                 .toArray();
         lastNumericColumn = Arrays.stream(numericColumns).max().orElseThrow();
+        splitColumns = IntStream.rangeClosed(0, lastNumericColumn)
+                .filter(column -> column != accountColumn)
+                .toArray();
         shortestRow = header;
     }
 
@@ -51,15 +56,13 @@ final class ShiftDetector {
         }
         checkDigitGroups(row);
         if ((longestSuspectRow == null || row.getFieldCount() > longestSuspectRow.getFieldCount())
-                && hasTrailingNumber(row)) {
+                && (hasTrailingNumber(row) || (!hasTrailingWord(row) && hasSplitNumber(row)))) {
             longestSuspectRow = row;
         }
         if (longestSuspectRow != null && longestSuspectRow.getFieldCount() > shortestRow.getFieldCount()) {
             throw createFieldCountError(longestSuspectRow, shortestRow);
         }
-        if (row.getFieldCount() > header.getFieldCount()
-                && (findFieldPair(row, SPLIT_AMOUNT, amountColumns) != null
-                        || findFieldPair(row, DIGIT_GROUPS, accountColumn) != null)) {
+        if (row.getFieldCount() > header.getFieldCount() && hasSplitNumber(row)) {
             throw createFieldCountError(row, header);
         }
     }
@@ -71,6 +74,16 @@ final class ShiftDetector {
                         + " has " + shorterRow.getFieldCount()
                         + ", so a value may be split; write amounts without separators, and give every row the"
                         + " header's fields");
+    }
+
+    private boolean hasSplitNumber(CsvRecord row) {
+        return findFieldPair(row, SPLIT_AMOUNT, splitColumns) != null
+                || findFieldPair(row, DIGIT_GROUPS, accountColumn) != null;
+    }
+
+    private boolean hasTrailingWord(CsvRecord row) {
+        String field = getField(row, lastNumericColumn + 1);
+        return !field.isEmpty() && !Character.isDigit(field.charAt(0));
     }
 
     private boolean hasTrailingNumber(CsvRecord row) {

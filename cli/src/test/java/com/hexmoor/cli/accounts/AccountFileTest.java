@@ -156,6 +156,21 @@ class AccountFileTest {
                 .withMessageContaining("write amounts without separators");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            balance,overdraft_limit,      | USD,1,100,0   | USD,2,1,500,
+            balance,overdraft_limit,state | USD,1,100,0   | USD,2,1,500,
+            balance,overdraft_limit,state | USD,2,1,500,  | USD,1,100,0
+            fee,balance,overdraft_limit   | USD,1001,,5,0 | USD,1012,1,500,0,
+            """)
+    void surplusEmptyFieldHidesNoSplitNumber(String columns, String firstRow, String secondRow) {
+        String text = String.join("\n", "ledger,account," + columns, firstRow, secondRow, "");
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readOpenings(new StringReader(text)))
+                .withMessageContaining("a value may be split");
+    }
+
     @Test
     void stateMayBeOmittedFromSomeRows() throws IOException {
         assertThat(readOpenings(new StringReader(HEADER + "USD,1001,100,50\nUSD,1002,50,25,frozen\n")))
