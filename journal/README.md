@@ -280,6 +280,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restore-source-in-a-new-store](restore-source-in-a-new-store.md) | A restored cluster forgot its old archive in a new store |
 | [restore-to-small-heaps](restore-to-small-heaps.md) | `restore` accepted heaps that were too small |
 | [restored-cluster-without-backup](restored-cluster-without-backup.md) | A restored cluster had no backup |
+| [restored-log-lost-a-revocation](restored-log-lost-a-revocation.md) | A restored cluster's emptied sequencers accepted a revoked token |
 | [retry-at-the-start-of-an-outage](retry-at-the-start-of-an-outage.md) | One old retry at the start of an archive outage stalled its account |
 | [return-to-an-abandoned-store](return-to-an-abandoned-store.md) | A return to an abandoned store released the only correct copies |
 | [returned-ledger-needs-the-archive](returned-ledger-needs-the-archive.md) | A ledger that returns during an archive outage waits for archived outcomes |

@@ -40,6 +40,7 @@ Each case also needs a store without a conflicting state.
 |---|---|---|
 | The abandoned records are not older than the continuation, because the clocks were wrong | The log could have records with those times. | `abandonedRecordsThatAreNewerThanTheRollbackAreRefused` |
 | An earlier build continued the log, or 256 branches have followed | No branch starts at the fork. | `storeThatWasAbandonedBeforeTheUpgradeIsRefused` |
+| The disks were rolled back together with a downgrade, and upgraded again later. A model's independent test of the archive found it, and it repeats on real processes with this fix. | The states name a branch that the log lacks. So do a healthy store's after an earlier build's leader has emptied the lineage, and refusing those would be worse. | `storeThatWasAbandonedWithADowngradeIsRefused` |
 | No tail, segment or common checkpoint has a record past the fork | An idle ledger's tail has only a mark there, which has no time. A restore omits that ledger's transfers until the tail is replaced. | `abandonedTailOfAnIdleLedgerIsNotRestoredBeforeItsReplacement` |
 
 The known issues on a [lost catalog](segments-of-an-abandoned-log.md) and an [earlier build's checkpoint](checkpoints-of-an-abandoned-log.md) still fail with this fix: the first has no branch at its fork, and the second names no record.

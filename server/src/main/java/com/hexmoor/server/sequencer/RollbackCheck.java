@@ -155,10 +155,17 @@ final class RollbackCheck {
     boolean isArchiveAhead() {
         return isArchivedPositionAhead()
                 || (logEndState != null
-                        && hasNewerArchivedCommands(
+                        && hasLostCommands(
                                 logEndState.getLogId(),
                                 new CommandVersions(
                                         logEndState.getTokens().getVersion(), logEndState.getLayoutVersion())));
+    }
+
+    /** A log on emptied disks has a new id. While it has no operation, only another id's versions can show its loss. */
+    private boolean hasLostCommands(long logId, CommandVersions logged) {
+        return isLogNew()
+                ? archivedVersionsByLogId.keySet().stream().anyMatch(owner -> hasNewerArchivedCommands(owner, logged))
+                : hasNewerArchivedCommands(logId, logged);
     }
 
     /** Any thread may call it. */
@@ -172,14 +179,14 @@ final class RollbackCheck {
         return isAwaitingArchive() || hasNewerArchivedTokens(state);
     }
 
-    /** Returns the newest table of logId that this sequencer has read from the archive. */
-    TokenTable getArchivedTokens(long logId) {
-        return archivedTokensByLogId.getOrDefault(logId, TokenTable.EMPTY);
+    /** Returns the newest table of each log that this sequencer has read from the archive. */
+    Stream<TokenTable> streamArchivedTokens() {
+        return archivedTokensByLogId.values().stream();
     }
 
     private boolean hasNewerArchivedTokens(@Nullable SequencerState state) {
         return state != null
-                && hasNewerArchivedCommands(
+                && hasLostCommands(
                         state.getLogId(), new CommandVersions(state.getTokens().getVersion(), Long.MAX_VALUE));
     }
 

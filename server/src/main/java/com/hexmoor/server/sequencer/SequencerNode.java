@@ -199,7 +199,7 @@ public final class SequencerNode implements Node {
 
     @Override
     public boolean isTokenRevoked(String hash) {
-        return Stream.of(committedState.getTokens(), rollbackCheck.getArchivedTokens(committedState.getLogId()))
+        return Stream.concat(Stream.of(committedState.getTokens()), rollbackCheck.streamArchivedTokens())
                 .map(tokens -> tokens.findByHash(hash))
                 .anyMatch(token -> token != null && token.revoked());
     }

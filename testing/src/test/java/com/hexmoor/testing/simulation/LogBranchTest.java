@@ -187,6 +187,20 @@ class LogBranchTest {
     void storeThatWasAbandonedBeforeTheUpgradeIsRefused() throws ReflectiveOperationException {
         rollBackDisks(Rollback.RUNNING_COPY);
         removeBranchesFromStates();
+
+        requireRefusalAfterUpgrade();
+    }
+
+    /** The states name a branch, but the upgraded log has none at their position. */
+    @Test
+    @ExpectedFailure(PROMISE)
+    void storeThatWasAbandonedWithADowngradeIsRefused() throws ReflectiveOperationException {
+        rollBackDisks(Rollback.STOPPED_COPY);
+
+        requireRefusalAfterUpgrade();
+    }
+
+    private void requireRefusalAfterUpgrade() throws ReflectiveOperationException {
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
         firstStore.setFailureProbability(1);
         restartTogether(machines, "trusted_sequencers", ALL_SEQUENCERS);
