@@ -135,7 +135,7 @@ An archive is a further copy, but it is optional, may be down, and ends before t
 
 The expected failure is `DivergedReplicaTest.survivorWithAConservedTotalCommitsNoOverdraft`.
 
-### A sibling that is down or behind: the vote fails
+## A sibling that is down or behind
 
 With the third USD replica down, the vote withheld a disputed single-ledger outcome until that replica returned, but not an FX one. The third zone's relay took USD's reads from the diverged replica, so two EUR replicas
 stored the commit. They outvoted the correct EUR replica, which rebuilt, and the client's retry got `committed`. By reading, a zone whose replica is over 100 ms behind also borrows a publisher, and keeps its vote.
@@ -143,7 +143,7 @@ stored the commit. They outvoted the correct EUR replica, which rebuilt, and the
 A fix must compare before any other ledger stores an outcome, not only before the client sees it. Relays cannot compare reads, because correct replicas publish different ones: a bound, an exact margin or a chain, by what each has decided. A zone
 without its replica would need one evaluator for each remaining replica, and the [fetch of missing outcomes](../docs/recovery.md#missing-outcomes) would need two sources as well. It too must give way to a lone survivor.
 
-The expected failure is `ComparedAnswersTest.disputedFxOutcomeWaitsForTheThirdReplica`.
+`ComparedAnswersTest.disputedFxOutcomeWaitsForTheThirdReplica` showed it.
 
 ### An attempt to compare before storing
 
@@ -180,8 +180,64 @@ Each cell counts the four delays, before and with the attempt.
 It was rejected because it slowed ordinary faults, left most cases wrong, and made the case of one replica down with a standby worse. `AdoptedOutcomeTest.outcomeRequestedFromASiblingOutvotesNoCorrectReplica` also failed with it.
 
 The wrong guess was that another ledger's replica gets a second copy of one zone's outcome only through its own root or a fetch. It also does when another zone's relay feeds it, when it is a standby, and when it executes a sibling's history.
-Each such copy votes on hashes as if it were independent. With one relay down, the client thus got the rejection while all three EUR replicas kept the commit, and every replica was ready. The expected failure is
+Each such copy votes on hashes as if it were independent. With one relay down, the client thus got the rejection while all three EUR replicas kept the commit, and every replica was ready. That is
 `ComparedAnswersTest.rejectedFxTransferChangesNoOtherLedgerWhileARelayIsDown`.
 
-Two designs remain untried. Every replica could wait for two zones before it stores any multi-ledger outcome, which adds a hop between zones to every FX transfer and still needs a timeout.
+### The fix: a quorum before the first copy
+
+The first attempt guarded the paths by which a zone's outcome spreads, and missed some. The fix keeps even that zone's replicas from storing it, so the later paths carry only compared outcomes.
+
+1. A root withholds a multi-ledger outcome until two zones have computed it from their own replicas (`OutcomeQuorum`). A zone with another zone's publisher has no vote, and tells the gateway only after the release.
+2. Roots announce the ledgers on which they vote, so none waits for a zone that cannot. This avoids the first attempt's fixed delays. An earlier release ignores the two new sections, and so never votes.
+3. Chains continue with the unconfirmed outcome, so a dependency path of any length costs one more hop.
+4. Fetched reads need two copies of their ledger (`ReadQuorum`). So do the replica's own, or the diverged one would decide from EUR's reads and then supply the outcome.
+5. A relay keeps its own replica as the only publisher until that is 500 ms behind, not 100.
+
+The 32 cases were written again for this, so the first row's earlier figures differ slightly from those above. After the fix, each row ran in three schedules, with the same counts.
+
+| The diverged replica | Wrong at the client, before and after | Wrong on an EUR replica after 60 s | A replica not ready |
+|---|---|---|---|
+| Passes an overdraft | 19, 0 | 28, 0 | 4, 0 |
+| Fails a valid debit | 22, 0 | 28, 0 | 8, 0 |
+| Either, with two leaves in each zone; run only after | 0 | 0 | 0 |
+
+Earlier versions failed in four ways:
+
+| Wrong guess | Effect | Correction |
+|---|---|---|
+| Each vote needs to be sent once. | With the third zone returning, one case stored the commit. | Disputed votes are repeated, and a new root assumes for 0.6 s that the others vote. |
+| Waiting is useless unless two zones can vote now. | In two cases the diverged replica began to rebuild after its zone's vote, which released that vote. | A root waits while any other zone's vote is pending. |
+| A failing read may pass once no vote is pending. | A wrong failure that came after the other zone's commit reached EUR. | A vote for the commit suppresses it. |
+| One more hop is harmless under every rule. | Under `scheduling=locks`, a chain of 800 paid it for each link, and two cases of `DeadlineCheckTest` failed. | Roots vote only when they evaluate chains. The settings for comparison keep the bug. |
+
+**Cost.** It is on the path of every FX transfer. These are the simulator's medians of 41 three-ledger transfers, at a mean latency of 0.2 ms, before and after. Distant zones add their distance to the last column, and to reads that wait for it.
+
+| Fault, without any divergence | The client's result, ms | Stored on every running replica, ms |
+|---|---|---|
+| None | 2.5, 2.5 | 4.0, 4.0 |
+| One replica down | 2.6, 2.9 | 3.8, 4.2 |
+| One relay down | 2.8, 2.8 | 4.0, 4.2 |
+| Replicas down in two zones | 2.3, 2.6 | 3.8, 4.1 |
+| A replica down in each zone | 2.4, 2.3 | 4.0, 3.9 |
+| One replica delayed by 300 ms | 2.7, 3.0 | 4.1, 103 |
+| Replicas delayed by 300 ms in two zones | 2.5, 302 | 4.0, 302 |
+| One so delayed, and another zone's relay down | 2.8, 302 | 4.1, 303 |
+
+The last two rows were fast only because one replica counted twice. By reading, they also apply to a single-ledger transfer without two prompt zones, and a fetch from a lone survivor takes 500 ms longer.
+Peak throughput was not measured. On real processes, chained FX transfers matched a serial replay through crashes, pauses, partitions, a lost ledger and a rolling upgrade from `d98f370`.
+
+**Tests.** `StoredOutcomeQuorumTest`, and the three former expected failures of `ComparedAnswersTest`.
+
+### Repair afterwards cannot end the wrong answer
+
+An outvoted replica could make the other ledgers replace the outcomes that they took from it. This was not built. With a sibling down, no replica is outvoted until that sibling returns, and by then
+the client has its final result. EUR may also have acknowledged transfers that spent the credit, so replacing the outcome either overdraws that account or reverses final results.
+
+### What remains
+
+| Case | Obstacle | Expected failure |
+|---|---|---|
+| A zone without its USD replica evaluates a later EUR transfer from the disputed outcome, and votes on it. | Votes would have to carry their dependencies, or such a zone would have to wait for a quorum at each link. With a replica down in each zone, that is a hop for each link, as under `locks` above. Neither was built. | `StoredOutcomeQuorumTest.creditOfADisputedTransferCannotBeSpent` |
+| A gateway counts a zone whose running replica is over 500 ms behind. | Health reports do not name the publisher. That needs a protocol version, and was not built. | `StoredOutcomeQuorumTest.overdraftIsRejectedWhileASiblingIs800MillisBehind` |
+| An outcome changes in a replica's memory after the quorum. | A fetched outcome needs only one source, because it can be the last while a ledger is lost. | The two in `AdoptedOutcomeTest` |
 Or an outvoted replica could make the other ledgers audit and replace the outcomes that they took from it, which would repair their state but not an answer already sent.

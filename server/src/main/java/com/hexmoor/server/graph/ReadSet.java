@@ -80,6 +80,20 @@ public class ReadSet {
         return ((rank < Long.SIZE ? pendingLow >>> rank : pendingHigh >>> (rank - Long.SIZE)) & 1) != 0;
     }
 
+    /** Returns whether this set has a read for every rank for which other has one. */
+    public boolean containsRanks(ReadSet other) {
+        return (pendingLow & ~other.pendingLow) == 0 && (pendingHigh & ~other.pendingHigh) == 0;
+    }
+
+    /** Returns whether one set has another result for the check that fails in the other. Each must end at its first failure. */
+    public boolean contradictsReads(ReadSet other) {
+        return failure != other.failure && (hasReadOfFailure(other) || other.hasReadOfFailure(this));
+    }
+
+    private boolean hasReadOfFailure(ReadSet other) {
+        return other.failure != NO_FAILURE && !lacksRead(other.getFailedRank());
+    }
+
     public void addRead(int rank, long read) {
         if (rank == Rank.SHAPE) {
             setShape((int) read);

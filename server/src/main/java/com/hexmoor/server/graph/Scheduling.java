@@ -1,5 +1,8 @@
 package com.hexmoor.server.graph;
 
+import com.hexmoor.server.config.Settings;
+import java.util.Locale;
+
 /**
  * When a check may read its account; the setting "scheduling". Every rule gives the outcomes of serial execution. The
  * weaker two gain nothing and exist for comparison; see journal/scheduling-rules.md.
@@ -10,5 +13,9 @@ public enum Scheduling {
     /** As soon as the lowest or highest possible balance settles the check. */
     BOUNDS,
     /** Bounds, and the queue of an account with unsettled checks is published for a relay to evaluate. */
-    DEFERRED
+    DEFERRED;
+
+    public static Scheduling readSetting(Settings settings) {
+        return valueOf(settings.getString("scheduling", "deferred").toUpperCase(Locale.ROOT));
+    }
 }

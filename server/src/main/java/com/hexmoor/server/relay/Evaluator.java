@@ -7,20 +7,25 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.Bounds;
 import com.hexmoor.server.graph.LegRead;
+import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.Publication;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.agrona.collections.IntArrayList;
 
 /** A root's exchange. It decides operations from the reads and chains of all ledgers of its zone. */
-final class Evaluator extends Exchange {
+final class Evaluator extends Exchange implements OutcomeQuorum.Listener {
     private static final long RESCAN_INTERVAL_NANOS = 10_000_000;
 
     /** Long stalled chains are rescanned less often, which limits the rescans to a few percent of the thread. */
     private static final long RESCAN_INTERVAL_NANOS_PER_LINK = 1000;
+
+    /** A withheld outcome takes about 256 bytes, so they add at most a quarter to the table's budget. */
+    private static final int TABLE_BYTES_PER_WITHHELD_RESULT = 1024;
 
     private enum Source {
         REPLICA,
@@ -28,7 +33,12 @@ final class Evaluator extends Exchange {
         OTHER_ZONE
     }
 
-    /** The multi-ledger outcomes that this zone found, for the other roots. */
+    /** Reads with a failure, whose operation had no outcome when they arrived. */
+    private record WithheldReads(long position, int ledger, ByteWriter reads, long deadlineNanos) {}
+
+    final OutcomeQuorum quorum;
+
+    /** The multi-ledger outcomes that this zone has released, for the other roots. */
     final ResultStream sharedOutcomes = new ResultStream();
 
     /** What the replicas of the leaves need. It stays empty unless hasLeaves is set. */
@@ -37,7 +47,11 @@ final class Evaluator extends Exchange {
     boolean hasLeaves;
     long receivedLinkCount;
 
-    private final boolean evaluates;
+    final boolean evaluates;
+
+    private final LongSupplier getNanoTime;
+    private final int maxWithheldCount;
+    private final ArrayDeque<WithheldReads> withheldReads = new ArrayDeque<>();
     private final long maxLinkCount;
     private final ArrayDeque<Chain> scheduledChains = new ArrayDeque<>();
 
@@ -57,10 +71,19 @@ final class Evaluator extends Exchange {
     private Source source = Source.REPLICA;
     private ChainSet chains = new ChainSet();
 
-    Evaluator(OperationTable table, Feeds feeds, OutcomeRouter router, boolean evaluates, long maxLinkCount) {
+    Evaluator(
+            OperationTable table,
+            Feeds feeds,
+            OutcomeRouter router,
+            boolean evaluates,
+            long maxLinkCount,
+            LongSupplier getNanoTime) {
         super(table, feeds, router);
         this.evaluates = evaluates;
         this.maxLinkCount = maxLinkCount;
+        this.getNanoTime = getNanoTime;
+        maxWithheldCount = (int) (table.getMaxBytes() / TABLE_BYTES_PER_WITHHELD_RESULT);
+        quorum = new OutcomeQuorum(maxWithheldCount, this);
     }
 
     void applyPublication(Publication publication, ChainSet publisherChains, boolean isFromLeaf) {
@@ -101,7 +124,16 @@ final class Evaluator extends Exchange {
             advanceChains();
             nextRescanNanos = nowNanos + Math.max(RESCAN_INTERVAL_NANOS, visitedCount * RESCAN_INTERVAL_NANOS_PER_LINK);
         }
-        return Math.min(super.doWork(nowNanos), watchedChains.isEmpty() ? Long.MAX_VALUE : nextRescanNanos);
+        long timeoutNanos =
+                Math.min(quorum.expireProposals(table.getHeadPosition(), nowNanos), expireWithheldReads(nowNanos));
+        return Math.min(
+                Math.min(super.doWork(nowNanos), timeoutNanos),
+                watchedChains.isEmpty() ? Long.MAX_VALUE : nextRescanNanos);
+    }
+
+    @Override
+    int findReleasedOutcome(long position) {
+        return quorum.isWithheld(position) ? Outcome.UNDECIDED : super.findReleasedOutcome(position);
     }
 
     @Override
@@ -116,6 +148,11 @@ final class Evaluator extends Exchange {
 
     @Override
     public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+        if (source != Source.OTHER_ZONE) {
+            quorum.onPublishedOutcome(position, outcome);
+        } else if (Outcome.isFirstUse(outcome)) {
+            quorum.onSharedOutcome(position, outcome);
+        }
         if (isFinal(position)) {
             return;
         }
@@ -133,7 +170,7 @@ final class Evaluator extends Exchange {
                     link -> finishLink(link, outcome == Outcome.COMMITTED));
             answerRepeats(position, operation, outcome);
         } else {
-            forwardOutcome(operation, outcome);
+            forwardOutcome(operations, operation, outcome);
             finishOperation(operation, outcome, originalPosition, originalTimeMillis);
             table.clearOutcomeIfEvicted(position);
         }
@@ -154,13 +191,7 @@ final class Evaluator extends Exchange {
             operations.addPassedReads(operation, added);
             forwardPassedReads(operation, added);
         } else if (operations.getPendingParticipants(operation) == 0) {
-            long mergedRead = operations.getTightestRead(operation);
-            feeds.forwardMergedRead(operations, operation, mergedRead);
-            if (hasLeaves) {
-                leafResults.addPassed(position, ResultStream.ALL_PARTICIPANTS, mergedRead);
-            }
-            finishOperation(operation, Outcome.COMMITTED, 0, 0);
-            router.routeOutcome(position, Outcome.COMMITTED, 0, 0);
+            decideOperation(operation, Outcome.COMMITTED, operations.getTightestRead(operation));
         } else {
             if (hasLeaves && source == Source.REPLICA) {
                 scheduleMerge(operation);
@@ -190,11 +221,22 @@ final class Evaluator extends Exchange {
             operations.addRead(operation, rank, read);
         }
         // The outcome follows, and only a failure is worth knowing sooner: it releases bounds.
-        if (hasFailure || !evaluates) {
+        // A replica can also decide from it, so it waits for another zone like an outcome.
+        boolean isWithheld = hasFailure
+                && evaluates
+                && withheldReads.size() < maxWithheldCount
+                && quorum.expectsVote(operations, operation);
+        if (!evaluates || (hasFailure && !isWithheld && !quorum.hasCommitVote(position))) {
             forwardReads(operation, ledger, bytes, offset, length);
         }
         if (evaluates) {
             updateOperation(operation);
+        }
+        if (isWithheld && table.findOperation(position) != NONE) {
+            var reads = new ByteWriter(length);
+            reads.writeBytes(bytes, offset, length);
+            withheldReads.add(new WithheldReads(
+                    position, ledger, reads, getNanoTime.getAsLong() + FeedProtocol.SECOND_ANSWER_TIMEOUT_NANOS));
         }
     }
 
@@ -245,14 +287,68 @@ final class Evaluator extends Exchange {
     private void updateOperation(int operation) {
         int outcome = operations.computeOutcome(operation);
         if (outcome != Outcome.UNDECIDED) {
-            router.routeOutcome(operations.getPosition(operation), outcome, 0, 0);
-            forwardOutcome(operation, outcome);
-            finishOperation(operation, outcome, 0, 0);
+            decideOperation(operation, outcome, LegRead.UNSETTLED);
         } else if (operations.hasFailure(operation)) {
             for (int link = operations.getFirstLink(operation); link != NONE; link = links.getNextOfOperation(link)) {
                 resolveLink(link, false);
             }
         }
+    }
+
+    /** Applies an outcome that follows from the reads. Chains continue with it at once, but replicas await the quorum. */
+    private void decideOperation(int operation, int outcome, long mergedRead) {
+        long position = operations.getPosition(operation);
+        if (!dependsOnOtherLedgers(operation, outcome)) {
+            router.routeOutcome(position, outcome, 0, 0);
+            forwardOutcome(operations, operation, outcome);
+            finishOperation(operation, outcome, 0, 0);
+            return;
+        }
+        if (quorum.proposeOutcome(operations, operation, outcome, mergedRead, getNanoTime.getAsLong())) {
+            router.routeOutcome(position, outcome, 0, 0);
+        }
+        recordOutcome(position, operation, outcome);
+    }
+
+    @Override
+    public void onWithdrawn(long position, int newOutcome) {
+        if (isFinal(position)) {
+            table.setOutcome(position, newOutcome);
+        }
+        // The chains have continued with the invalid outcome.
+        hasIncompleteChains = true;
+    }
+
+    @Override
+    public void onReleased(PendingOperations released, OutcomeQuorum.Proposal proposal) {
+        if (proposal.mergedRead == LegRead.UNSETTLED) {
+            forwardOutcome(released, proposal.operation, proposal.outcome);
+        } else {
+            feeds.forwardMergedRead(released, proposal.operation, proposal.mergedRead);
+            if (hasLeaves) {
+                leafResults.addPassed(proposal.position, ResultStream.ALL_PARTICIPANTS, proposal.mergedRead);
+            }
+        }
+        sharedOutcomes.addOutcome(proposal.position, proposal.outcome, 0, 0);
+        // A gateway would have counted it as a second vote before now.
+        if (!proposal.isOwnVote) {
+            router.routeOutcome(proposal.position, proposal.outcome, 0, 0);
+        }
+    }
+
+    /** Forwards the failures whose operations are still undecided after the timeout, and returns the next deadline. */
+    private long expireWithheldReads(long nowNanos) {
+        for (; !withheldReads.isEmpty(); withheldReads.remove()) {
+            WithheldReads withheld = withheldReads.element();
+            int operation = table.findOperation(withheld.position);
+            if (operation != NONE && !quorum.hasCommitVote(withheld.position)) {
+                if (nowNanos < withheld.deadlineNanos) {
+                    return withheld.deadlineNanos;
+                }
+                forwardReads(operation, withheld.ledger, withheld.reads.getArray(), 0, withheld.reads.getLength());
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     /** Ends the validity of the handle operation. */
@@ -331,11 +427,11 @@ final class Evaluator extends Exchange {
         table.listOperations().forEachInt(links::removeDiscardedLinks);
     }
 
-    private void forwardOutcome(int operation, int outcome) {
-        if (operations.getParticipantCount(operation) > 1) {
-            feeds.forwardOutcome(operations, operation, outcome);
+    private void forwardOutcome(PendingOperations pool, int operation, int outcome) {
+        if (pool.getParticipantCount(operation) > 1) {
+            feeds.forwardOutcome(pool, operation, outcome);
             if (hasLeaves && !Outcome.isDuplicate(outcome)) {
-                leafResults.addOutcome(operations.getPosition(operation), outcome, 0, 0);
+                leafResults.addOutcome(pool.getPosition(operation), outcome, 0, 0);
             }
         }
     }

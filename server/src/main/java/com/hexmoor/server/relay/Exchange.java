@@ -111,6 +111,11 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
         }
     }
 
+    /** Returns the outcome at position if replicas may store it, or else UNDECIDED. */
+    int findReleasedOutcome(long position) {
+        return table.findOutcome(position);
+    }
+
     /** Returns whether the outcome at position has been routed before. */
     final boolean isFinal(long position) {
         int outcome = table.findOutcome(position);

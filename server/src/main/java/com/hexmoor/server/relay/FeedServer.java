@@ -71,7 +71,7 @@ final class FeedServer {
                 .settings()
                 .getString("relay_evaluation", "on")
                 .equals("off");
-        var evaluator = new Evaluator(table, feeds, router, evaluates, limits.chainLinkCount());
+        var evaluator = new Evaluator(table, feeds, router, evaluates, limits.chainLinkCount(), runtime::getNanoTime);
         return new RootRole(runtime, evaluator, limits, context.ticks(), context.rootLinks());
     }
 
@@ -149,7 +149,7 @@ final class FeedServer {
         }
         long deadlineNanos = exchange.doWork(nowNanos);
         context.stages().updateExchange(exchange.table, nowNanos);
-        return feeds.backfill(window, exchange.table, nowNanos) ? nowNanos : deadlineNanos;
+        return feeds.backfill(window, exchange, nowNanos) ? nowNanos : deadlineNanos;
     }
 
     void close() {

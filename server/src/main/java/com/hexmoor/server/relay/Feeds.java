@@ -117,7 +117,7 @@ final class Feeds {
     }
 
     /** Brings joining replicas toward the head, and returns whether more can be done at once. */
-    boolean backfill(BatchWindow window, OperationTable table, long nowNanos) {
+    boolean backfill(BatchWindow window, Exchange exchange, long nowNanos) {
         int budget = BACKFILL_OPERATIONS;
         for (ReplicaPeer replica : joining.isEmpty() ? joining : List.copyOf(joining)) {
             while (replica.backfillCursor != null
@@ -126,7 +126,7 @@ final class Feeds {
                 if (budget <= 0) {
                     return true;
                 }
-                budget -= backfillBatch(replica, replica.backfillCursor, window, table);
+                budget -= backfillBatch(replica, replica.backfillCursor, window, exchange);
                 replica.sendSliceIfLarge(window.getHead(), nowNanos);
             }
         }
@@ -144,7 +144,7 @@ final class Feeds {
                 .writeBoolean(isContradicted);
     }
 
-    private int backfillBatch(ReplicaPeer replica, LogCursor cursor, BatchWindow window, OperationTable table) {
+    private int backfillBatch(ReplicaPeer replica, LogCursor cursor, BatchWindow window, Exchange exchange) {
         Batch batch = window.findBatchAfter(cursor);
         if (batch == null && !cursor.equals(window.getHead())) {
             endSubscription(replica, cursor.position() >= window.getStartPosition());
@@ -166,7 +166,7 @@ final class Feeds {
             for (int index = 0; index < participantCount; index++) {
                 if (participants[index] == replica.ledger) {
                     slice.addRecord(position, batch.timeMillis(), bytes, offset, length);
-                    int outcome = participantCount > 1 ? table.findOutcome(position) : Outcome.UNDECIDED;
+                    int outcome = participantCount > 1 ? exchange.findReleasedOutcome(position) : Outcome.UNDECIDED;
                     if (outcome != Outcome.UNDECIDED && !Outcome.isDuplicate(outcome)) {
                         replica.results.addOutcome(position, outcome, 0, 0);
                     }

@@ -9,6 +9,7 @@ import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.Publication;
 import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.server.wire.SectionWriter;
+import java.util.BitSet;
 
 /** Connects a leaf's exchange to the root of its zone. */
 final class LeafRole implements TreeRole {
@@ -19,6 +20,7 @@ final class LeafRole implements TreeRole {
     private final PeerLinks links;
     private final int rootIndex;
     private final PublicationQueue held = new PublicationQueue();
+    private final VotingLedgers.Sender votingLedgers = new VotingLedgers.Sender();
     private Link link;
     private SectionWriter output;
     private boolean isRestartRequested;
@@ -123,6 +125,15 @@ final class LeafRole implements TreeRole {
             link.close();
         }
         return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void setVotingLedgers(BitSet ledgers, long nowNanos) {
+        votingLedgers.setLedgers(ledgers);
+        if (votingLedgers.isDue(nowNanos)) {
+            votingLedgers.writeSection(output, runtime.getCluster(), nowNanos);
+            output.flush();
+        }
     }
 
     @Override

@@ -25,6 +25,9 @@ final class LedgerMonitor {
     /** How much further behind than the fastest replica the publishers may be before that one publishes too. */
     private static final long LAG_TOLERANCE_NANOS = 100_000_000;
 
+    /** The same for this zone's replica. With another publisher the zone has no vote, so it waits as long as a vote is awaited. */
+    private static final long HOME_LAG_TOLERANCE_NANOS = FeedProtocol.SECOND_ANSWER_TIMEOUT_NANOS;
+
     /** A replica that is this much further behind than the second limits no credit, because it is catching up or has stopped. */
     private static final long MAX_CREDIT_LAG_NANOS = 1_000_000_000;
 
@@ -60,6 +63,11 @@ final class LedgerMonitor {
     List<ReplicaPeer> getReaders() {
         readers.removeIf(reader -> !reader.node.link.isOpen());
         return readers;
+    }
+
+    boolean hasOnlyHomePublisher() {
+        return replicas.stream().anyMatch(replica -> replica.publishing)
+                && replicas.stream().allMatch(replica -> !replica.publishing || isHome(replica));
     }
 
     void removeReplica(ReplicaPeer replica) {
@@ -144,7 +152,8 @@ final class LedgerMonitor {
         int chosenScore = -1;
         for (ReplicaPeer replica : live) {
             int score = (isHome(replica) ? 4 : 0) + (replica.publishing ? 2 : 0) + (replica.accepted ? 1 : 0);
-            if (replica.lagNanos <= live.getFirst().lagNanos + LAG_TOLERANCE_NANOS && score > chosenScore) {
+            long toleranceNanos = isHome(replica) ? HOME_LAG_TOLERANCE_NANOS : LAG_TOLERANCE_NANOS;
+            if (replica.lagNanos <= live.getFirst().lagNanos + toleranceNanos && score > chosenScore) {
                 chosen = replica;
                 chosenScore = score;
             }

@@ -184,6 +184,7 @@ final class LedgerPeers {
         discountOwnPause(nowNanos);
         updateAccountLimits();
         var ledgers = new TreeMap<Integer, ClusterHealth.Ledger>();
+        var votingLedgers = new BitSet();
         servedLedgers.stream().forEach(ledger -> {
             LedgerMonitor monitor = getOrCreateMonitor(ledger);
             if (monitor.replicas.isEmpty() && !assignedLedgers.get(ledger)) {
@@ -191,8 +192,10 @@ final class LedgerPeers {
                 setServed(ledger, false);
             } else {
                 ledgers.put(ledger, monitor.update(window, nowNanos, this::setPublishing));
+                votingLedgers.set(ledger, monitor.hasOnlyHomePublisher());
             }
         });
+        role.setVotingLedgers(votingLedgers, nowNanos);
         return new RelayHealth(window.getHead().position(), servedLedgers, ledgers);
     }
 

@@ -59,6 +59,14 @@ final class OperationTable {
         return operationCount;
     }
 
+    long getMaxBytes() {
+        return maxBytes;
+    }
+
+    long getHeadPosition() {
+        return headPosition;
+    }
+
     boolean isInWindow(long position) {
         return position > floorPosition;
     }

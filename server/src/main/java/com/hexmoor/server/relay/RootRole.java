@@ -2,6 +2,7 @@ package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.config.RelayTree;
+import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -11,9 +12,11 @@ import com.hexmoor.server.wire.Publication;
 import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.server.wire.SectionWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -27,7 +30,13 @@ final class RootRole implements TreeRole {
     /** How long a zone has to reach its own outcome, which gateways compare with the others', before it takes a shared one. */
     private static final long SHARED_OUTCOME_DELAY_NANOS = 100_000_000;
 
+    /** An outcome whose vote was overwritten waits for a shared one. */
+    private static final int MAX_VOTE_SLOTS = 1 << 17;
+
+    private record OtherRoot(ZoneVoter voter, VotingLedgers.Receiver votingLedgers) {}
+
     private static final class Leaf {
+        final VotingLedgers.Receiver votingLedgers = new VotingLedgers.Receiver();
         final Link link;
         final SectionWriter output;
         final PublicationQueue held = new PublicationQueue();
@@ -52,6 +61,15 @@ final class RootRole implements TreeRole {
     /** The shared outcomes whose positions this relay has reached. */
     private final PublicationQueue delayedOutcomes = new PublicationQueue();
 
+    /** Without the evaluation of chains, each step of a dependency path would wait for its own vote. */
+    private final boolean isVoting;
+
+    /** By node index. */
+    private final Map<Integer, OtherRoot> otherRoots = new TreeMap<>();
+
+    private final VotingLedgers.Sender zoneVotingLedgers = new VotingLedgers.Sender();
+    private BitSet servedVotingLedgers = new BitSet();
+    private long nextVoteNanos;
     private long nextDelayedOutcomeNanos = Long.MAX_VALUE;
     private long nextSharingNanos;
     private long nextLeafTickNanos;
@@ -61,6 +79,8 @@ final class RootRole implements TreeRole {
     RootRole(NodeRuntime runtime, Evaluator evaluator, RelayLimits limits, TickPolicy ticks, PeerLinks rootLinks) {
         this.runtime = runtime;
         this.evaluator = evaluator;
+        isVoting = evaluator.evaluates
+                && Scheduling.readSetting(runtime.getCluster().settings()) == Scheduling.DEFERRED;
         this.limits = limits;
         this.ticks = ticks;
         this.rootLinks = rootLinks;
@@ -68,6 +88,14 @@ final class RootRole implements TreeRole {
                 .findRoots().stream()
                         .filter(root -> root.zone() != runtime.getSelf().zone())
                         .forEach(root -> sharedOutcomes.put(root.index(), new PublicationQueue()));
+        int slotCount = Integer.highestOneBit((int) Math.min(limits.heldBytes() / 4 / Long.BYTES, MAX_VOTE_SLOTS));
+        for (int root : sharedOutcomes.keySet()) {
+            var voter = new ZoneVoter(slotCount);
+            var votingLedgers = new VotingLedgers.Receiver();
+            votingLedgers.assumeAllLedgers(runtime.getCluster(), runtime.getNanoTime());
+            otherRoots.put(root, new OtherRoot(voter, votingLedgers));
+            evaluator.quorum.otherZones.add(voter);
+        }
     }
 
     @Override
@@ -87,13 +115,26 @@ final class RootRole implements TreeRole {
 
     @Override
     public void onRelayMessage(Link link, ByteReader message, long nowNanos) {
+        OtherRoot root = otherRoots.get(link.getPeer());
         PublicationQueue shared = sharedOutcomes.get(link.getPeer());
         PublicationQueue queue = shared == null ? getOrAddLeaf(link).held : shared;
         SectionWriter.decodeSections(message, (kind, publisher, body) -> {
             if (kind == FeedProtocol.PUBLISH) {
                 queue.add(Publication.decode(publisher, body), nowNanos);
+            } else if (kind == FeedProtocol.VOTES && root != null) {
+                evaluator.quorum.addVotes(root.voter, body);
+            } else if (kind == FeedProtocol.VOTING_LEDGERS) {
+                VotingLedgers.Receiver receiver = root == null ? getOrAddLeaf(link).votingLedgers : root.votingLedgers;
+                receiver.onSection(body, runtime.getCluster(), nowNanos);
+                updateVoters(nowNanos);
             }
         });
+    }
+
+    @Override
+    public void setVotingLedgers(BitSet ledgers, long nowNanos) {
+        servedVotingLedgers = ledgers;
+        updateVoters(nowNanos);
     }
 
     @Override
@@ -152,6 +193,7 @@ final class RootRole implements TreeRole {
     @Override
     public long sendOutput(boolean followsLog, long nowNanos) {
         long deadlineNanos = Math.min(sendToLeaves(followsLog, nowNanos), shareOutcomes(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, sendVotes(nowNanos));
         // A relay that has stopped following the log applies nothing, so a past deadline would make it spin.
         return nextDelayedOutcomeNanos > nowNanos ? Math.min(deadlineNanos, nextDelayedOutcomeNanos) : deadlineNanos;
     }
@@ -218,14 +260,55 @@ final class RootRole implements TreeRole {
             return nextSharingNanos;
         }
         nextSharingNanos = nowNanos + SHARING_INTERVAL_NANOS;
-        for (int root : sharedOutcomes.keySet()) {
-            Link link = rootLinks.getLink(root);
-            if (link.getQueuedBytes() < limits.queuedBytes() / 16) {
-                sendResults(new SectionWriter(link, MessageType.EXCHANGE), evaluator.sharedOutcomes);
-            }
-        }
+        sendToRoots(output -> Publication.encodeRelayResults(output, evaluator.sharedOutcomes));
         evaluator.sharedOutcomes.clear();
         return Long.MAX_VALUE;
+    }
+
+    private long sendVotes(long nowNanos) {
+        ResultStream votes = evaluator.quorum.unsentVotes;
+        if (votes.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos < nextVoteNanos) {
+            return nextVoteNanos;
+        }
+        nextVoteNanos = nowNanos + ticks.getVoteIntervalNanos();
+        sendToRoots(output -> votes.splitIntoParts(
+                output.getMaxPayloadBytes(),
+                part -> output.addSection(FeedProtocol.VOTES, FeedProtocol.NO_SUBJECT, part.getLength())
+                        .writeBytes(part)));
+        votes.clear();
+        return Long.MAX_VALUE;
+    }
+
+    private void updateVoters(long nowNanos) {
+        var ledgers = new BitSet();
+        if (isVoting) {
+            ledgers.or(servedVotingLedgers);
+            leaves.forEach(leaf -> ledgers.or(leaf.votingLedgers.getLedgers(nowNanos)));
+        }
+        evaluator.quorum.setLedgers(evaluator.quorum.ownZone, ledgers);
+        for (OtherRoot root : otherRoots.values()) {
+            evaluator.quorum.setLedgers(root.voter, root.votingLedgers.getLedgers(nowNanos));
+        }
+        zoneVotingLedgers.setLedgers(sentFollowsLog ? ledgers : new BitSet());
+        if (zoneVotingLedgers.isDue(nowNanos)) {
+            evaluator.quorum.repeatDisputedVotes();
+            sendToRoots(output -> zoneVotingLedgers.writeSection(output, runtime.getCluster(), nowNanos));
+        }
+    }
+
+    /** Skips the roots whose links are congested. */
+    private void sendToRoots(Consumer<SectionWriter> writeSections) {
+        for (int root : otherRoots.keySet()) {
+            Link link = rootLinks.getLink(root);
+            if (link.getQueuedBytes() < limits.queuedBytes() / 16) {
+                var output = new SectionWriter(link, MessageType.EXCHANGE);
+                writeSections.accept(output);
+                output.flush();
+            }
+        }
     }
 
     private static void sendResults(SectionWriter output, ResultStream results) {

@@ -73,6 +73,11 @@ final class TickPolicy {
         return getResultIntervalNanos(2 * (relayCount / ClusterConfig.ZONE_COUNT - 1));
     }
 
+    /** Returns the time between a root's votes, which go to each other root. */
+    long getVoteIntervalNanos() {
+        return getResultIntervalNanos(ClusterConfig.ZONE_COUNT - 1);
+    }
+
     /** Returns the time between health reports, idleNanos after the last batch. Each gateway hears from every relay. */
     long getHealthIntervalNanos(long idleNanos) {
         return idleNanos >= MAX_HEALTH_INTERVAL_NANOS

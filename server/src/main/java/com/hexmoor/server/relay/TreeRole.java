@@ -3,6 +3,7 @@ package com.hexmoor.server.relay;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.wire.Publication;
+import java.util.BitSet;
 
 /** What differs between a root and a leaf: the exchange, and the links to other relays. */
 sealed interface TreeRole permits RootRole, LeafRole {
@@ -33,6 +34,9 @@ sealed interface TreeRole permits RootRole, LeafRole {
 
     /** Sends what is due, and returns the time at which to call again at the latest. */
     long sendOutput(boolean followsLog, long nowNanos);
+
+    /** Takes the served ledgers whose only publisher is this zone's replica. Each health update calls it. */
+    void setVotingLedgers(BitSet ledgers, long nowNanos);
 
     void close();
 }

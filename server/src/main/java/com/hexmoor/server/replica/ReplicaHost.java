@@ -287,7 +287,7 @@ final class ReplicaHost {
         Replica current = getReplica();
         long afterPosition = current.getDecidedPosition();
         long undecidedCount = current.engine.getUndecidedCount();
-        current.repair.onOutcomes(message, nowNanos);
+        current.repair.onOutcomes(node, message, nowNanos);
         if (current.engine.getUndecidedCount() < undecidedCount
                 && runtime.getCluster().nodes().get(node).ledgers().contains(ledger)) {
             confirmation.onOutcomesAdopted(node, afterPosition, current.getExecutedPosition());

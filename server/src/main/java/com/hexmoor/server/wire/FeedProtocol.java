@@ -58,7 +58,16 @@ public final class FeedProtocol {
     /** Publication, from protocol version 3: a {@link HeapCredit}, after each report. */
     public static final int HEAP_CREDIT = 18;
 
-    /** How long one replica's answer to a read waits for that of a live but silent sibling. */
+    /**
+     * To a root: the sized bytes of a bit set of the ledgers whose only publisher is the zone's own replica. A leaf sends those
+     * that it serves, and a root those of its zone. An earlier release ignores it, and so has no vote.
+     */
+    public static final int VOTING_LEDGERS = 19;
+
+    /** Between roots: a {@link ResultStream} of the multi-ledger outcomes that the zone has computed from its own replicas. */
+    public static final int VOTES = 20;
+
+    /** How long one replica's answer or check result waits for that of a live but silent sibling. */
     public static final long SECOND_ANSWER_TIMEOUT_NANOS = 500_000_000;
 
     private static final long IDLE_INTERVAL_NANOS = 200_000_000;

@@ -349,7 +349,12 @@ class EvaluatorTest {
     private Evaluator createEvaluator(boolean evaluates, int windowPositions) {
         var table = new OperationTable(0, new RelayLimits(windowPositions, 0, 0, MAX_OPERATION_BYTES, MAX_LINKS, 0, 0));
         return new Evaluator(
-                table, new Feeds(0), new OutcomeRouter(new Gateways(0), 0, windowPositions), evaluates, MAX_LINKS);
+                table,
+                new Feeds(0),
+                new OutcomeRouter(new Gateways(0), 0, windowPositions),
+                evaluates,
+                MAX_LINKS,
+                () -> 0);
     }
 
     private void sliceTransfers(int count) {

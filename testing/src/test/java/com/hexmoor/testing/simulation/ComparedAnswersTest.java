@@ -14,7 +14,6 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.Role;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
@@ -141,14 +140,12 @@ class ComparedAnswersTest {
     }
 
     @Test
-    @ExpectedFailure(OUTCOME_PROMISE)
     void disputedFxOutcomeWaitsForTheThirdReplica() {
         requireRejectionAfterDispute(FX_OVERDRAFT);
     }
 
     /** The diverged replica's relay also feeds the EUR replica of the zone whose relay is down. */
     @Test
-    @ExpectedFailure(ATOMICITY_PROMISE)
     void rejectedFxTransferChangesNoOtherLedgerWhileARelayIsDown() {
         startRelayOutage();
         openAccount();
@@ -170,7 +167,6 @@ class ComparedAnswersTest {
     }
 
     @Test
-    @ExpectedFailure(OUTCOME_PROMISE)
     void fxOverdraftIsRejectedWhileARelayIsDown() {
         requireRejectionsInRelayOutages(FX_OVERDRAFT);
     }

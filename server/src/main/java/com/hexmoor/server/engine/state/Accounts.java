@@ -18,7 +18,6 @@ import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
-import java.util.Locale;
 
 /**
  * A ledger's accounts. It evaluates checks on them, and applies the effects.
@@ -41,10 +40,7 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     private long issuedLower;
 
     public Accounts(NodeRuntime runtime) {
-        scheduling = Scheduling.valueOf(runtime.getCluster()
-                .settings()
-                .getString("scheduling", "deferred")
-                .toUpperCase(Locale.ROOT));
+        scheduling = Scheduling.readSetting(runtime.getCluster().settings());
         table = new AccountTable(SipHash.create(runtime.getCluster()));
         queues = new QueuePool(scheduling, this);
         queues.setTermsStore(this);

@@ -61,6 +61,7 @@ public final class OutcomeRepair {
     private final int ledger;
     private final LedgerEngine engine;
     private final PeerLinks peers;
+    private final ReadQuorum quorum;
 
     private Stage stage = Stage.AWAITING_RELAY;
     private long oldestPosition;
@@ -80,6 +81,7 @@ public final class OutcomeRepair {
         this.ledger = ledger;
         this.engine = engine;
         this.peers = peers;
+        quorum = new ReadQuorum(runtime, ledger, engine);
     }
 
     public long getRoundCount() {
@@ -104,6 +106,10 @@ public final class OutcomeRepair {
     }
 
     public long doWork(long nowNanos) {
+        return Math.min(quorum.expireVotes(nowNanos), startRoundIfDue(nowNanos));
+    }
+
+    private long startRoundIfDue(long nowNanos) {
         Decision oldest = engine.getOldestUndecided();
         if (oldest == null) {
             stage = Stage.AWAITING_RELAY;
@@ -119,10 +125,10 @@ public final class OutcomeRepair {
         return getDueNanos(oldest);
     }
 
-    public void onOutcomes(ByteReader message, long nowNanos) {
+    public void onOutcomes(int node, ByteReader message, long nowNanos) {
         long latencyNanos = nowNanos - message.readVarint();
         long decidedBefore = engine.getDecidedPosition();
-        engine.applyResults(message);
+        quorum.applyReply(node, message);
         repairedOldest |= engine.getDecidedPosition() > decidedBefore;
         long maxBackoffNanos =
                 Math.min(MAX_BACKOFF_NANOS, engine.getUndecidedCount() * MAX_BACKOFF_NANOS_PER_OPERATION);
@@ -216,12 +222,20 @@ public final class OutcomeRepair {
     }
 
     private void sendRequests(int targetLedger, LongArrayList positions, long nowNanos) {
-        List<NodeConfig> replicas = chooseReplicas(
-                targetLedger == ledger
-                        ? SiblingPositions.findSiblings(runtime, ledger)
-                        : runtime.getCluster().findReplicas(targetLedger),
-                roundCount);
-        sendRequests(runtime, peers, replicas, targetLedger, ledger, positions, nowNanos);
+        List<NodeConfig> replicas = targetLedger == ledger
+                ? SiblingPositions.findSiblings(runtime, ledger)
+                : runtime.getCluster().findReplicas(targetLedger);
+        List<NodeConfig> chosen = chooseReplicas(replicas, roundCount);
+        sendRequests(runtime, peers, chosen, targetLedger, ledger, positions, nowNanos);
+        // The rotation could reach a second live replica only after the quorum's timeout.
+        var votedPositions = new LongArrayList();
+        positions.longStream().filter(quorum::awaitsVotes).forEach(votedPositions::addLong);
+        List<NodeConfig> others =
+                replicas.stream().filter(replica -> !chosen.contains(replica)).toList();
+        sendRequests(runtime, peers, others, targetLedger, ledger, votedPositions, nowNanos);
+        if (targetLedger != ledger) {
+            quorum.onParticipantsAsked(positions.getLong(positions.size() - 1), nowNanos);
+        }
     }
 
     /** Sends FETCH_OUTCOMES for the ascending positions to replicas of targetLedger, unless their links are congested. */
