@@ -19,18 +19,30 @@ previous release cannot read a longer snapshot. Refusing the log after a sibling
 **Fourth fix.** A model's independent test of the operator's tools showed, on real processes, that a sibling which had deleted the segment of that record skipped the check, and served its history from the archive.
 It now checks there too, and sends nothing if that read fails. If the record is the last one that it has deleted, the catalog answers, so local history is still served during an outage of the archive.
 
-**Cost.** One more block read for each request, and one more entry in each segment, with 6 bytes for each ledger. Earlier releases ignore the added fields.
+**Fifth fix.** The catalog is an unsynced cache, and a replica that had also lost it again named no time. The history's journal now has the times of the last archived and the last deleted record, and a snapshot's `base` that of
+the last omitted one. They follow the ledger's name, where earlier builds stop reading. Files without them get them from the catalog at opening, after the check that empties another history's catalog, because a
+wrong stored time would stop a correct replica. An unknown time still matches every time.
 
-**Tests.** Those in `ReplicaDamageTest` whose names start with `replicaOfAnotherLog`.
+**Cost.** Two more varints in each journal frame, and a footer read whenever a segment is sealed, uploaded, confirmed or deleted. One more block read for each request, and one more entry in each segment, with 6 bytes for each ledger. Earlier releases ignore the added fields.
+
+**Tests.** Those in `ReplicaDamageTest` whose names start with `replicaOfAnotherLog`, and those in `HistoryArchiveTest` whose names end with `KeepsItsTimeWithoutACatalog`.
 
 ## Why it stays open
 
-Only the positions are compared in two cases. Both need the rollback of every other node, [undetected by the archive](rolled-back-cluster.md), which is beyond the fault model.
+Only the positions are compared if the log's next retained segment is the previous release's. That is the expected failure `SequencerStorageTest.refusesTipOfAnotherLogBeforeASegmentOfThePreviousRelease`.
+It needs the rollback of every other node, [undetected by the archive](rolled-back-cluster.md), which is beyond the fault model.
 
-| Case | Why the time is unknown | Expected failure |
-|---|---|---|
-| The next retained segment is the previous release's | That release recorded no time, and the batch is dropped. | `SequencerStorageTest.refusesTipOfAnotherLogBeforeASegmentOfThePreviousRelease` |
-| The replica has deleted its last record and lost its catalog; likewise a sibling whose last deleted record is at that position | Only the archive has it. | `ReplicaDamageTest.replicaOfAnotherLogWithoutALocalRecordOrACatalogDoesNotSkipDroppedOperations` |
+A sequencer cannot decide it. The test's two requests differ only in the time of a dropped batch, and the next segment's snapshot has only these traces of that batch:
 
-The requests of a correct replica are the same in both cases, so a refusal would stop it too: during an upgrade, or until the archive answers. Those faults are within the model, so this was not built.
-For the second case, the time could also be stored in the history's journal and in snapshots. That changes both formats, and has not been tried.
+| Field | Why it does not give the time |
+|---|---|
+| The ledger's last position | It is equal in both logs. |
+| The time of the last batch of any ledger | It is only an upper bound, and an abandoned log's records are older than the new log's. |
+| The cursor's checksum | It covers the time, but recomputing it takes every later dropped batch. |
+| The sessions' placements | They have times, but each is forgotten with a later chunk of its session. |
+
+Any rule therefore accepts both requests or refuses both, and a refusal would stop the correct replica of an idle ledger during an upgrade. The time remains only in the ledger's other copies and in the archive.
+Requiring their confirmation would stop that replica while they are unavailable, so it was not built.
+
+The same holds for a replica that had deleted its last record and lost its catalog before its first sync under this release: none of its files has the time. That is the expected failure
+`HistoryArchiveTest.deletedTipKeepsItsTimeIfTheCatalogWasLostBeforeTheUpgrade`.

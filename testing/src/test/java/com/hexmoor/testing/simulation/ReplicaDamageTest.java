@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.runtime.NodeStatus;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -191,7 +190,6 @@ class ReplicaDamageTest {
     }
 
     @Test
-    @ExpectedFailure("the state of the other log")
     void replicaOfAnotherLogWithoutALocalRecordOrACatalogDoesNotSkipDroppedOperations() {
         requireOtherLogRefusedWithoutALocalRecord(true);
     }

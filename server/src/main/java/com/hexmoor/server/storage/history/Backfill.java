@@ -270,7 +270,8 @@ final class Backfill {
                 if (range.lastPosition() != prefix.lastPosition()) {
                     break;
                 }
-                prefix = new SegmentPrefix(number, range.afterPosition(), prefix.byteCount() - local.file.getSize());
+                prefix = new SegmentPrefix(number, range.afterPosition(), prefix.byteCount() - local.file.getSize())
+                        .resolveTime(store.catalog);
             } catch (CorruptDataException absentOrDamaged) {
                 break;
             }

@@ -19,7 +19,8 @@ import java.util.function.Supplier;
  *
  * <pre>
  * first frame: byte version, varint segment size, then the fields of any frame
- * frame:       last mark, prefixes, marks, late outcomes, varint block count, sized blocks, the writer's state, owner
+ * frame:       last mark, prefixes, marks, late outcomes, varint block count, sized blocks, the writer's state, owner,
+ *              the prefixes' times
  * </pre>
  */
 final class HistoryTail {
@@ -223,9 +224,10 @@ final class HistoryTail {
         blocks.takeWritableBlocks(mark.position(), writableBlocks);
         boolean isComplete = journalBudgetBytes <= 0;
         ByteWriter frame = encodeFrame(isComplete);
+        ByteWriter prefixTimes = store.encodePrefixTimes();
         Runnable completeFrame = () -> {
             writer.encodeState(isComplete, frame);
-            frame.writeString(store.directory.owner.root());
+            frame.writeString(store.directory.owner.root()).writeBytes(prefixTimes);
         };
         startWrite(completeFrame, () -> commitFrame(frame, isComplete, callbacks));
     }

@@ -21,17 +21,12 @@ public record HistoryTip(long position, long timeMillis, long endPosition) {
                 : new HistoryTip(position, readTime(history, position), Math.max(position, history.getEndPosition()));
     }
 
-    /** Returns the time of the last record of deleted, which is in the catalog unless that cache is lost. */
-    private static long findLastTime(SegmentCatalog catalog, SegmentPrefix deleted) {
-        SegmentRange entry = catalog.findRange(deleted.segmentCount() - 1);
-        SegmentRange range = entry == null ? catalog.findHint(deleted.segmentCount() - 1) : entry;
-        return range != null && range.lastPosition() == deleted.lastPosition() ? range.lastTimeMillis() : UNKNOWN_TIME;
-    }
-
     private static long readTime(History history, long position) {
         SegmentPrefix deleted = history.store.deleted;
         if (position <= deleted.lastPosition()) {
-            return position == deleted.lastPosition() ? findLastTime(history.store.catalog, deleted) : UNKNOWN_TIME;
+            return position == deleted.lastPosition()
+                    ? deleted.resolveTime(history.store.catalog).lastTimeMillis()
+                    : UNKNOWN_TIME;
         }
         var record = new HistoryRecord();
         history.read(position, record);
@@ -58,7 +53,9 @@ public record HistoryTip(long position, long timeMillis, long endPosition) {
         SegmentPrefix deleted = scanner.store.deleted;
         boolean coversDeletedEnd = position <= deleted.lastPosition() && deleted.lastPosition() <= endPosition;
         boolean hasRecord = coversDeletedEnd
-                ? position == deleted.lastPosition() && matchesTime(findLastTime(scanner.store.catalog, deleted))
+                ? position == deleted.lastPosition()
+                        && matchesTime(
+                                deleted.resolveTime(scanner.store.catalog).lastTimeMillis())
                 : scanner.seekPosition(position)
                         && scanner.record.position == position
                         && matchesTime(scanner.record.timeMillis);

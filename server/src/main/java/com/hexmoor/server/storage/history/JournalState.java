@@ -115,6 +115,8 @@ final class JournalState {
             if (frame.hasRemaining() && !frame.readString().equals(owner.root())) {
                 throw new CorruptDataException("history file=" + path + " belongs to another ledger");
             }
+            archived = archived.decodeTime(frame);
+            deleted = deleted.decodeTime(frame);
         } catch (MalformedDataException | IndexOutOfBoundsException cause) {
             throw createKindMismatch(path, String.valueOf(cause.getMessage()));
         }

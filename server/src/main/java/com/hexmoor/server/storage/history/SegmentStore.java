@@ -113,6 +113,11 @@ final class SegmentStore {
         deleted.encode(out);
     }
 
+    /** Returns the times of archived and deleted, which must not have changed since {@link #encodePrefixes}. */
+    ByteWriter encodePrefixTimes() {
+        return deleted.encodeTime(archived.encodeTime(new ByteWriter()));
+    }
+
     /** Completes the journal's prefixes: a snapshot omits archived segments, and a crash can interrupt a deletion. */
     void restoreState(JournalState state) {
         SnapshotBase base = SnapshotBase.readFiles(directory.owner, directory::openIfPresent);
@@ -143,6 +148,9 @@ final class SegmentStore {
                 && !(last.number() == segmentCount - 1 ? last.lastPosition() == lastPosition : hasLocalFooter(last))) {
             catalog.truncate(0);
         }
+        // The journal of an earlier release has no times, and the next sync stores these.
+        archived = archived.resolveTime(catalog);
+        deleted = deleted.resolveTime(catalog);
     }
 
     /** Makes readers use the local files of the segments after shorter, in place of their objects. */

@@ -4,11 +4,15 @@ import static com.hexmoor.server.storage.history.ArchivingReplicas.RECORDS_PER_S
 import static com.hexmoor.server.storage.history.ArchivingReplicas.REPLICA_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.LogEvent;
+import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.storage.ChecksummedBlock;
 import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
@@ -16,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Upload, deletion, scrub and repair of sealed segments. */
 class HistoryArchiveTest {
     private static final int SEGMENT_COUNT = 10;
+    private static final int FULL_SEGMENTS_POSITION = SEGMENT_COUNT * RECORDS_PER_SEGMENT;
     private static final int LAST_POSITION = SEGMENT_COUNT * RECORDS_PER_SEGMENT + 20;
     private static final Map<String, String> KEEP_NOTHING = Map.of("history_local_bytes", "0");
     private static final Map<String, String> SCRUB_OFTEN = Map.of("history_scrub_pause_millis", "5000");
@@ -292,18 +298,7 @@ class HistoryArchiveTest {
     void snapshotOmitsArchivedSegments() {
         var replicas = new ArchivingReplicas(9, Map.of());
         fill(replicas);
-        var disk = new SimulatedDisk(new Random(0));
-        for (SnapshotFile source : replicas.histories[0].openSnapshotFiles()) {
-            long byteCount = source.byteCount() == SnapshotFile.WHOLE_FILE
-                    ? source.file().getSize()
-                    : source.byteCount();
-            var bytes = new byte[(int) byteCount];
-            source.file().read(0, bytes, 0, bytes.length);
-            try (DiskFile copy = disk.open("history/" + source.name())) {
-                copy.write(0, bytes, 0, bytes.length);
-                History.verifySnapshotFile(copy, source.name(), source.isCanonical());
-            }
-        }
+        SimulatedDisk disk = copySnapshot(replicas);
         replicas.machines.get(1).crash();
         replicas.machines.get(1).setDisk(disk);
         replicas.startReplica(1);
@@ -322,6 +317,108 @@ class HistoryArchiveTest {
         fill(replicas);
 
         assertThat(scanner.findMark(11).position()).isBetween(11L, 20L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedTipKeepsItsTimeWithoutACatalog(boolean hasJournalWithoutTimes) {
+        ArchivingReplicas replicas = archiveFullSegments(KEEP_NOTHING);
+        if (hasJournalWithoutTimes) {
+            removeJournalTimes(replicas);
+            runUntilFirstSync(replicas);
+        }
+        replicas.machines.get(1).crash();
+        requireTipTimeWithoutACatalog(replicas);
+    }
+
+    @Test
+    @ExpectedFailure("the tip without a catalog")
+    void deletedTipKeepsItsTimeIfTheCatalogWasLostBeforeTheUpgrade() {
+        ArchivingReplicas replicas = archiveFullSegments(KEEP_NOTHING);
+        removeJournalTimes(replicas);
+        requireTipTimeWithoutACatalog(replicas);
+    }
+
+    /** The source has deleted nothing, so only the snapshot's base has the prefix that its receiver lacks. */
+    @Test
+    void tipThatASnapshotOmitsKeepsItsTimeWithoutACatalog() {
+        ArchivingReplicas replicas = archiveFullSegments(Map.of());
+        replicas.machines.get(0).crash();
+        replicas.machines.get(0).getDisk().loseFile("history/catalog");
+        replicas.startReplica(0);
+        replicas.machines.get(1).crash();
+        replicas.machines.get(1).setDisk(copySnapshot(replicas));
+        requireTipTimeWithoutACatalog(replicas);
+    }
+
+    private static ArchivingReplicas archiveFullSegments(Map<String, String> settings) {
+        var replicas = new ArchivingReplicas(12, settings);
+        replicas.appendToAll(FULL_SEGMENTS_POSITION);
+        replicas.runFor(30);
+        return replicas;
+    }
+
+    /** Crashes replica 1, and gives it the journal of an earlier build. */
+    private static void removeJournalTimes(ArchivingReplicas replicas) {
+        // A process's first sync replaces the journal with one frame, which ends with two times of 2 bytes each.
+        replicas.machines.get(1).crash();
+        runUntilFirstSync(replicas);
+        SimulatedDisk disk = replicas.machines.get(1).getDisk();
+        byte[] block = disk.readFile("history/journal");
+        var frame = new ByteWriter()
+                .writeBytes(block, ChecksummedBlock.HEADER_BYTES, block.length - ChecksummedBlock.HEADER_BYTES - 4);
+        disk.replaceFile("history/journal", HistoryFormat.encodeBlock(0, frame));
+        assertThat(new HistoryJournal(new HistoryDirectory(disk, "history"))
+                        .readState(0)
+                        .deleted
+                        .lastTimeMillis())
+                .isZero();
+    }
+
+    /** Starts replica 1, and crashes it after its first sync. */
+    private static void runUntilFirstSync(ArchivingReplicas replicas) {
+        replicas.startReplica(1);
+        var isDurable = new AtomicBoolean();
+        replicas.machines
+                .get(1)
+                .getRunningProcess()
+                .execute(() -> replicas.histories[1].sync(() -> isDurable.set(true)));
+        replicas.cluster.getScheduler().runUntil(isDurable::get, Scheduler.SECOND);
+        replicas.machines.get(1).crash();
+    }
+
+    /** Starts replica 1 during an outage of the archive. Each record's time equals its position. */
+    private static void requireTipTimeWithoutACatalog(ArchivingReplicas replicas) {
+        replicas.cluster.getArchive().setFailureProbability(1);
+        replicas.machines.get(1).getDisk().loseFile("history/catalog");
+        replicas.startReplica(1);
+        assertThat(replicas.listLocalSegments(1)).isEmpty();
+
+        History history = replicas.histories[1];
+        long position = FULL_SEGMENTS_POSITION;
+        HistoryTip tip = HistoryTip.readTip(history);
+        assertThat(tip).as("the tip without a catalog").isEqualTo(new HistoryTip(position, position, position));
+        var scanner = new HistoryScanner(history.store, history.tail, Long.MAX_VALUE);
+        assertThat(tip.isContradictedBy(scanner)).isFalse();
+        assertThat(new HistoryTip(position, position - 1, position).isContradictedBy(scanner))
+                .isTrue();
+    }
+
+    /** Returns a disk with the snapshot files of replica 0. */
+    private static SimulatedDisk copySnapshot(ArchivingReplicas replicas) {
+        var disk = new SimulatedDisk(new Random(0));
+        for (SnapshotFile source : replicas.histories[0].openSnapshotFiles()) {
+            long byteCount = source.byteCount() == SnapshotFile.WHOLE_FILE
+                    ? source.file().getSize()
+                    : source.byteCount();
+            var bytes = new byte[(int) byteCount];
+            source.file().read(0, bytes, 0, bytes.length);
+            try (DiskFile copy = disk.open("history/" + source.name())) {
+                copy.write(0, bytes, 0, bytes.length);
+                History.verifySnapshotFile(copy, source.name(), source.isCanonical());
+            }
+        }
+        return disk;
     }
 
     private static void fill(ArchivingReplicas replicas) {
