@@ -152,6 +152,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
 | [damaged-id-partition-in-a-restore](damaged-id-partition-in-a-restore.md) | A damaged id partition failed `restore`, although the history was intact |
 | [snapshot-accounts-counted-twice](snapshot-accounts-counted-twice.md) | Openings were forbidden while an emptied node loaded a snapshot |
+| [inherited-open-id-partition](inherited-open-id-partition.md) | `restore --resume` omitted an id partition that the running cluster needed |
+| [misplaced-segment-with-its-receipts](misplaced-segment-with-its-receipts.md) | Another ledger's segment with its receipts passed `restore` and the scrub |
 | [unlisted-id-file-in-a-restore](unlisted-id-file-in-a-restore.md) | A damaged id file that the snapshot does not list failed `restore` |
 | [damaged-listings-of-other-stores](damaged-listings-of-other-stores.md) | One damaged listing ended a copy, or hid a cluster from `restore` |
 | [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |

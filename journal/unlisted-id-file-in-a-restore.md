@@ -10,6 +10,8 @@ lists a partition that is still open in the snapshot, or another replica's varia
 **Fix.** A damaged partition or summary counts as lost only if the snapshot's summaries list it, or cannot be read. The finder's script now passes, and at its end the restored
 replicas had replaced the damaged copy with the partition that they sealed.
 
+**Wrong guess.** A cluster that runs before the copy [did need the open partition](inherited-open-id-partition.md), which is therefore no longer inherited.
+
 **Rejected, not built.** Deleting the damaged copy could delete the intact file that a running replica has just uploaded at that key. An unused variant therefore stays damaged in the new archive.
 
 **Cost.** One more read of the snapshot's manifests and of the covering summaries for each damaged id file.

@@ -145,7 +145,9 @@ public final class RestoreCommand implements Callable<Integer> {
         Set<String> lostKeys = source.listKeys(old)
                 .gather(Gatherers.mapConcurrent(
                         CONCURRENT_COPY_COUNT,
-                        key -> RestoreSource.copyObject(key, old, target) ? List.<String>of() : List.of(key)))
+                        key -> RestoreSource.copyObject(key, source.findLedger(key), old, target)
+                                ? List.<String>of()
+                                : List.of(key)))
                 .flatMap(List::stream)
                 .collect(Collectors.toCollection(TreeSet::new));
         // A deleted or unmounted archive would seem to have nothing left to copy.
@@ -155,8 +157,7 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         // A rebuild needs the partition's summaries in target, also unlisted ones.
         List<String> missingKeys = ClusterBackup.copyUnlistedObjects(source, old, target);
-        lostKeys.removeIf(key -> ClusterBackup.isUnusedIdFile(key, target)
-                || ClusterBackup.rebuildIdPartition(key, source, old, target));
+        lostKeys.removeIf(key -> ClusterBackup.recoverIdFile(key, source, old, target));
         lostKeys.addAll(missingKeys);
         if (!lostKeys.isEmpty()) {
             String loss = "the objects "

@@ -2,7 +2,9 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.storage.ChecksummedBlock;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -125,15 +127,21 @@ final class ArchiveFaults {
         if (!key.endsWith(SEGMENT_SUFFIX) || confirmedKeys.contains(key)) {
             return;
         }
-        byte[] written = objects.get(writtenKey);
-        // The last byte of a receipt says whether it is confirmed.
-        if (!key.equals(writtenKey) && written[written.length - 1] == 1) {
+        if (!key.equals(writtenKey) && isConfirmed(objects.get(writtenKey))) {
             confirmedKeys.add(key);
         }
         if (objects.containsKey(key) && !temporarilyDamagedKeys.contains(key) && random.drawChance(0.1)) {
             context.getStatistics().addCount("fault.ARCHIVE_LOST_SEGMENT", 1);
             damageObject(key);
         }
+    }
+
+    private static boolean isConfirmed(byte[] receipt) {
+        var in = new ByteReader(receipt);
+        in.skip(ChecksummedBlock.HEADER_BYTES);
+        ArchiveReceipts.Hash.decode(in);
+        in.readString();
+        return in.readBoolean();
     }
 
     private void damageObject(String key) {

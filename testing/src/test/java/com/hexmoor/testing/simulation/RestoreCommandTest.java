@@ -12,6 +12,7 @@ import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The restore command, on the archive of a simulated cluster. All of that cluster's nodes have the same address. */
@@ -154,6 +156,48 @@ class RestoreCommandTest {
         flipBit(getOldPath(key));
 
         assertThat(runCommand(1, "first", List.of("--resume"))).contains(key);
+    }
+
+    /** Only the replicas of a cluster that an earlier build has restored rely on that object. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedPartitionThatIsOpenInTheSnapshotNeedsConsentIfInherited(boolean isEarlierBuild) throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        if (isEarlierBuild) {
+            SimulatedRestores.inheritIdsThroughSnapshotEnd(
+                    Archives.openRoot(getNewPath("first", "").toUri().toString()));
+        }
+        String key =
+                listKeys("ledgers/USD/ids/.*-0000000000000800-.*\\.partition").getFirst();
+        flipBit(getOldPath(key));
+
+        assertThat(runCommand(isEarlierBuild ? 1 : 0, "first", List.of("--resume")))
+                .contains(isEarlierBuild ? key : "no longer needs");
+        assertThat(Files.exists(getNewPath("first", key))).isEqualTo(isEarlierBuild);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anotherLedgersSegmentWithItsReceiptsKeepsTheOldArchiveUntilItIsRecovered(
+            MisplacedSegmentTest.Evidence evidence) throws IOException {
+        SimulatedArchive archive = MisplacedSegmentTest.createCluster(evidence)
+                .context
+                .getCluster()
+                .getArchive();
+        Map<String, byte[]> intactObjects = new TreeMap<>(archive.getObjects());
+        String key = MisplacedSegmentTest.misplaceSegment(archive, evidence);
+        writeArchive("misplaced", archive.getObjects());
+
+        assertThat(runRestore(1, "misplaced", "first"))
+                .contains("restored at position", key)
+                .doesNotContain("no longer needs");
+        assertThat(runCommand(1, "first", List.of("--resume"))).contains(key);
+
+        writeArchive("misplaced", intactObjects);
+        assertThat(runCommand(0, "first", List.of("--resume"))).contains("no longer needs");
+        for (String suffix : MisplacedSegmentTest.KEY_SUFFIXES) {
+            assertThat(getNewPath("first", key + suffix)).hasBinaryContent(intactObjects.get(key + suffix));
+        }
     }
 
     private static void flipBit(Path file) throws IOException {

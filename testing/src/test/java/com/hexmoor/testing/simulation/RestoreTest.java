@@ -120,7 +120,9 @@ class RestoreTest {
                 .anyMatch(warning -> warning.contains("file:/old"));
 
         RestoreSource inherited = Objects.requireNonNull(RestoreSource.read(target));
-        inherited.listKeys(backup).forEach(key -> RestoreSource.copyObject(key, backup, target));
+        inherited
+                .listKeys(backup)
+                .forEach(key -> RestoreSource.copyObject(key, inherited.findLedger(key), backup, target));
         assertThat(inherited.ledgers())
                 .flatMap(ledger -> inherited.listMissingSegments(target, ledger))
                 .isEmpty();

@@ -34,6 +34,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore's image, and a restored cluster whose nodes cannot reach the old archive. */
@@ -180,6 +181,41 @@ class RestoredBackupTest {
         assertThat(target.getObjects().keySet()).containsAll(expected);
     }
 
+    /** The copy by name alone has the effect of listings that omit every object. */
+    @ParameterizedTest
+    @CsvSource({"false, 100, false", "false, 100, true", "true, 100, false", "true, 1500, false", "true, 1500, true"})
+    void copyIncludesIdFilesThatTheSnapshotDoesNotListAsArchived(
+            boolean isEarlierBuild, int laterCount, boolean isOpenPartitionLost) {
+        commitOperations(old.context, old.started.workload, createTransfers(2400));
+        List<String> expectedKeys = oldArchive.getObjects().keySet().stream()
+                .filter(key -> key.matches("ledgers/USD/ids/.*\\.(partition|summary)"))
+                .toList();
+        SimulationContext restored = restoreCluster();
+        SimulatedArchive target = restored.getCluster().getArchive();
+        String openPartition = ".*0781-0000000000000800-.*\\.partition";
+        assertThat(target.list("ledgers/USD/restore/snapshot/", "", 1000))
+                .anyMatch(name -> name.endsWith(".partition"))
+                .noneMatch(name -> name.matches(openPartition));
+        if (isEarlierBuild) {
+            SimulatedRestores.inheritIdsThroughSnapshotEnd(target);
+        }
+        startWithoutOldArchive(restored);
+        oldArchive.setFailureProbability(0);
+        commitOperations(restored, new Workload(restored), createTransfers(laterCount));
+        if (isOpenPartitionLost) {
+            assertThat(oldArchive.getObjects().keySet().removeIf(key -> key.matches(openPartition)))
+                    .isTrue();
+        }
+
+        assertThat(ClusterBackup.copyUnlistedObjects(
+                        Objects.requireNonNull(RestoreSource.read(target)), oldArchive, target))
+                .isEmpty();
+
+        assertThat(expectedKeys)
+                .filteredOn(key -> !target.getObjects().containsKey(key))
+                .isEmpty();
+    }
+
     @Test
     void damagedListingDoesNotRaiseTheEndPosition() {
         commitOperations(old.context, old.started.workload, createTransfers(10));
@@ -295,7 +331,7 @@ class RestoredBackupTest {
                         .filter(machine -> !machine.equals(lastReplica))
                         .toList());
         assertThat(source.listKeys(oldArchive))
-                .allMatch(key -> RestoreSource.copyObject(key, oldArchive, previousStore));
+                .allMatch(key -> RestoreSource.copyObject(key, source.findLedger(key), oldArchive, previousStore));
         source.completeCopy(previousStore);
         restartWithNewStore(restored, List.of(lastReplica));
 

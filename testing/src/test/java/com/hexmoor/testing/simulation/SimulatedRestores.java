@@ -4,9 +4,12 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,21 @@ final class SimulatedRestores {
         backup.copyImages(cluster.getArchive(), 4096, "file:/old", config.clusterId(), lostIds);
         cluster.setRestoreSource(old.getCluster().getArchive());
         return new SimulationContext(cluster, Scenario.RANDOM_FAULTS, new RandomChoices(new SplittableRandom(2)));
+    }
+
+    /** Rewrites the record in target as earlier builds wrote it, with the id files through each snapshot's end. */
+    static void inheritIdsThroughSnapshotEnd(Archive target) {
+        RestoreSource source = Objects.requireNonNull(RestoreSource.read(target));
+        List<RestoreSource.LedgerExtent> ledgers = source.ledgers().stream()
+                .map(ledger -> {
+                    ByteReader stored =
+                            ChecksummedObjects.read(target, "ledgers/" + ledger.code() + "/restore/snapshot/manifest");
+                    long endPosition =
+                            stored == null ? 0 : SnapshotManifest.decode(stored).endPosition();
+                    return new RestoreSource.LedgerExtent(ledger.code(), ledger.segmentCount(), endPosition);
+                })
+                .toList();
+        new RestoreSource(source.url(), source.clusterId(), source.position(), ledgers, false).write(target);
     }
 
     /** Removes the id results from USD's tails, which format version 2 lacks. */

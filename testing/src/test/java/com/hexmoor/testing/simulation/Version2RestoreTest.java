@@ -52,7 +52,7 @@ class Version2RestoreTest {
 
         assertThat(keys).hasSizeGreaterThan(2).allSatisfy(key -> {
             target.delete(key);
-            assertThat(ClusterBackup.rebuildIdPartition(key, source, oldArchive, target))
+            assertThat(ClusterBackup.recoverIdFile(key, source, oldArchive, target))
                     .isTrue();
             assertThat(target.readAll(key)).isEqualTo(oldArchive.readAll(key));
         });
@@ -96,8 +96,9 @@ class Version2RestoreTest {
     }
 
     private void copyInheritedObjects(SimulatedArchive target) {
-        assertThat(Objects.requireNonNull(RestoreSource.read(target)).listKeys(oldArchive))
-                .allMatch(key -> RestoreSource.copyObject(key, oldArchive, target));
+        RestoreSource source = Objects.requireNonNull(RestoreSource.read(target));
+        assertThat(source.listKeys(oldArchive))
+                .allMatch(key -> RestoreSource.copyObject(key, source.findLedger(key), oldArchive, target));
     }
 
     private static List<String> listProblems(SimulationContext context) {

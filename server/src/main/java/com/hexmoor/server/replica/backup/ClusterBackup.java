@@ -1,10 +1,7 @@
 package com.hexmoor.server.replica.backup;
 
 import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.runtime.ArchiveException;
-import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.sequencer.RestoredState;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
@@ -15,13 +12,11 @@ import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -189,65 +184,25 @@ public final class ClusterBackup {
 
     /**
      * Requests from old, by name, the inherited segments and id files that target lacks, because a damaged listing omits
-     * objects. Returns the keys of the lost segments, and of one lost id file for each ledger that has any.
+     * objects. Returns the keys of the lost segments, and of at least one lost id file for each ledger that has any.
      */
     public static List<String> copyUnlistedObjects(RestoreSource source, Archive old, Archive target) {
-        Set<String> triedKeys = new HashSet<>();
-        List<String> lostIdKeys = listLostIdFiles(target, source);
-        // A ledger names its next lost file only once it has the previous one.
-        while (triedKeys.addAll(lostIdKeys)) {
-            lostIdKeys.stream()
-                    .filter(key -> !RestoreSource.copyIfMissing(key, old, target))
-                    .forEach(key -> rebuildIdPartition(key, source, old, target));
-            lostIdKeys = listLostIdFiles(target, source);
-        }
+        Stream<String> lostIdKeys = IntStream.range(0, source.ledgers().size())
+                .mapToObj(ledger -> new InheritedIdFiles(source, ledger, old, target).copyMissingFiles())
+                .flatMap(List::stream);
         Stream<String> lostSegmentKeys = source.ledgers().stream()
                 .flatMap(ledger -> source.listMissingSegments(target, ledger).stream())
-                .filter(key -> !RestoreSource.copyIfMissing(key, old, target));
-        return Stream.concat(lostIdKeys.stream(), lostSegmentKeys).toList();
+                .filter(key -> !RestoreSource.copyIfMissing(key, source.findLedger(key), old, target));
+        return Stream.concat(lostIdKeys, lostSegmentKeys).toList();
     }
 
-    /** Returns whether key is an id partition that it has built from the history in old, and written to target. */
-    public static boolean rebuildIdPartition(String key, RestoreSource source, Archive old, Archive target) {
-        String code = parseLedgerCode(key);
-        int ledger = source.ledgers().stream()
-                .map(RestoreSource.LedgerExtent::code)
-                .toList()
-                .indexOf(code);
-        return ArchivedIdCheck.isIdFile(key)
-                && new LedgerBackup(old, ledger, code).rebuildIdPartition(key, target, source.clusterId());
-    }
-
-    /** Returns whether key is an id file that the restored snapshot in target does not list. Returns false if damage prevents the check. */
-    public static boolean isUnusedIdFile(String key, Archive target) {
+    /** Returns whether key, whose copy has failed, is an id file that no replica needs, or that it has rebuilt in target. */
+    public static boolean recoverIdFile(String key, RestoreSource source, Archive old, Archive target) {
         if (!ArchivedIdCheck.isIdFile(key)) {
             return false;
         }
-        String code = parseLedgerCode(key);
-        ArchivedSnapshot snapshot = new RestoreImage(target, code).getSnapshot();
-        try {
-            SnapshotManifest manifest = snapshot.readManifest();
-            return manifest != null && !snapshot.createIdCheck(manifest, code).isListed(key);
-        } catch (CorruptDataException | ArchiveException unusable) {
-            ArchiveException.rethrowIfUnavailable(unusable);
-            return false;
-        }
-    }
-
-    private static String parseLedgerCode(String key) {
-        return key.split("/", 3)[1];
-    }
-
-    /** Returns the key of an inherited id file that the restored cluster's own archive lacks, for each ledger that lacks any. */
-    private static List<String> listLostIdFiles(Archive target, RestoreSource source) {
-        var keys = new ArrayList<String>();
-        for (RestoreSource.LedgerExtent ledger : source.ledgers()) {
-            ArchivedSnapshot snapshot = new RestoreImage(target, ledger.code()).getSnapshot();
-            Optional.ofNullable(snapshot.readManifest())
-                    .map(manifest -> snapshot.findLostIdFile(manifest, ledger.code()))
-                    .ifPresent(keys::add);
-        }
-        return keys;
+        var files = new InheritedIdFiles(source, source.findLedger(key), old, target);
+        return files.isUnused(key) || files.rebuildFile(key);
     }
 
     /** Returns the number of accounts with which a ledger of the restored cluster starts. It follows {@link #copyImages}. */

@@ -113,7 +113,12 @@ final class LedgerBackup {
                 ? 0
                 : ArchivedHistory.findFirstSegment(snapshot.files().stream().map(SnapshotManifest.FileEntry::name))
                         .orElseGet(() -> history.countSegments(inheritedPosition));
-        var inherited = new RestoreSource.LedgerExtent(ledgerCode, segmentCount, inheritedPosition);
+        // A replica does not upload an inherited id file, and the copy can name only those that the snapshot lists.
+        long idPosition = snapshot == null
+                ? 0
+                : ChecksummedObjects.retryIfDamaged(() -> image.getSnapshot().createIdCheck(snapshot, ledgerCode))
+                        .getArchivedPosition();
+        var inherited = new RestoreSource.LedgerExtent(ledgerCode, segmentCount, idPosition);
         return new CopiedSnapshot(
                 inherited,
                 boundaries.stream()
@@ -123,7 +128,7 @@ final class LedgerBackup {
                             long timeMillis =
                                     copyRecords(image, range.getFirst(), range.getLast(), pieceBytes, duplicates);
                             var originals = new ArchivedOriginals(this, lostIds);
-                            duplicates.prepareImage(image, inherited, source, sourceId, originals);
+                            duplicates.prepareImage(image, ledger, inherited, source, sourceId, originals);
                             return timeMillis;
                         })
                         .toList());
@@ -178,17 +183,13 @@ final class LedgerBackup {
     }
 
     /**
-     * Builds the id partition at key from the history, and writes it to target, which has this ledger's image. Returns false if
-     * key is no partition of that image, or if the history does not yield the hash in its name.
+     * Builds the id partition at key from the history, and writes it to target. Returns false if the snapshot of check lists
+     * no such partition, or if the history does not yield the hash in its name.
      */
-    boolean rebuildIdPartition(String key, Archive target, UUID sourceId) {
-        ArchivedSnapshot snapshot = new RestoreImage(target, ledgerCode).getSnapshot();
-        SnapshotManifest manifest = snapshot.readManifest();
+    boolean rebuildIdPartition(String key, ArchivedIdCheck check, Archive target, UUID sourceId) {
         try {
-            IdPartitionBuilder builder = manifest == null
-                    ? null
-                    : snapshot.createIdCheck(manifest, ledgerCode)
-                            .createPartitionBuilder(key, new Version2Hash(sourceId.getLeastSignificantBits()));
+            IdPartitionBuilder builder =
+                    check.createPartitionBuilder(key, new Version2Hash(sourceId.getLeastSignificantBits()));
             if (builder == null) {
                 return false;
             }

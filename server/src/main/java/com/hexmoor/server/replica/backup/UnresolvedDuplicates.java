@@ -51,6 +51,7 @@ final class UnresolvedDuplicates {
      */
     void prepareImage(
             RestoreImage image,
+            int ledger,
             RestoreSource.LedgerExtent inherited,
             Archive source,
             UUID sourceId,
@@ -66,7 +67,7 @@ final class UnresolvedDuplicates {
             candidates = image.getSnapshot()
                     .createIdSearch(
                             manifest, image.ledgerCode(), new Version2Hash(sourceId.getLeastSignificantBits()), key -> {
-                                if (!RestoreSource.copyObject(key, source, target)) {
+                                if (!RestoreSource.copyObject(key, ledger, source, target)) {
                                     throw new ArchiveException(ArchiveException.Kind.MISSING, key, null);
                                 }
                                 return ArchiveCache.openSequential(target, key);
@@ -76,7 +77,7 @@ final class UnresolvedDuplicates {
             candidates.values().forEach(positions::addAll);
             if (new ArchivedHistory(source, image.ledgerCode())
                     .listSegmentKeys(positions, inherited.segmentCount()).stream()
-                            .allMatch(key -> RestoreSource.copyObject(key, source, target))) {
+                            .allMatch(key -> RestoreSource.copyObject(key, ledger, source, target))) {
                 return;
             }
         } catch (CorruptDataException | ArchiveException unusable) {

@@ -7,6 +7,7 @@ import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ChecksummedBlock;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Uploads a file that every replica builds alike, and records in the archive that two of them agree on it.
  *
- * <p>The uploader writes the file's hash and its own name to KEY.receipt. A second node whose file has that hash reads the
+ * <p>The uploader writes the file's hash, its own name and KEY to KEY.receipt. Another key's receipt counts as absent.
+ * A second node whose file has that hash reads the
  * object back, and confirms the receipt. An existing object is replaced only by a file on whose hash two nodes agree, so
  * one diverged or damaged replica cannot destroy it. A node whose file may repeat a sibling's error has no vote: it
  * uploads without its name, and confirms nothing.
@@ -54,7 +56,16 @@ public final class ArchiveReceipts {
         }
     }
 
-    private record Receipt(Hash hash, String uploaderId, boolean isConfirmed) {
+    /** key is null in the receipt of an earlier build. */
+    private record Receipt(
+            Hash hash,
+            String uploaderId,
+            boolean isConfirmed,
+            @Nullable String key) {
+        boolean namesAnotherKey(String expectedKey) {
+            return key != null && !key.equals(expectedKey);
+        }
+
         boolean hasVote() {
             return !uploaderId.equals(NO_VOTER);
         }
@@ -112,7 +123,7 @@ public final class ArchiveReceipts {
         }
         if (receipt != null && receipt.hasVote() && receipt.hash.equals(hashFile(key, file))) {
             if (restoreObject(key, file, receipt.hash)) {
-                writeReceipt(key, new Receipt(receipt.hash, receipt.uploaderId, true));
+                writeReceipt(key, new Receipt(receipt.hash, receipt.uploaderId, true, key));
                 onConfirmed.run();
                 return State.CONFIRMED;
             }
@@ -121,7 +132,7 @@ public final class ArchiveReceipts {
             archive.create(key, ArchiveContent.of(file));
             // An upload can take long enough for two other nodes to finish.
             if (Objects.equals(readReceipt(key), receipt)) {
-                writeReceipt(key, new Receipt(hashFile(key, file), hasVote ? nodeId : NO_VOTER, false));
+                writeReceipt(key, new Receipt(hashFile(key, file), hasVote ? nodeId : NO_VOTER, false, key));
             }
         }
         return State.PENDING;
@@ -143,10 +154,36 @@ public final class ArchiveReceipts {
         return receipt != null && receipt.isConfirmed && receipt.hash.equals(hashObject(key));
     }
 
-    /** Reads the object if two nodes have agreed on its hash, and returns whether it has another. */
+    /** Returns whether the object lacks the hash on which two nodes have agreed, or has only another key's receipt. It may read it. */
     public static boolean contradictsConfirmedHash(Archive archive, String key) {
-        Hash hash = findConfirmedHash(archive, key);
-        return hash != null && !hash.equals(new ArchiveReceipts(archive, NO_VOTER).hashObject(key));
+        var receipts = new ArchiveReceipts(archive, NO_VOTER);
+        Receipt receipt = receipts.readReceipt(key);
+        boolean mustMatch = (receipt != null && receipt.isConfirmed)
+                || listReceiptKeys(key).stream()
+                        .map(receipts::readCopy)
+                        .anyMatch(copy -> copy != null && copy.namesAnotherKey(key));
+        return mustMatch && (receipt == null || !receipt.hash.equals(receipts.hashObject(key)));
+    }
+
+    /** Returns whether a confirmed receipt names key, which that of an earlier build does not. */
+    public static boolean isConfirmedForKey(Archive archive, String key) {
+        Receipt receipt = new ArchiveReceipts(archive, NO_VOTER).readReceipt(key);
+        return receipt != null && receipt.isConfirmed && receipt.key != null;
+    }
+
+    static List<String> listReceiptKeys(String key) {
+        return List.of(key + RECEIPT_SUFFIX, key + CONFIRMATION_SUFFIX);
+    }
+
+    /** Makes the receipts of key in target equal to those in source. */
+    static void replaceReceipts(String key, Archive source, Archive target) {
+        for (String receiptKey : listReceiptKeys(key)) {
+            if (source.getSize(receiptKey) == Archive.ABSENT) {
+                target.delete(receiptKey);
+            } else {
+                target.replace(receiptKey, ArchiveContent.of(source.readAll(receiptKey)));
+            }
+        }
     }
 
     /** Returns the hash on which two nodes have agreed, or null. */
@@ -159,7 +196,7 @@ public final class ArchiveReceipts {
     public void renewConfirmation(String key) {
         Receipt receipt = readReceipt(key);
         if (receipt != null && !receipt.isConfirmed && receipt.hash.equals(hashObject(key))) {
-            writeReceipt(key, new Receipt(receipt.hash, receipt.uploaderId, true));
+            writeReceipt(key, new Receipt(receipt.hash, receipt.uploaderId, true, key));
         }
     }
 
@@ -177,8 +214,14 @@ public final class ArchiveReceipts {
         if (!restoreObject(key, file, hash)) {
             return false;
         }
-        writeReceipt(key, new Receipt(hash, nodeId, true));
+        writeReceipt(key, new Receipt(hash, nodeId, true, key));
         return true;
+    }
+
+    /** Like {@link #verify}, but overwrites a confirmed receipt. The caller must have proved that the object belongs at another key. */
+    public boolean replaceMisplacedObject(String key, DiskFile file) {
+        writeReceipt(key, new Receipt(hashFile(key, file), nodeId, true, key));
+        return verify(key, file);
     }
 
     private boolean restoreObject(String key, DiskFile file, Hash agreedHash) {
@@ -189,23 +232,33 @@ public final class ArchiveReceipts {
         return agreedHash.equals(hashObject(key));
     }
 
-    /** Returns null if the receipt and its copy are absent or damaged. */
+    /** Returns null if the receipt and its copy are absent, damaged or another key's. */
     private @Nullable Receipt readReceipt(String key) {
-        Receipt receipt = readCopy(key + RECEIPT_SUFFIX);
-        Receipt confirmed = receipt != null && receipt.isConfirmed ? receipt : readCopy(key + CONFIRMATION_SUFFIX);
+        Receipt receipt = readOwnCopy(key, RECEIPT_SUFFIX);
+        Receipt confirmed = receipt != null && receipt.isConfirmed ? receipt : readOwnCopy(key, CONFIRMATION_SUFFIX);
         return confirmed != null ? confirmed : receipt;
+    }
+
+    private @Nullable Receipt readOwnCopy(String key, String suffix) {
+        Receipt receipt = readCopy(key + suffix);
+        return receipt == null || receipt.namesAnotherKey(key) ? null : receipt;
     }
 
     private @Nullable Receipt readCopy(String receiptKey) {
         ByteReader in = ChecksummedObjects.read(archive, receiptKey);
-        return in == null ? null : new Receipt(Hash.decode(in), in.readString(), in.readBoolean());
+        return in == null
+                ? null
+                : new Receipt(
+                        Hash.decode(in), in.readString(), in.readBoolean(), in.hasRemaining() ? in.readString() : null);
     }
 
     private void writeReceipt(String key, Receipt receipt) {
         ByteWriter payload = receipt.hash
                 .encode(new ByteWriter())
                 .writeString(receipt.uploaderId)
-                .writeBoolean(receipt.isConfirmed);
+                .writeBoolean(receipt.isConfirmed)
+                // Earlier builds ignore the bytes that follow.
+                .writeString(key);
         ChecksummedObjects.write(archive, key + RECEIPT_SUFFIX, payload);
         if (receipt.isConfirmed) {
             ChecksummedObjects.write(archive, key + CONFIRMATION_SUFFIX, payload);

@@ -5,6 +5,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.CheckpointStore;
 import com.hexmoor.server.storage.history.ArchivedHistory;
+import com.hexmoor.server.storage.history.SegmentIdentity;
 import com.hexmoor.server.storage.ids.ArchivedIdCheck;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,28 +21,30 @@ final class InheritedObjects {
 
     /** Returns the keys of the receipts, marks and summary that the object at key may have. */
     static List<String> listAccompanyingKeys(String key) {
-        Stream<String> receiptKeys = Stream.of(key + ".receipt", key + ".confirmation");
+        Stream<String> receiptKeys = ArchiveReceipts.listReceiptKeys(key).stream();
         Stream<String> indexKeys = key.endsWith(".segment")
                 ? Stream.of(".marks", ".summary").map(suffix -> key.replaceFirst("\\.segment$", suffix))
                 : Stream.empty();
         return Stream.concat(receiptKeys, indexKeys).toList();
     }
 
-    /** Returns whether key holds another intact segment than its receipt names. It blocks, and throws ArchiveException. */
-    static boolean isMisplaced(Archive archive, String key) {
-        try {
-            return key.endsWith(".segment")
-                    && ChecksummedObjects.retryIfDamaged(() -> {
-                        ArchivedHistory.verifySegmentIdentity(archive, key);
-                        return false;
-                    });
-        } catch (CorruptDataException mismatch) {
-            return true;
-        }
+    /** Returns whether key holds an intact segment that belongs at another key. It blocks, and throws ArchiveException. */
+    static boolean isMisplaced(Archive archive, String key, int ledger) {
+        return key.endsWith(".segment") && new SegmentIdentity(archive, key, ledger).isMisplaced();
     }
 
-    /** Reads the whole object. It blocks, and throws ArchiveException. */
-    static boolean isIntact(Archive archive, String key) {
+    /**
+     * Returns whether the object is intact and belongs at key. A segment must follow its predecessor in reference. It reads the
+     * whole object, blocks, and throws ArchiveException.
+     */
+    static boolean isValid(Archive archive, String key, int ledger, Archive reference) {
+        return isIntact(archive, key)
+                && !isMisplaced(archive, key, ledger)
+                && !(key.endsWith(".segment")
+                        && new SegmentIdentity(archive, key, ledger).contradictsPredecessor(reference));
+    }
+
+    private static boolean isIntact(Archive archive, String key) {
         if (ArchivedIdCheck.isIdFile(key)) {
             return ArchivedIdCheck.matchesName(archive, key);
         }

@@ -120,18 +120,18 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
     }
 
     /**
-     * Copies one inherited object, unless target has it intact, and reads it back. Returns false if it stays damaged and
-     * nothing can derive it. Copies can run in parallel, and beside the restored cluster.
+     * Copies one inherited object of the ledger with that index, unless target has it intact, and reads it back. Returns false
+     * if it stays damaged and nothing can derive it. Copies can run in parallel, and beside the restored cluster.
      */
-    public static boolean copyObject(String key, Archive source, Archive target) {
+    public static boolean copyObject(String key, int ledger, Archive source, Archive target) {
         try {
             if (target.getSize(key) == Archive.ABSENT) {
-                if (InheritedObjects.isMisplaced(source, key)) {
+                if (InheritedObjects.isMisplaced(source, key, ledger)) {
                     return false;
                 }
                 target.create(key, ArchiveContent.of(ArchiveCache.openSequential(source, key)));
             }
-            for (int attempt = 1; !InheritedObjects.isIntact(target, key); attempt++) {
+            for (int attempt = 1; !InheritedObjects.isValid(target, key, ledger, source); attempt++) {
                 if (attempt == COPY_ATTEMPT_COUNT) {
                     if (InheritedObjects.isRequired(key)) {
                         return false;
@@ -139,8 +139,12 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
                     target.delete(key);
                     break;
                 }
-                if (InheritedObjects.isIntact(source, key) && !InheritedObjects.isMisplaced(source, key)) {
+                if (InheritedObjects.isValid(source, key, ledger, source)) {
                     target.replace(key, ArchiveContent.of(ArchiveCache.openSequential(source, key)));
+                    if (InheritedObjects.isMisplaced(target, key, ledger)) {
+                        // An earlier attempt has copied the receipts of a misplaced segment.
+                        ArchiveReceipts.replaceReceipts(key, source, target);
+                    }
                 }
             }
         } catch (ArchiveException failure) {
@@ -156,19 +160,24 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
      * Copies an object that a listing of source may have omitted, a segment with its accompanying objects. Returns whether
      * target has it.
      */
-    public static boolean copyIfMissing(String key, Archive source, Archive target) {
+    public static boolean copyIfMissing(String key, int ledger, Archive source, Archive target) {
         if (target.getSize(key) != Archive.ABSENT) {
             return true;
         }
         InheritedObjects.listAccompanyingKeys(key).stream()
                 .filter(other -> source.getSize(other) != Archive.ABSENT)
-                .forEach(other -> copyObject(other, source, target));
-        return source.getSize(key) != Archive.ABSENT && copyObject(key, source, target);
+                .forEach(other -> copyObject(other, ledger, source, target));
+        return source.getSize(key) != Archive.ABSENT && copyObject(key, ledger, source, target);
     }
 
-    /** Reads a segment or an id file, and returns whether it is damaged. Returns false for the objects whose loss readers tolerate. */
-    public static boolean isRequiredAndDamaged(Archive archive, String key) {
-        return InheritedObjects.isRequired(key) && !InheritedObjects.isIntact(archive, key);
+    /** Reads a segment or an id file, and returns whether it is damaged or misplaced. Returns false for the objects whose loss readers tolerate. */
+    public static boolean isRequiredAndDamaged(Archive archive, String key, int ledger) {
+        return InheritedObjects.isRequired(key) && !InheritedObjects.isValid(archive, key, ledger, archive);
+    }
+
+    /** Returns the index in ledgers of the owner of the inherited object at key. */
+    public int findLedger(String key) {
+        return ledgers.stream().map(LedgerExtent::code).toList().indexOf(key.split("/", 3)[1]);
     }
 
     /** Records in target that it needs no more objects of the old archive. */

@@ -87,7 +87,10 @@ final class ArchiveContext {
     boolean verifyArchivedCopy(long number) {
         boolean isEqual = store.readSegment(number, segment -> {
             segment.verifyBlocks();
-            return receipts.verify(archive.getKey(number, HistoryFormat.SEGMENT_SUFFIX), segment.shared().file);
+            String key = archive.getSegmentKey(number);
+            return receipts.verify(key, segment.shared().file)
+                    || (new SegmentIdentity(archive.objects, key, ledger).hasForeignRecord()
+                            && receipts.replaceMisplacedObject(key, segment.shared().file));
         });
         if (!isEqual) {
             store.suspectNumbers.add(number);

@@ -58,11 +58,14 @@ final class ArchiveScrubber {
     }
 
     private boolean isIntact(long number) {
-        if (number >= context.store.deleted.segmentCount()) {
-            // The local file may be the wrong one.
-            return context.verifyArchivedCopy(number) || context.receipts.matchesConfirmedHash(getKey(number));
-        }
         String key = getKey(number);
+        if (number >= context.store.deleted.segmentCount()) {
+            // The local file may be the wrong one, but the catalog has confirmed its range.
+            return context.verifyArchivedCopy(number)
+                    || (context.receipts.matchesConfirmedHash(key)
+                            && context.store.catalog.readRange(number).equals(context.archive.findRange(number)));
+        }
+        var identity = new SegmentIdentity(context.archive.objects, key, context.ledger);
         try {
             // Another ledger's segment has valid blocks, and may have come with its receipts.
             context.store.verifyFooter(number);
@@ -72,9 +75,13 @@ final class ArchiveScrubber {
                         Segment.open(ArchiveCache.openSequential(context.archive.objects, key), key, number)) {
                     segment.verifyBlocks();
                 }
+                if (identity.isMisplaced()) {
+                    return false;
+                }
                 context.receipts.renewConfirmation(key);
             }
-            return true;
+            // A replica that never had the file has filled its catalog from that footer.
+            return !identity.contradictsPredecessor(context.archive.objects);
         } catch (CorruptDataException damage) {
             return false;
         } catch (ArchiveException failure) {

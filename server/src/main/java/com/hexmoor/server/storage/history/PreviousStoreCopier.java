@@ -122,14 +122,14 @@ final class PreviousStoreCopier {
                 .listKeys(target)
                 .filter(key -> key.compareTo(startAfter) > 0)
                 .forEach(key -> {
-                    if (RestoreSource.isRequiredAndDamaged(target, key)) {
+                    if (RestoreSource.isRequiredAndDamaged(target, key, context.ledger)) {
                         damagedTargetKeys.add(key);
                     }
                     lastVerifiedKeys.merge(store, key, BinaryOperator.maxBy(String::compareTo));
                 });
         // A sibling or the operator may have replaced one, or only the response was damaged.
-        damagedTargetKeys.removeIf(
-                key -> target.getSize(key) == Archive.ABSENT || !RestoreSource.isRequiredAndDamaged(target, key));
+        damagedTargetKeys.removeIf(key -> target.getSize(key) == Archive.ABSENT
+                || !RestoreSource.isRequiredAndDamaged(target, key, context.ledger));
     }
 
     private void writeRecord() {
@@ -170,18 +170,18 @@ final class PreviousStoreCopier {
             }
             selectObjects(store, findSegmentsEnd(store, source))
                     .listMissingKeys(source, target)
-                    .filter(key -> !RestoreSource.copyObject(key, source, target))
+                    .filter(key -> !RestoreSource.copyObject(key, context.ledger, source, target))
                     .forEach(damagedKeys::add);
             // This takes longest, and queries need the missing objects meanwhile.
             verifyTarget(store, target);
             damagedTargetKeys.stream()
                     .filter(key -> selection.isInherited(key) && !damagedKeys.contains(key))
-                    .filter(key ->
-                            source.getSize(key) == Archive.ABSENT || !RestoreSource.copyObject(key, source, target))
+                    .filter(key -> source.getSize(key) == Archive.ABSENT
+                            || !RestoreSource.copyObject(key, context.ledger, source, target))
                     .forEach(damagedKeys::add);
             // A damaged listing omits objects, so those that the replica needs are also requested by name.
-            damagedKeys.addAll(
-                    listLostKeys(store, idRootNames, key -> RestoreSource.copyIfMissing(key, source, target)));
+            damagedKeys.addAll(listLostKeys(
+                    store, idRootNames, key -> RestoreSource.copyIfMissing(key, context.ledger, source, target)));
             return true;
         });
         return damagedKeys.stream().distinct().toList();

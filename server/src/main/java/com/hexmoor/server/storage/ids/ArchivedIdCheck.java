@@ -4,6 +4,7 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -42,8 +43,37 @@ public final class ArchivedIdCheck {
         return key.substring(key.lastIndexOf('/') + 1);
     }
 
+    /** Returns the position after which the snapshot expects no id file in the archive. */
+    public long getArchivedPosition() {
+        return manifest.progress.startedPosition();
+    }
+
+    /** Returns the position after which a replica that loads the snapshot seals the id files. */
+    public long getSealedPosition() {
+        return manifest.sealedPosition;
+    }
+
+    /** Returns the key of the sealed id file with fileName. */
+    public String getKey(String fileName) {
+        return IdArchive.getKey(ledgerCode, new SealedName(fileName));
+    }
+
+    /** Returns the keys of the id files in source that end in (sealed position, throughPosition]. It blocks, and throws ArchiveException. */
+    public List<String> listLaterKeys(Archive source, long throughPosition) {
+        return IdArchive.listDirectories(ledgerCode, manifest.sealedPosition, throughPosition).stream()
+                .flatMap(directory -> source.listConfirmed(directory).stream())
+                .filter(SealedName::isValid)
+                .map(SealedName::new)
+                .filter(name ->
+                        name.getLastPosition() > manifest.sealedPosition && name.getLastPosition() <= throughPosition)
+                .map(name -> IdArchive.getKey(ledgerCode, name))
+                .toList();
+    }
+
     /** Returns the key of a missing file or a damaged summary, or null. It blocks, and throws ArchiveException. */
     public @Nullable String findLostKey() {
+        // The caller may have added files since the previous call.
+        listedDirectory = "";
         return manifest.openSummaryNames.reversed().stream()
                 .map(name -> checkChildren(readSnapshotSummary(name)))
                 .filter(Objects::nonNull)
@@ -62,9 +92,14 @@ public final class ArchivedIdCheck {
                 .orElse(null);
     }
 
-    /** Returns whether a summary lists the id file at key. It blocks, and throws ArchiveException or CorruptDataException. */
-    public boolean isListed(String key) {
-        return findChild(new SealedName(getFileName(key))).isPresent();
+    /**
+     * Returns whether the snapshot has sealed the positions of the id file at key, and lists another file for them. It blocks,
+     * and throws ArchiveException or CorruptDataException.
+     */
+    public boolean isUnused(String key) {
+        var name = new SealedName(getFileName(key));
+        return name.getLastPosition() <= manifest.sealedPosition
+                && findChild(name).isEmpty();
     }
 
     private Optional<IdSummary.Child> findChild(SealedName name) {

@@ -8,6 +8,7 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One ledger's sealed id files in the archive. Methods block unless stated, and any thread may call them. */
@@ -223,7 +225,18 @@ final class IdArchive {
 
     /** A directory for each 2^32 positions keeps listings short. */
     static String getKey(String ledgerCode, SealedName name) {
-        return "%s%08x/%s".formatted(getKeyPrefix(ledgerCode), name.getLastPosition() >>> Integer.SIZE, name.text());
+        return formatDirectory(ledgerCode, name.getLastPosition() >>> Integer.SIZE) + name.text();
+    }
+
+    /** Returns the directories of the files that end in (afterPosition, throughPosition]. */
+    static List<String> listDirectories(String ledgerCode, long afterPosition, long throughPosition) {
+        return LongStream.rangeClosed((afterPosition + 1) >>> Integer.SIZE, throughPosition >>> Integer.SIZE)
+                .mapToObj(number -> formatDirectory(ledgerCode, number))
+                .toList();
+    }
+
+    private static String formatDirectory(String ledgerCode, long number) {
+        return "%s%08x/".formatted(getKeyPrefix(ledgerCode), number);
     }
 
     private static String getKeyPrefix(String ledgerCode) {
