@@ -110,6 +110,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [account-table-rebuild-pause](account-table-rebuild-pause.md) | The rebuild for colliding account numbers paused a node |
 | [added-ledger-heap](added-ledger-heap.md) | Added ledgers overcommitted the heap |
 | [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
+| [emptied-store-and-a-short-history](emptied-store-and-a-short-history.md) | A replica with a short history hid an emptied store from its siblings |
+| [expiring-authority](expiring-authority.md) | Renewed node keys hid the authority's expiry |
 | [moved-ledger-counted-on-stopped-node](moved-ledger-counted-on-stopped-node.md) | A ledger that had left a stopped node still limited its other ledgers |
 | [multiplied-repair-rotations](multiplied-repair-rotations.md) | A ledger waited 67 s for outcomes that another healthy ledger had |
 | [adopted-outcome-votes](adopted-outcome-votes.md) | An outcome that was taken from a sibling counted as a second vote (open for `id_conflict` and through a third ledger) |
@@ -151,6 +153,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [damaged-history-listing](damaged-history-listing.md) | One damaged listing of a ledger's history blocked `restore` |
 | [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
 | [damaged-id-partition-in-a-restore](damaged-id-partition-in-a-restore.md) | A damaged id partition failed `restore`, although the history was intact |
+| [remount-loses-unconfirmed-segments](remount-loses-unconfirmed-segments.md) | A remounted store did not get the unconfirmed segments |
 | [snapshot-accounts-counted-twice](snapshot-accounts-counted-twice.md) | Openings were forbidden while an emptied node loaded a snapshot |
 | [inherited-open-id-partition](inherited-open-id-partition.md) | `restore --resume` omitted an id partition that the running cluster needed |
 | [misplaced-segment-with-its-receipts](misplaced-segment-with-its-receipts.md) | Another ledger's segment with its receipts passed `restore` and the scrub |

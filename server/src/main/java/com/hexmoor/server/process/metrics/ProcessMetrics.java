@@ -43,8 +43,10 @@ public final class ProcessMetrics {
                 () -> status.get().warnings().size());
         runtime.registerMetric("disk_free_bytes", "Free space for the data directory.", () ->
                 (double) runtime.getDisk().getFreeBytes());
-        runtime.registerMetric("certificate_expiry_seconds", "Unix time at which the node's certificate expires.", () ->
-                (double) transport.getCertificate().getNotAfter().toInstant().getEpochSecond());
+        runtime.registerMetric(
+                "certificate_expiry_seconds",
+                "Unix time at which the node's or the authority's certificate expires.",
+                () -> (double) transport.getCertificateExpiry().getEpochSecond());
         registerTransport(runtime, transport);
         registerJvm(runtime);
     }

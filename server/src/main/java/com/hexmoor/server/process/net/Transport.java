@@ -24,7 +24,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
-import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -140,8 +140,8 @@ public final class Transport {
         return loop;
     }
 
-    public X509Certificate getCertificate() {
-        return tls.certificate();
+    public Instant getCertificateExpiry() {
+        return tls.expiry();
     }
 
     public InboundThrottle getThrottle() {

@@ -16,15 +16,17 @@ import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLException;
 
 /**
  * A node's TLS 1.3 contexts. Between nodes both sides present a certificate of the cluster's authority, and the link
- * handlers check its subject in place of a host name.
+ * handlers check its subject in place of a host name. expiry is the earlier of that certificate's and the authority's.
  */
-public record TlsContexts(
-        SslContext toNodes, SslContext fromNodes, SslContext fromClients, X509Certificate certificate) {
+public record TlsContexts(SslContext toNodes, SslContext fromNodes, SslContext fromClients, Instant expiry) {
     /** Returns BoringSSL where it is available; journal/transport.md compares the providers. */
     public static SslProvider selectProvider(Settings settings) {
         boolean prefersJdk = settings.getString("tls_provider", "boringssl").equals("jdk");
@@ -59,7 +61,9 @@ public record TlsContexts(
                                 .trustManager(authority)
                                 .clientAuth(ClientAuth.REQUIRE)),
                 build(provider, SslContextBuilder.forServer(key, certificate).trustManager(authority)),
-                certificate);
+                Collections.min(List.of(
+                        certificate.getNotAfter().toInstant(),
+                        authority.getNotAfter().toInstant())));
     }
 
     private static SslContext build(SslProvider provider, SslContextBuilder builder) throws SSLException {

@@ -5,6 +5,7 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * Moves sealed segments to the archive. One replica uploads each with its marks, and a second confirms it and adds its summary.
@@ -151,9 +152,12 @@ final class SegmentUploader {
     /** Uploads run ahead of confirmations, so that a replica without siblings still keeps the archive current. */
     private Step runStep(
             HistoryScanner scanner, SegmentPrefix known, SegmentPrefix archived, long sealedCount, boolean mayUpload) {
-        Finding finding = checkLastArchived(archived);
+        Finding finding = hasLostOldestLocalReceipt(archived) ? Finding.LOST_RECEIPT : checkLastArchived(archived);
         if (finding == Finding.LOST_RECEIPT) {
             return new Step(known, archived, finding, false);
+        }
+        if (hasLostUnconfirmedSegment(known, archived)) {
+            return new Step(archived, archived, finding, false);
         }
         ArchiveReceipts.State state = archived.segmentCount() < known.segmentCount()
                 ? advanceReceipt(scanner, archived.segmentCount(), mayUpload)
@@ -180,6 +184,23 @@ final class SegmentUploader {
             return new Step(extendPrefix(known), newArchived, finding, isPending);
         }
         return new Step(known, newArchived, finding, isPending);
+    }
+
+    /** It checks two segments, because the store may have changed just before the last upload. */
+    private boolean hasLostUnconfirmedSegment(SegmentPrefix known, SegmentPrefix archived) {
+        return LongStream.range(Math.max(archived.segmentCount(), known.segmentCount() - 2), known.segmentCount())
+                .mapToObj(this::getKey)
+                .anyMatch(key -> !context.archive.objects.isInherited(key)
+                        && context.archive.objects.getSize(key) == Archive.ABSENT);
+    }
+
+    /** A sibling with less local history may already have returned the last segment to an emptied store. */
+    private boolean hasLostOldestLocalReceipt(SegmentPrefix archived) {
+        return LongStream.range(store.deleted.segmentCount(), archived.segmentCount() - 1)
+                .mapToObj(this::getKey)
+                .filter(key -> !context.archive.objects.isInherited(key))
+                .limit(1)
+                .anyMatch(key -> !context.receipts.isConfirmed(key));
     }
 
     /** Detects a store that was emptied or replaced, which the scrub would take hours to notice. */

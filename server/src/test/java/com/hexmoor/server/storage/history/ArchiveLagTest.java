@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.runtime.StateLag;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,41 @@ class ArchiveLagTest {
 
         assertThat(replicas.histories[0].getArchivedPosition()).isLessThan(position - 1);
         assertThat(replicas.openArchive().findEnd().position()).isEqualTo(position + 1);
+    }
+
+    @Test
+    void remountedStoreGetsTheUnconfirmedSegmentsThatItLacks() {
+        var replicas = new ArchivingReplicas(1, Map.of());
+        replicas.machines.subList(1, 3).forEach(machine -> machine.crash());
+        replicas.appendToAll(4L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1);
+        replicas.runFor(10);
+        Map<String, byte[]> objects = replicas.cluster.getArchive().getObjects();
+        Set<String> volumeKeys = Set.copyOf(objects.keySet());
+        replicas.appendToAll(8L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1);
+        replicas.runFor(10);
+
+        objects.keySet().retainAll(volumeKeys);
+        replicas.appendToAll(12L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1);
+        replicas.runFor(10);
+
+        assertThat(replicas.openArchive().countListedSegments(0)).isEqualTo(12);
+    }
+
+    /** The remaining segments are those that a replica with a short local history has uploaded first. */
+    @Test
+    void emptiedStoreGetsTheSegmentsBeforeThoseOfASibling() {
+        var replicas = new ArchivingReplicas(1, Map.of());
+        replicas.appendToAll(12L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1);
+        replicas.runFor(20);
+
+        replicas.cluster
+                .getArchive()
+                .getObjects()
+                .subMap(replicas.getSegmentKey(0), replicas.getSegmentKey(10))
+                .clear();
+        replicas.runFor(10);
+
+        assertThat(replicas.openArchive().countListedSegments(0)).isEqualTo(12);
     }
 
     @Test
