@@ -189,6 +189,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [full-log-index](full-log-index.md) | A full log index stopped every ledger |
 | [gateway-drain](gateway-drain.md) | SIGTERM cut off a gateway's responses |
 | [heap-credit-on-an-idle-cluster](heap-credit-on-an-idle-cluster.md) | Heap credits made an idle cluster refuse part of a request |
+| [held-debit-refused-a-large-frame](held-debit-refused-a-large-frame.md) | A held debit caused refusals in a large frame |
 | [held-frames-not-shared](held-frames-not-shared.md) | Input with an invalid token displaced that of a new token |
 | [history-of-another-log](history-of-another-log.md) | A replica appended the history of another log |
 | [http-pipelining-memory](http-pipelining-memory.md) | Pipelined HTTP requests exhausted the heap |
@@ -268,6 +269,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [refused-sequenced-chunk](refused-sequenced-chunk.md) | A deposed leader's refusal gave a transfer another's outcome |
 | [rehearsal-in-the-production-store](rehearsal-in-the-production-store.md) | A rehearsal made the real restore ambiguous |
 | [relay-restart-without-a-leader](relay-restart-without-a-leader.md) | A relay that restarted without a leader served no read |
+| [repeat-refused-by-a-probe](repeat-refused-by-a-probe.md) | A probe refused the repeat of a committed transfer |
 | [repeated-id-verification](repeated-id-verification.md) | An idle ledger verified its old id runs again at each start |
 | [repeated-opening-on-a-full-ledger](repeated-opening-on-a-full-ledger.md) | A repeated opening was forbidden on a full ledger |
 | [replaced-addresses](replaced-addresses.md) | Running and restarted nodes disagreed on relay routes |

@@ -17,8 +17,7 @@ final class FrameLookups {
 
     /** The scan starts at the frame's next item. */
     FrameLookups(QueuedFrame frame) {
-        unscannedItems =
-                new ByteReader().wrap(frame.items.getArray(), frame.items.getOffset(), frame.items.getRemaining());
+        unscannedItems = frame.createItemReader();
         scannedCount = frame.nextItemIndex;
         lookups = new RetryLookup[frame.itemCount];
     }

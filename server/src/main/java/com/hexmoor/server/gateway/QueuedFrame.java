@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.SubmitFrame;
 import com.hexmoor.server.gateway.retry.RetryLookup;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A SUBMIT frame with operations that are neither admitted nor refused yet. */
@@ -39,6 +40,9 @@ final class QueuedFrame {
 
     WaitProbes.@Nullable Probe probe;
 
+    /** The lookups of the items that a probe has not cleared, by item index. */
+    private @Nullable Int2ObjectHashMap<RetryLookup> unclearedLookups;
+
     /** Reads frame after its type byte, and throws MalformedDataException if its framing is broken. */
     QueuedFrame(ByteReader frame, long arrivalNanos, long arrivalServiceNanos) {
         this.arrivalNanos = arrivalNanos;
@@ -67,6 +71,23 @@ final class QueuedFrame {
 
     int getMemoryBytes() {
         return items.getArray().length + OVERHEAD_BYTES;
+    }
+
+    /** Returns a reader of the items from the next one. */
+    ByteReader createItemReader() {
+        return new ByteReader().wrap(items.getArray(), items.getOffset(), items.getRemaining());
+    }
+
+    @Nullable
+    RetryLookup getUnclearedLookup(int itemIndex) {
+        return unclearedLookups == null ? null : unclearedLookups.get(itemIndex);
+    }
+
+    void addUnclearedLookup(int itemIndex, RetryLookup lookup) {
+        if (unclearedLookups == null) {
+            unclearedLookups = new Int2ObjectHashMap<>();
+        }
+        unclearedLookups.put(itemIndex, lookup);
     }
 
     /** Returns lookups whose scan has reached the next item. */

@@ -91,6 +91,51 @@ final class RetryFilter {
         return mayWait || mayStart ? Verdict.WAIT : skipLookup(connection, frame, operation);
     }
 
+    /**
+     * Decides about operation, the next item of frame, which its probe is about to refuse. A probe checks a repeat like a new
+     * operation, so only a lookup can recognize it. ADMIT leaves the refusal to the caller, and {@link #startUnclearedLookups} must
+     * follow WAIT.
+     */
+    Verdict checkUnclearedItem(ClientConnection connection, QueuedFrame frame, Operation operation, boolean mayWait) {
+        RetryLookup lookup = frame.getUnclearedLookup(frame.nextItemIndex);
+        if (lookup != null
+                && tryAnswerDuplicate(connection, frame.firstOperationNumber + frame.nextItemIndex, lookup)) {
+            return Verdict.ANSWERED;
+        }
+        // checkItem has already applied a mandatory lookup.
+        boolean awaitsLookup = lookup == null
+                ? !isLookupMandatory(connection, operation) && lookups.hasCapacity(connection.getUsage().retries)
+                : lookup.getState() == State.SEARCHING;
+        return awaitsLookup && mayWait && allowsOptionalLookup(frame) ? Verdict.WAIT : Verdict.ADMIT;
+    }
+
+    /** Starts the lookups of the queued items of connection for which a probe predicts a wait. */
+    void startUnclearedLookups(ClientConnection connection, ItemDecoder decoder) {
+        QueuedFrame first = connection.queuedFrames.getFirst();
+        if (first.getUnclearedLookup(first.nextItemIndex) != null) {
+            return;
+        }
+        Token token = connection.getToken();
+        PrincipalUsage usage = connection.getUsage();
+        for (QueuedFrame frame : connection.queuedFrames) {
+            ByteReader items = frame.createItemReader();
+            for (int index = frame.nextItemIndex; index < frame.itemCount; index++) {
+                if (!lookups.hasCapacity(usage.retries)) {
+                    return;
+                }
+                ByteReader item = items.readSection();
+                if (!WaitProbes.predictsWait(frame, index) || frame.getUnclearedLookup(index) != null) {
+                    continue;
+                }
+                Operation operation = decoder.decodeItem(item, token);
+                if (operation != null && !isLookupMandatory(connection, operation)) {
+                    frame.addUnclearedLookup(
+                            index, lookups.startLookup(token.principalNumber(), operation, usage.retries));
+                }
+            }
+        }
+    }
+
     RefusalCause getBacklogCause() {
         return backlogged;
     }
@@ -114,9 +159,11 @@ final class RetryFilter {
 
     private boolean needsLookup(ClientConnection connection, QueuedFrame frame, Operation operation) {
         return isLookupMandatory(connection, operation)
-                || (connection.retryScore.isResending(minRetryCount)
-                        && admission.getServiceNanos() - frame.arrivalServiceNanos
-                                <= settings.overloadGraceNanos() / 2);
+                || (connection.retryScore.isResending(minRetryCount) && allowsOptionalLookup(frame));
+    }
+
+    private boolean allowsOptionalLookup(QueuedFrame frame) {
+        return admission.getServiceNanos() - frame.arrivalServiceNanos <= settings.overloadGraceNanos() / 2;
     }
 
     /** Lookups that are not mandatory only save work, so their backlog causes no refusal. */

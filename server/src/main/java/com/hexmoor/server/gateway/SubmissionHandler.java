@@ -129,13 +129,11 @@ final class SubmissionHandler {
                 admittedCount++;
                 continue;
             }
-            boolean awaitsProbe = !cause.allowsWaiting()
-                    && cause.equals(admission.findProbeCause(operation))
-                    && !WaitProbes.hasAnswer(frame, nowNanos);
+            boolean needsProbe = !cause.allowsWaiting() && cause.equals(admission.findProbeCause(operation));
+            boolean awaitsProbe = needsProbe && !WaitProbes.hasAnswer(frame, nowNanos);
             // A fence lasts until RESUME, which is behind this item.
-            if ((awaitsProbe || cause.allowsWaiting())
-                    && mayWait
-                    && (connection.fences == null || connection.fences.findCause(operation) == null)) {
+            boolean isFenced = connection.fences != null && connection.fences.findCause(operation) != null;
+            if ((awaitsProbe || cause.allowsWaiting()) && mayWait && !isFenced) {
                 items.wrap(items.getArray(), offset, remainingBytes);
                 if (awaitsProbe) {
                     probes.startProbes(connection, this::decodeValidItem, nowNanos);
@@ -143,6 +141,17 @@ final class SubmissionHandler {
                     connection.creditExhaustedServiceNanos = admission.getServiceNanos();
                 }
                 break;
+            }
+            if (needsProbe && !isFenced && WaitProbes.predictsWait(frame, frame.nextItemIndex)) {
+                verdict = retries.checkUnclearedItem(connection, frame, operation, mayWait);
+                if (verdict == RetryFilter.Verdict.ANSWERED) {
+                    continue;
+                }
+                if (verdict == RetryFilter.Verdict.WAIT) {
+                    items.wrap(items.getArray(), offset, remainingBytes);
+                    retries.startUnclearedLookups(connection, this::decodeValidItem);
+                    break;
+                }
             }
             if (cause.allowsWaiting()) {
                 cause = admission.explainWait(cause);

@@ -4,6 +4,8 @@ import static com.hexmoor.server.engine.EngineHarness.createOpening;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.simulation.ExpectedFailure;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -89,6 +91,23 @@ class WaitProbeTest {
         assertThat(mayWait).rejects(createPayment(6, 5, 100)).accepts(createPayment(5, 6, 41));
         harness.executeSlice(List.of(debit));
         assertThat(mayWait).rejects(createPayment(5, 6, 40));
+    }
+
+    @Test
+    @ExpectedFailure("funded debits that are not cleared")
+    void strictProbeClearsAFrameOfDistinctPayers() {
+        List<Long> payers = LongStream.range(100, 10_000).boxed().toList();
+        harness.executeSlice(
+                payers.stream().map(payer -> createOpening(payer, 100)).toList());
+
+        List<Boolean> predictions = payers.stream()
+                .map(payer -> harness.engine.predictWaitStrictly(createPayment(payer, 6, 1), nowNanos))
+                .toList();
+
+        assertThat(predictions.subList(0, 8192)).containsOnly(false);
+        assertThat(Collections.frequency(predictions, true))
+                .as("funded debits that are not cleared")
+                .isZero();
     }
 
     private boolean predictWait(Operation operation) {

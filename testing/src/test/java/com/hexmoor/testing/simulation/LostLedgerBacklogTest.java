@@ -20,6 +20,7 @@ import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -160,6 +161,38 @@ class LostLedgerBacklogTest {
         assertThat(codes)
                 .as(INDEPENDENCE_PROMISE)
                 .containsExactly(ResultCode.OVERLOADED, ResultCode.COMMITTED, ResultCode.COMMITTED);
+    }
+
+    @Test
+    void heldDebitDoesNotRefuseALargeFrameOfOtherAccounts() {
+        checkLargeFrameBehindHeldDebit(false);
+    }
+
+    @Test
+    @ExpectedFailure(INDEPENDENCE_PROMISE)
+    void heldDebitDoesNotRefuseALargeFrameOfItsOwnAccount() {
+        checkLargeFrameBehindHeldDebit(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void repeatGetsItsResultAlthoughTheRemainingFundsDoNotCoverIt(int itemsPerFrame) {
+        long idle = fillBudget(700 * MILLISECOND);
+        var transfers = new ArrayList<Transfer>();
+        var expectedCodes = new ArrayList<ResultCode>();
+        for (int index = 0; index < 50; index++) {
+            transfers.add(Transfer.of(createId(), "USD", idle, MAKER, 2));
+            transfers.add(Transfer.of(createId(), "USD", idle, MAKER, 2));
+            expectedCodes.addAll(List.of(ResultCode.COMMITTED, ResultCode.OVERLOADED));
+        }
+        fundAccount(idle, 100);
+        List<SimulatedClient.Call> originals = submitOperations(50, index -> transfers.get(2 * index));
+        scheduler.runUntil(() -> originals.stream().allMatch(SimulatedClient.Call::isFinished), 100 * MILLISECOND);
+        assertThat(originals).allMatch(call -> call.getLastResult().isCommitted());
+
+        List<ResultCode> codes = submitFrames(itemsPerFrame, transfers.toArray(Transfer[]::new));
+
+        assertThat(codes).isEqualTo(expectedCodes);
     }
 
     @Test
@@ -432,6 +465,27 @@ class LostLedgerBacklogTest {
 
         assertThat(codes.getFirst()).isEqualTo(ResultCode.OVERLOADED);
         assertThat(codes.getLast()).as(INDEPENDENCE_PROMISE).isEqualTo(ResultCode.COMMITTED);
+    }
+
+    /** An unfunded debit precedes more funded debits than a replica can release. */
+    private void checkLargeFrameBehindHeldDebit(boolean sharesAccount) {
+        int debitCount = 9900;
+        long unfunded = FIRST_CUSTOMER - 1;
+        openAccount("USD", unfunded);
+        long idle = fillBudget(700 * MILLISECOND);
+        fundAccount(idle, debitCount);
+        var transfers = new Transfer[1 + debitCount];
+        transfers[0] = Transfer.of(createId(), "USD", sharesAccount ? idle : unfunded, MAKER, debitCount + 1);
+        for (int index = 1; index <= debitCount; index++) {
+            transfers[index] = Transfer.of(createId(), "USD", idle, MAKER, 1);
+        }
+
+        List<ResultCode> codes = submitFrames(transfers.length, transfers);
+
+        assertThat(codes.getFirst()).isEqualTo(ResultCode.OVERLOADED);
+        assertThat(Collections.frequency(codes, ResultCode.COMMITTED))
+                .as(INDEPENDENCE_PROMISE)
+                .isEqualTo(debitCount);
     }
 
     private void openAccount(String ledger, long account) {
