@@ -7,8 +7,10 @@
 
 **Cause.** A replica checked only the last confirmed segment and the first unconfirmed one. It took the others for uploaded, although they were in the provisional store.
 
-**Fix.** Each step also checks the last two uploaded segments, and otherwise starts again at the first unconfirmed one. It checks their objects: a damaged receipt is still listed, so it would restart without end.
+**Fix.** Each step also checks the last two uploaded segments, and otherwise starts again at the first unconfirmed one.
+
+The first version restarted whenever the object was absent. With its receipt still there, the segment counted as uploaded again, and the uploader looped: 52 of 2,332 simulator seeds failed. Both must now be absent.
 
 **Cost.** Up to two more requests for each step while segments are unconfirmed.
 
-**Test.** `ArchiveLagTest.remountedStoreGetsTheUnconfirmedSegmentsThatItLacks`.
+**Test.** `ArchiveLagTest.remountedStoreGetsTheUnconfirmedSegmentsThatItLacks` and `unconfirmedReceiptWithoutItsObjectDoesNotStopTheUploads`.

@@ -191,7 +191,8 @@ final class SegmentUploader {
         return LongStream.range(Math.max(archived.segmentCount(), known.segmentCount() - 2), known.segmentCount())
                 .mapToObj(this::getKey)
                 .anyMatch(key -> !context.archive.objects.isInherited(key)
-                        && context.archive.objects.getSize(key) == Archive.ABSENT);
+                        && context.archive.objects.getSize(key) == Archive.ABSENT
+                        && !context.receipts.isUploaded(key));
     }
 
     /** A sibling with less local history may already have returned the last segment to an emptied store. */

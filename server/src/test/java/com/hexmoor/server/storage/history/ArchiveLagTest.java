@@ -64,6 +64,20 @@ class ArchiveLagTest {
         assertThat(replicas.openArchive().countListedSegments(0)).isEqualTo(12);
     }
 
+    @Test
+    void unconfirmedReceiptWithoutItsObjectDoesNotStopTheUploads() {
+        var replicas = new ArchivingReplicas(1, Map.of());
+        replicas.machines.subList(1, 3).forEach(machine -> machine.crash());
+        replicas.appendToAll(4L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1);
+        replicas.runFor(10);
+
+        replicas.cluster.getArchive().delete(replicas.getSegmentKey(3));
+        replicas.appendToAll(8L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1);
+        replicas.runFor(10);
+
+        assertThat(replicas.openArchive().countListedSegments(4)).isEqualTo(4);
+    }
+
     /** The remaining segments are those that a replica with a short local history has uploaded first. */
     @Test
     void emptiedStoreGetsTheSegmentsBeforeThoseOfASibling() {
