@@ -8,6 +8,7 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Where | Lead |
 |---|---|
 | Heap limits | Without `heap_mebibytes`, `restore --hosts` [cannot know](restore-to-small-heaps.md) whether the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
+| Strict probes | Two principals' debits of one account share a reservation if their ids and amounts are equal. A condition or an overdraft limit can change in the 20 ms after a held frame's probe. |
 | Relays | Seen on one cluster: with a ledger lost, a restart of all relays stalled healthy FX transfers for 9 to 13 s. |
 | `hexmoor_replica_archive_lag_seconds` | It omits the wait of a stalled segment, which `status` includes, so that warning may have no alert. |
 | Upgrade from format version 2 | Seen once: three snapshot uploads failed on missing objects. An earlier build's sibling may delete unfinished snapshots. |

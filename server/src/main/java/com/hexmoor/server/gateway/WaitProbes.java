@@ -57,9 +57,6 @@ final class WaitProbes {
         private final long holdEndNanos;
         private long expiryNanos;
 
-        /** Whether the frame needs a new probe, which inherits the answers of the remaining probedItems. */
-        private boolean isPartlyReleased;
-
         private Probe(QueuedFrame frame, long nowNanos) {
             pendingCounts = new byte[frame.itemCount];
             startNanos = nowNanos;
@@ -73,13 +70,6 @@ final class WaitProbes {
 
         private boolean mayWait(int itemIndex) {
             return waitingItems.get(itemIndex) || (uncertainItems.get(itemIndex) && strictItems.get(itemIndex));
-        }
-
-        private boolean isClearedStrictly(int itemIndex) {
-            return probedItems.get(itemIndex)
-                    && pendingCounts[itemIndex] == 0
-                    && !waitingItems.get(itemIndex)
-                    && !uncertainItems.get(itemIndex);
         }
 
         /** A replica clears uncertain items only for one credit, because all of them may stall. */
@@ -116,9 +106,6 @@ final class WaitProbes {
     private record AccountKey(int ledger, long account) {}
 
     private record Debit(long idHigh, long idLow, AccountKey key) {}
-
-    /** The debits of the item at index, and the accounts of its debits and conditions. */
-    private record ItemChecks(int index, List<Debit> debits, List<AccountKey> accounts) {}
 
     private final NodeRuntime runtime;
     private final AdmissionControl admission;
@@ -167,15 +154,13 @@ final class WaitProbes {
         }
         if (first.probe != null && first.probe.isHeld(first.nextItemIndex, nowNanos)) {
             releaseCompetingDebits(connection, decoder);
-        } else if (first.probe != null && !first.probe.isPartlyReleased) {
-            first.probe = null;
         }
+        first.probe = null;
         while (!requests.isEmpty() && nowNanos >= requests.firstEntry().getValue().probe.expiryNanos) {
             requests.pollFirstEntry();
         }
         for (QueuedFrame frame : connection.queuedFrames) {
-            boolean needsProbe =
-                    frame.probe == null || frame.probe.isPartlyReleased || nowNanos >= frame.probe.expiryNanos;
+            boolean needsProbe = frame.probe == null || nowNanos >= frame.probe.expiryNanos;
             if (requests.size() >= MAX_REQUEST_COUNT
                     || (needsProbe && !probeFrame(connection, frame, decoder, nowNanos))) {
                 return;
@@ -213,78 +198,58 @@ final class WaitProbes {
     }
 
     /**
-     * Ends the reservations of the items of connection that must be probed again, and invalidates their answers. They are in the
-     * first frame, and in each later one with a debit on an account whose funds an earlier such item needs. A debit must not count
+     * Ends the reservations of the frames of connection that must be probed again, and invalidates their probes. Those are the
+     * first frame, and each later one with a debit on an account whose funds an earlier such frame needs. A debit must not count
      * against an item that is admitted before it.
-     *
-     * <p>A strictly cleared item without a debit or condition on such an account keeps its answer and its reservations. A replica
-     * can release only a limited number of debits, and another probe would reserve the others twice.
      */
     private void releaseCompetingDebits(ClientConnection connection, RetryFilter.ItemDecoder decoder) {
         var reprobedAccounts = new HashSet<AccountKey>();
         var messagesByLedger = new TreeMap<Integer, ByteWriter>();
         for (QueuedFrame frame : connection.queuedFrames) {
-            Probe probe = frame.probe;
-            if (probe == null) {
+            if (frame.probe == null) {
                 continue;
             }
-            List<ItemChecks> items = decodeChecks(connection, frame, decoder);
+            var debits = new ArrayList<Debit>();
+            var conditionAccounts = new ArrayList<AccountKey>();
+            ByteReader items = frame.createItemReader();
+            for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
+                Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
+                if (operation != null && operation.type == Operation.TRANSFER) {
+                    collectChecks(operation, debits, conditionAccounts);
+                }
+            }
             if (!frame.equals(connection.queuedFrames.getFirst())
-                    && items.stream()
-                            .flatMap(item -> item.debits.stream())
-                            .noneMatch(debit -> reprobedAccounts.contains(debit.key))) {
+                    && debits.stream().noneMatch(debit -> reprobedAccounts.contains(debit.key))) {
                 continue;
             }
-            probe.isPartlyReleased = true;
-            for (ItemChecks item : items) {
-                if (probe.isClearedStrictly(item.index)
-                        && item.accounts.stream().noneMatch(reprobedAccounts::contains)) {
-                    continue;
-                }
-                probe.probedItems.clear(item.index);
-                reprobedAccounts.addAll(item.accounts);
-                for (Debit debit : item.debits) {
-                    messagesByLedger
-                            .computeIfAbsent(
-                                    debit.key.ledger,
-                                    ledger -> new ByteWriter()
-                                            .writeByte(MessageType.RELEASE_DEBITS)
-                                            .writeVarint(ledger))
-                            .writeLong(debit.idHigh)
-                            .writeLong(debit.idLow)
-                            .writeLong(debit.key.account);
-                }
+            frame.probe = null;
+            reprobedAccounts.addAll(conditionAccounts);
+            for (Debit debit : debits) {
+                reprobedAccounts.add(debit.key);
+                messagesByLedger
+                        .computeIfAbsent(
+                                debit.key.ledger,
+                                ledger -> new ByteWriter()
+                                        .writeByte(MessageType.RELEASE_DEBITS)
+                                        .writeVarint(ledger))
+                        .writeLong(debit.idHigh)
+                        .writeLong(debit.idLow)
+                        .writeLong(debit.key.account);
             }
         }
         messagesByLedger.forEach((ledger, message) -> findUsableLinks(ledger, RELEASE_PROTOCOL_VERSION)
                 .forEach(link -> MessageFragments.sendMessage(link, message)));
     }
 
-    /** Returns the checks of the items of frame from its next one. */
-    private static List<ItemChecks> decodeChecks(
-            ClientConnection connection, QueuedFrame frame, RetryFilter.ItemDecoder decoder) {
-        var checks = new ArrayList<ItemChecks>();
-        ByteReader items = frame.createItemReader();
-        for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
-            checks.add(new ItemChecks(itemIndex, new ArrayList<>(), new ArrayList<>()));
-            Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
-            if (operation != null && operation.type == Operation.TRANSFER) {
-                collectChecks(operation, checks.getLast());
-            }
-        }
-        return checks;
-    }
-
-    private static void collectChecks(Operation transfer, ItemChecks checks) {
+    private static void collectChecks(Operation transfer, List<Debit> debits, List<AccountKey> conditionAccounts) {
         for (int leg = 0; leg < transfer.legCount; leg++) {
             if (transfer.legAmounts[leg] < 0) {
                 var key = new AccountKey(transfer.legLedgers[leg], transfer.legAccounts[leg]);
-                checks.debits.add(new Debit(transfer.idHigh, transfer.idLow, key));
-                checks.accounts.add(key);
+                debits.add(new Debit(transfer.idHigh, transfer.idLow, key));
             }
         }
         for (int index = 0; index < transfer.conditionCount; index++) {
-            checks.accounts.add(new AccountKey(transfer.conditionLedgers[index], transfer.conditionAccounts[index]));
+            conditionAccounts.add(new AccountKey(transfer.conditionLedgers[index], transfer.conditionAccounts[index]));
         }
     }
 
@@ -292,23 +257,13 @@ final class WaitProbes {
     private boolean probeFrame(
             ClientConnection connection, QueuedFrame frame, RetryFilter.ItemDecoder decoder, long nowNanos) {
         var probe = new Probe(frame, nowNanos);
-        long maxExpiryNanos = Long.MAX_VALUE;
-        Probe previous = frame.probe;
-        if (previous != null
-                && previous.isPartlyReleased
-                && nowNanos < previous.expiryNanos
-                && previous.probedItems.length() > frame.nextItemIndex) {
-            probe.probedItems.or(previous.probedItems);
-            // The reservations of the inherited items are not renewed.
-            maxExpiryNanos = previous.expiryNanos;
-        }
         frame.probe = probe;
         var requestsByLedger = new TreeMap<Integer, UnsentRequest>();
         ByteReader items = frame.createItemReader();
         for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
             int offset = items.getOffset();
             Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
-            if (operation == null || probe.probedItems.get(itemIndex) || admission.findProbeCause(operation) == null) {
+            if (operation == null || admission.findProbeCause(operation) == null) {
                 continue;
             }
             probe.probedItems.set(itemIndex);
@@ -328,7 +283,7 @@ final class WaitProbes {
                 request.links.forEach(link -> MessageFragments.sendMessage(link, request.message));
             });
         }
-        probe.expiryNanos = Math.min(maxExpiryNanos, nowNanos + (isSent ? VALIDITY_NANOS : UNSENT_RETRY_NANOS));
+        probe.expiryNanos = nowNanos + (isSent ? VALIDITY_NANOS : UNSENT_RETRY_NANOS);
         return isSent;
     }
 

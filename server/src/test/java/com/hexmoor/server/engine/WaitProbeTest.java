@@ -94,6 +94,20 @@ class WaitProbeTest {
     }
 
     @Test
+    void reusedIdDoesNotReplaceTheReservationOfAnotherAmount() {
+        Predicate<Operation> mayWait = operation -> harness.engine.predictWaitStrictly(operation, nowNanos);
+        Operation original = createPayment(5, 6, 90);
+        Operation conflicting = createPayment(5, 6, 1);
+        conflicting.idLow = original.idLow;
+
+        assertThat(List.of(original, original, conflicting)).noneMatch(mayWait);
+
+        assertThat(mayWait).accepts(createPayment(5, 6, 11));
+        harness.executeSlice(List.of(original, conflicting));
+        assertThat(mayWait).rejects(createPayment(5, 6, 10));
+    }
+
+    @Test
     @ExpectedFailure("funded debits that are not cleared")
     void strictProbeClearsAFrameOfDistinctPayers() {
         List<Long> payers = LongStream.range(100, 10_000).boxed().toList();

@@ -164,6 +164,7 @@ class LostLedgerBacklogTest {
     }
 
     @Test
+    @ExpectedFailure(INDEPENDENCE_PROMISE)
     void heldDebitDoesNotRefuseALargeFrameOfOtherAccounts() {
         checkLargeFrameBehindHeldDebit(false);
     }

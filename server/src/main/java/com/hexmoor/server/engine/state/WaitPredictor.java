@@ -39,7 +39,13 @@ public final class WaitPredictor {
         void reserveDebit(DebitKey key, long amount) {
             sumsByAccount.merge(key.account, amount, WaitPredictor::addSaturating);
             if (releasableDebits.size() < MAX_RELEASABLE_DEBITS) {
-                releasableDebits.put(key, amount);
+                releasableDebits.merge(key, amount, WaitPredictor::addSaturating);
+            }
+        }
+
+        void releaseEqualDebit(DebitKey key, long amount) {
+            if (releasableDebits.getOrDefault(key, 0L) == amount) {
+                releaseDebit(key);
             }
         }
 
@@ -152,8 +158,10 @@ public final class WaitPredictor {
             }
             long amount = computeNetAmount(transfer, account);
             if (amount < 0) {
-                // A repeated probe replaces its reservation.
-                releaseDebit(transfer.idHigh, transfer.idLow, account);
+                // A repeated probe replaces its reservation. Another amount is another transfer's, which may execute.
+                var key = new DebitKey(transfer.idHigh, transfer.idLow, account);
+                reserved.releaseEqualDebit(key, amount);
+                previouslyReserved.releaseEqualDebit(key, amount);
                 debits.put(account, amount);
                 amount = addSaturating(amount, getReservedAmount(account));
             }

@@ -1,0 +1,13 @@
+# A reused id replaced another transfer's reservation
+
+**Found by** a model's independent test of admission with a lost ledger, on real processes.
+
+**How it showed.** With EUR lost, each request had a debit of 10,000, its id again with an amount of 1, and 9,000 debits of 1. Those were admitted and stalled. After eight requests, USD was unavailable until EUR returned.
+
+**Cause.** A replica took an equal id for a repeated probe, and replaced the reservation of 10,000 by 1.
+
+**Fix.** Only an equal amount replaces a reservation. Another is added to it, and both end when the id is executed.
+
+**Cost.** Until then, the conflicting transfer's amount is reserved too.
+
+**Test.** `WaitProbeTest.reusedIdDoesNotReplaceTheReservationOfAnotherAmount`.
