@@ -274,6 +274,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [repeated-id-verification](repeated-id-verification.md) | An idle ledger verified its old id runs again at each start |
 | [repeated-opening-on-a-full-ledger](repeated-opening-on-a-full-ledger.md) | A repeated opening was forbidden on a full ledger |
 | [replaced-addresses](replaced-addresses.md) | Running and restarted nodes disagreed on relay routes |
+| [split-relay-routes](split-relay-routes.md) | Replicas on different relays hid their majority |
+| [needless-log-refusals](needless-log-refusals.md) | The leader refuses a ledger with a working majority (open) |
 | [replaced-gateway-token-checks](replaced-gateway-token-checks.md) | Nodes checked tokens only with removed gateways |
 | [replica-on-an-abandoned-store](replica-on-an-abandoned-store.md) | A replica replaced the tails of an abandoned store |
 | [restarted-query-on-a-stalled-gateway](restarted-query-on-a-stalled-gateway.md) | A restarted query kept the client on a stalled gateway |

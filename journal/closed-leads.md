@@ -15,3 +15,5 @@ Suspected bugs that a test or a closer reading ruled out.
 | `LedgerMonitor.findCreditSource` | A voter that reports but no longer executes keeps heap charges from being released. | The credit's position comes from a copy within 100 ms of the second voter (`LedgerMonitorTest`). With the smallest voter's disk full, 7,930 waiting transfers were admitted and independent ones committed (`LostLedgerBacklogTest.stoppedVoterWithTheSmallestCreditKeepsNoCharges`). If the stopped voter is itself the second, the ledger has lost two. |
 | `LedgerMonitor.describeLoad` | A nearly full copy that has stopped still limits openings. | Its free accounts limit the openings between two reports, but not their total (`StoppedCopyTest.nearlyFullCopyThatHasStoppedRefusesNoOpenings`). If it ran, it would take only that many in all, and it must execute them when it resumes. |
 | `MoveAdmission` | One ledger that cannot open blocks moves of others to its node. | Files that fail to load are replaced by an empty generation, which counts as loaded even without a sibling (`LayoutHeapTest.ledgerWithDamagedFilesAndNoSiblingBlocksNoMoveToItsNode`). A move waits only while a load is running, and reports that. |
+| Nodes without `archive_url` | After history is deleted, `status` reports no problem while old retries stall. | The retries stall, and each replica reports the undecided operations and a cold id check that waits for the archive, without naming the setting (`OldRetryTest.replicaReportsStalledRetriesOnceNoNodeHasAnArchiveUrl`). |
+| `InputChecksumFile` | A failed fsync after the creation of its directory exits with 74. | It does, like every failed fsync (`DataDirectoryTest.failedSyncOfANewDirectoryIsFatal`). The manual's "continues" meant a failed write, and now says so. |

@@ -13,6 +13,7 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `hexmoor_replica_archive_lag_seconds` | It omits the wait of a stalled segment, which `status` includes, so that warning may have no alert. |
 | Upgrade from format version 2 | Seen once: three snapshot uploads failed on missing objects. An earlier build's sibling may delete unfinished snapshots. |
 | `submit` | It omits the warning about an overtaken line if either line is a duplicate, or the earlier one is `unknown`. |
+| Migration from format version 1 | It logs `backup_failed` before the sequencers answer, so old history may lack common checkpoints, which would slow past reads. In the simulator, the fixture's 549 positions logged no such event, and got no checkpoint whether the sequencers started first or last; the cause is unknown. |
 | `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
 | HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread. |
 | Nodes with different `archive_url` | A replica that is left on an [abandoned one](segments-of-an-abandoned-log.md) can take a segment's marks from it, and pass those checksums to a sibling. |

@@ -1,6 +1,7 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.FeedProtocol;
@@ -42,6 +43,7 @@ final class LedgerMonitor {
     final DivergenceDetector divergence;
 
     private final NodeRuntime runtime;
+    private final boolean isLeaf;
     private final long reportSlackNanos;
     private final long silenceTimeoutNanos;
     private final List<ReplicaPeer> live = new ArrayList<>();
@@ -50,6 +52,9 @@ final class LedgerMonitor {
     /** The fewest free accounts of the ledger's nodes that are down, or have not caught up since their return. */
     private long absentFreeAccountCount = Long.MAX_VALUE;
 
+    /** When two voters were last live, or else when this monitor was created. */
+    private long majorityNanos;
+
     LedgerMonitor(NodeRuntime runtime, long servedSincePosition) {
         this.runtime = runtime;
         this.servedSincePosition = servedSincePosition;
@@ -57,6 +62,9 @@ final class LedgerMonitor {
         ClusterConfig cluster = runtime.getCluster();
         reportSlackNanos = FeedProtocol.getReportIntervalNanos(cluster) * 3 / 2;
         silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(cluster);
+        isLeaf = new RelayTree(cluster).getRoot(runtime.getSelf().zone()).index()
+                != runtime.getSelf().index();
+        majorityNanos = runtime.getNanoTime();
     }
 
     /** Returns the replicas that each balance read goes to. */
@@ -114,10 +122,14 @@ final class LedgerMonitor {
                 live.add(replica);
             }
         }
+        if (live.stream().filter(this::isVoter).count() >= 2) {
+            majorityNanos = nowNanos;
+        }
         live.sort(Comparator.comparingLong(replica -> replica.lagNanos));
         ReplicaPeer publisher = choosePublisher();
         chooseReaders(publisher);
         for (ReplicaPeer replica : replicas) {
+            replica.needsRoot = isLeaf && nowNanos - majorityNanos > silenceTimeoutNanos && isVoter(replica);
             replica.neededNanos = replica == publisher ? nowNanos : replica.neededNanos;
             boolean publishes = replica == publisher
                     || (replica.publishing

@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
@@ -71,13 +72,21 @@ final class LedgerPeer {
     }
 
     void sendOutput(BatchWindow window, boolean live, long evictedPosition, long nowNanos) {
+        int rootLedgerCount = 0;
         for (int index = 0; index < replicas.size(); index++) {
             replicas.get(index).writeSections(window.getHead(), nowNanos);
+            rootLedgerCount += replicas.get(index).needsRoot ? 1 : 0;
         }
-        output.addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT)
+        ByteWriter status = output.addSection(
+                        FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT, Integer.BYTES * rootLedgerCount)
                 .writeBoolean(live)
                 .writeVarint(Math.max(window.getStartPosition(), servedSincePosition))
                 .writeVarint(Math.max(evictedPosition, servedSincePosition));
+        for (int index = 0; index < replicas.size(); index++) {
+            if (replicas.get(index).needsRoot) {
+                status.writeVarint(replicas.get(index).ledger);
+            }
+        }
         output.flush();
         sentNanos = nowNanos;
         sentLive = live;

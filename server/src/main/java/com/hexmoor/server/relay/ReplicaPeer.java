@@ -29,6 +29,9 @@ final class ReplicaPeer {
     /** Names the replica on a leaf's link to its root; never {@link FeedProtocol#NO_SUBJECT}. */
     final int number;
 
+    /** Whether the replica is a voter whose leaf hears no other voter. */
+    boolean needsRoot;
+
     // The feed to the replica.
     long subscriptionNumber;
 

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A ledger node's links to the relays. Each replica is attached to one relay of every zone: the one that the
  * configuration routes its ledger to or, while that one is silent, a substitute. When a replica changes its relay, it
- * stays attached to the old one until the new one has served it for a while.
+ * stays attached to the old one until the new one has served it for a while. While its leaf hears no majority, it is
+ * attached to the root too, which is on the route of every sibling, whatever that one's configuration.
  */
 final class RelayConnections {
     private static final long RECONNECT_INTERVAL_NANOS = 100_000_000;
@@ -39,6 +40,7 @@ final class RelayConnections {
         final List<Integer> attached = new ArrayList<>();
 
         long changedNanos;
+        long rootNeededUntilNanos = Long.MIN_VALUE;
     }
 
     /** Receives a section for an attached ledger. */
@@ -100,6 +102,11 @@ final class RelayConnections {
             SectionWriter.decodeSections(message, (kind, ledger, body) -> {
                 if (kind == FeedProtocol.STATUS) {
                     relay.onStatus(body, nowNanos);
+                    while (body.hasRemaining()) {
+                        getRoutes(body.readVarintAsInt()).stream()
+                                .filter(route -> route.attached.getFirst() == link.getPeer())
+                                .forEach(route -> route.rootNeededUntilNanos = nowNanos + 2 * settlingNanos);
+                    }
                 } else if (relay.attachedLedgers.get(ledger)) {
                     handler.onSection(relay, kind, ledger, body);
                 }
@@ -233,7 +240,9 @@ final class RelayConnections {
             Collections.swap(route.attached, 0, currentIndex);
             route.changedNanos = nowNanos;
         }
-        if (route.attached.size() > neededCount
+        if (nowNanos < route.rootNeededUntilNanos) {
+            attachReplica(ledger, route, route.candidates.getLast(), nowNanos);
+        } else if (route.attached.size() > neededCount
                 && Math.min(current.getLiveNanos(nowNanos), nowNanos - route.changedNanos) >= 2 * settlingNanos) {
             List<Integer> needed = route.candidates.subList(0, neededCount);
             route.attached.stream()

@@ -10,7 +10,10 @@ public final class FeedProtocol {
     /** The subject of a section that concerns no replica. */
     public static final int NO_SUBJECT = 0;
 
-    /** Feed: whether the relay is live, the varint start of its window, and its varint evicted position. Root to leaf: the first and the last. */
+    /**
+     * Feed: whether the relay is live, the varint start of its window, its varint evicted position, and the varint ledgers
+     * that must attach to the root too, which an earlier release ignores. Root to leaf: the first and the third.
+     */
     public static final int STATUS = 0;
 
     /** Feed: a {@link Slice}. */

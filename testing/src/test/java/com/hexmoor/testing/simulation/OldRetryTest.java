@@ -14,6 +14,7 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.simulation.ExpectedFailure;
@@ -54,6 +55,25 @@ class OldRetryTest {
     private final FinalAudit audit = new FinalAudit(cluster.context, cluster.workload.getAdmin());
     private boolean isOrdered = true;
     private long lastNumber;
+
+    @Test
+    void replicaReportsStalledRetriesOnceNoNodeHasAnArchiveUrl() {
+        fillArchive(true);
+        for (SimulatedMachine machine : cluster.context.getCluster().getMachines()) {
+            ClusterConfig file = machine.getFileConfig();
+            machine.crash();
+            machine.setFileConfig(file.withSettings(file.settings().withOverrides(Map.of("archive_url", ""))));
+            machine.start(NodeFactory::createNode);
+            scheduler.runFor(3 * SECOND);
+        }
+        List<Call> retries = cluster.workload.submitOperations(cluster.workload.getAdmin(), createTransfers(50, 60));
+        scheduler.runFor(20 * SECOND);
+        assertThat(retries).noneMatch(Call::isFinished);
+        assertThat(cluster.getMachine("ledger-usd-0").getStatus().problems())
+                .anyMatch(problem -> problem.contains("waits for its id check"));
+        assertThat(cluster.getMachine("ledger-usd-0").getStatus().warnings())
+                .anyMatch(warning -> warning.contains("for the archive"));
+    }
 
     @ParameterizedTest
     @CsvSource({"true, false", "false, false", "true, true", "false, true"})

@@ -3,16 +3,20 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** USD keeps committing while the reports of two of its replicas reach no sequencer. One gateway serves both ledgers. */
+/** The refusal of ledgers that pin log segments. One gateway serves both ledgers. */
 class PinnedLogTest {
+    /** USD keeps committing while the reports of two of its replicas reach no sequencer. */
     @ParameterizedTest
     @CsvSource({"log_index_bytes, 8000", "log_minimum_free_bytes, 200000"})
     void onlyTheLedgerThatFillsTheLogIsRefused(String setting, String value) {
@@ -46,6 +50,40 @@ class PinnedLogTest {
         network.heal();
         cluster.started.requireFinished(60 * SECOND);
         cluster.auditCluster();
+    }
+
+    @Test
+    @ExpectedFailure("USD is admitted")
+    void healthyLedgerIsAdmittedWhileOnlyTheLeaderIsNearItsDiskReserve() {
+        var cluster = new DamageCluster(Map.of("log_minimum_free_bytes", "10000000"));
+        SimulatedMachine leader = cluster.context.getCluster().getMachines().stream()
+                .filter(machine -> machine.getStatus().leader())
+                .findFirst()
+                .orElseThrow();
+        leader.getDisk().setCapacityBytes(leader.getDisk().getUsedBytes() + 14_000_000);
+        cluster.runFor(5);
+        cluster.submitTransfers("USD", 4000);
+        assertThat(cluster.context.getScheduler().runUntil(cluster.started.workload::isFinished, SECOND / 10))
+                .as("USD is admitted")
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("USD is admitted")
+    void ledgerWithTwoServingReplicasIsAdmittedDuringAStuckMove() {
+        var cluster = new DamageCluster(Map.of("log_index_bytes", "8000"));
+        cluster.started.getMachine("ledger-eur-0").crash();
+        new Reconfiguration(cluster.context, cluster.started.workload, 1)
+                .changeLayout(
+                        layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"), () -> {});
+        cluster.runFor(5);
+        cluster.started.getMachine("ledger-usd-1").crash();
+        for (int count = 0; count < 250; count++) {
+            cluster.submitTransfers("USD", 30);
+        }
+        assertThat(cluster.context.getScheduler().runUntil(cluster.started.workload::isFinished, 10 * SECOND))
+                .as("USD is admitted")
+                .isTrue();
     }
 
     private static void requireEurCommit(DamageCluster cluster) {

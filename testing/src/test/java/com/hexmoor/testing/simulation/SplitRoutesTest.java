@@ -1,0 +1,90 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The USD replicas compute different relay routes, because the cluster.toml of ledger-usd-1 differs. */
+class SplitRoutesTest {
+    @Test
+    void twoReplicasWithDifferentSettingsAreAMajority() {
+        var cluster = new StartedCluster(1, Map.of("relay_direct_nodes", "0"));
+        SimulatedMachine changed = cluster.getMachine("ledger-usd-1");
+        restartMachine(
+                cluster,
+                changed,
+                changed.getFileConfig().withSettings(new Settings(Map.of("relay_direct_nodes", "2"))));
+        requireCommitWithoutFirstReplica(cluster);
+    }
+
+    /** In each zone, `replace` has moved the USD node to the host of a leaf. */
+    @Test
+    void twoReplicasWithDifferentHostsAreAMajority() {
+        var cluster = new StartedCluster(1, Map.of());
+        for (SimulatedMachine machine :
+                cluster.context.findMachines(node -> !node.id().equals("ledger-usd-1"))) {
+            ClusterConfig config = machine.getFileConfig();
+            restartMachine(
+                    cluster,
+                    machine,
+                    config.withNodes(config.nodes().stream()
+                            .map(node -> node.id().matches("ledger-usd-.|relay-[345]")
+                                    ? node.withAddress("host-" + node.zone(), node.port())
+                                    : node)
+                            .toList()));
+        }
+        requireCommitWithoutFirstReplica(cluster);
+    }
+
+    /** A stale address of a leaf is unreachable, so the node uses a substitute and its siblings do not. */
+    @Test
+    void twoReplicasOnDifferentLeavesAreAMajority() {
+        var cluster = new StartedCluster(2, Map.of("relay_direct_nodes", "0"));
+        int staleIndex = cluster.getMachine("ledger-usd-1").getConfig().index();
+        for (String leaf : List.of("relay-3", "relay-4", "relay-5")) {
+            int leafIndex = cluster.getMachine(leaf).getConfig().index();
+            cluster.context.getCluster().getNetwork().block(staleIndex, leafIndex);
+            cluster.context.getCluster().getNetwork().block(leafIndex, staleIndex);
+        }
+        requireCommitWithoutFirstReplica(cluster);
+        assertThat(isRootSlicing(cluster)).isTrue();
+
+        cluster.context.getCluster().getNetwork().heal();
+        cluster.context.getScheduler().runFor(10 * SECOND);
+        assertThat(isRootSlicing(cluster)).isFalse();
+    }
+
+    /** A relay stores input checksums only for the ledgers that it serves. */
+    private static boolean isRootSlicing(StartedCluster cluster) {
+        SimulatedDisk disk = cluster.getMachine("relay-0").getDisk();
+        cluster.context.getScheduler().runFor(2 * SECOND);
+        byte[] previous = disk.readFile("relay/input-checksums");
+        cluster.submitTransfers(20);
+        cluster.requireFinished(SECOND);
+        cluster.context.getScheduler().runFor(2 * SECOND);
+        return !Arrays.equals(previous, disk.readFile("relay/input-checksums"));
+    }
+
+    private static void restartMachine(StartedCluster cluster, SimulatedMachine machine, ClusterConfig config) {
+        machine.crash();
+        machine.setFileConfig(config);
+        machine.start(NodeFactory::createNode);
+        cluster.context.getScheduler().runFor(3 * SECOND);
+    }
+
+    private static void requireCommitWithoutFirstReplica(StartedCluster cluster) {
+        cluster.getMachine("ledger-usd-0").crash();
+        cluster.context.getScheduler().runFor(3 * SECOND);
+        cluster.submitTransfers(20);
+        cluster.requireFinished(SECOND);
+    }
+}
