@@ -228,6 +228,37 @@ Peak throughput was not measured. On real processes, chained FX transfers matche
 
 **Tests.** `StoredOutcomeQuorumTest`, and the three former expected failures of `ComparedAnswersTest`.
 
+### A gateway counted a borrowed publisher
+
+A relay takes another zone's publications once its own replica is 500 ms behind. The gateway still counted that zone, because the slow replica was live, so a diverged replica had two votes.
+
+**Fix.** From protocol version 4, a health report names the ledgers whose only publisher is not the zone's replica. The gateway drops that zone's relay results on them, so none can count after the replica has caught up.
+An outcome fetched from the slow replica itself still counts. Without two independent zones the gateway counts as before, because it would otherwise take the first outcome.
+
+**Cost.** Up to three more lookups for each result, on the path of every transfer. While a replica is that far behind, its ledger's transfers have the latency of the slower remaining zone, as when it is down. Neither was measured.
+
+**Test.** `StoredOutcomeQuorumTest.overdraftIsRejectedWhileASiblingIs800MillisBehind`.
+
+### An attempt to abstain on every ledger
+
+This was built and measured, and is not in the product. A root gave up its votes on all ledgers while both other zones voted on a strict superset of its own. Its health report made gateways ignore its zone.
+
+It passed `creditOfADisputedTransferCannotBeSpent`, a variant that spends the credit in a second FX transfer, and 1,500 simulator seeds. It had three faults:
+
+1. With a third ledger's replica down in another zone, no zone could abstain, and the credit was still spent.
+2. `AdoptedOutcomeTest.outcomeThroughAThirdLedgerReachesNoCorrectReplica` failed differently: the correct replica recorded the rejection, and was then outvoted and rebuilt. The cause of the change was not traced.
+3. One stopped replica took the third zone from every other ledger. The table has the simulator's client latencies for 41 transfers between EUR and GBP, before and with the attempt.
+
+| Fault, without any divergence | Median, ms | Maximum, ms |
+|---|---|---|
+| None | 2.9, 2.8 | 4.7, 3.6 |
+| A USD replica down | 2.7, 2.9 | 3.6, 7.7 |
+| Also an EUR replica crashed in another zone | 3.1, 3.0 | 6.6, 4.7 |
+| That replica paused instead | 2.9, 2.9 | 7.9, 477 |
+| That replica delayed by 300 ms instead | 3.1, 303 | 8.3, 305 |
+
+Delaying only the dependent votes was not built. By reading, two zones that lack different replicas would then wait for each other at each link.
+
 ### Repair afterwards cannot end the wrong answer
 
 An outvoted replica could make the other ledgers replace the outcomes that they took from it. This was not built. With a sibling down, no replica is outvoted until that sibling returns, and by then
@@ -237,7 +268,7 @@ the client has its final result. EUR may also have acknowledged transfers that s
 
 | Case | Obstacle | Expected failure |
 |---|---|---|
-| A zone without its USD replica evaluates a later EUR transfer from the disputed outcome, and votes on it. | Votes would have to carry their dependencies, or such a zone would have to wait for a quorum at each link. With a replica down in each zone, that is a hop for each link, as under `locks` above. Neither was built. | `StoredOutcomeQuorumTest.creditOfADisputedTransferCannotBeSpent` |
-| A gateway counts a zone whose running replica is over 500 ms behind. | Health reports do not name the publisher. That needs a protocol version, and was not built. | `StoredOutcomeQuorumTest.overdraftIsRejectedWhileASiblingIs800MillisBehind` |
+| A zone without its USD replica evaluates a later EUR transfer from the disputed outcome, and votes on it. | Votes would have to carry their dependencies, or such a zone would have to wait for a quorum at each link. With a replica down in each zone, that is a hop for each link, as under `locks` above. Neither was built; [abstention](#an-attempt-to-abstain-on-every-ledger) was. | `StoredOutcomeQuorumTest.creditOfADisputedTransferCannotBeSpent` |
+| `scheduling` is not `deferred`, or `relay_evaluation` is `off`. | Each link of a dependency path would wait for its own vote. | `StoredOutcomeQuorumTest.fxOverdraftIsRejectedWithSchedulingByBounds` and `fxOverdraftIsRejectedWithoutRelayEvaluation` |
 | An outcome changes in a replica's memory after the quorum. | A fetched outcome needs only one source, because it can be the last while a ledger is lost. | The two in `AdoptedOutcomeTest` |
 Or an outvoted replica could make the other ledgers audit and replace the outcomes that they took from it, which would repair their state but not an answer already sent.

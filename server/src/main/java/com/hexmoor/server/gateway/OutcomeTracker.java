@@ -130,7 +130,7 @@ final class OutcomeTracker {
             return;
         }
         int index = chunk.findEntry(position);
-        if (index >= 0 && addVote(chunk, index, zone, outcome)) {
+        if (index >= 0 && acceptsRelayResult(chunk, index, zone) && addVote(chunk, index, zone, outcome)) {
             completeEntry(chunk, index, outcome, originalPosition, originalTimeMillis, nowNanos);
         }
     }
@@ -147,6 +147,7 @@ final class OutcomeTracker {
                 index = entries.findNextEntry(index)) {
             if (chunk.getPosition(index) >= firstPosition
                     && chunk.getSubmission(index) != null
+                    && acceptsRelayResult(chunk, index, zone)
                     && addVote(chunk, index, zone, Outcome.COMMITTED)) {
                 completeEntry(chunk, index, Outcome.COMMITTED, 0, 0, nowNanos);
             }
@@ -157,7 +158,7 @@ final class OutcomeTracker {
     void onMerged(int zone, long position, int pendingParticipants, long nowNanos) {
         TrackedChunk chunk = findPlacedChunk(position);
         int index = chunk == null ? -1 : chunk.findEntry(position);
-        if (chunk == null || index < 0) {
+        if (chunk == null || index < 0 || !acceptsRelayResult(chunk, index, zone)) {
             return;
         }
         OutcomeVotes votes = chunk.getVotes();
@@ -167,6 +168,16 @@ final class OutcomeTracker {
         if (isCommitted) {
             completeEntry(chunk, index, Outcome.COMMITTED, 0, 0, nowNanos);
         }
+    }
+
+    /** Returns false if the relays of zone may repeat another zone's replica, and the other two zones report independently. */
+    private boolean acceptsRelayResult(TrackedChunk chunk, int index, int zone) {
+        int independentZones = -1;
+        for (int ledgerRank = 0; ledgerRank < TrackedChunk.MAX_LEDGERS; ledgerRank++) {
+            independentZones &= relayViews.getHomePublisherZones(chunk.getLedger(index, ledgerRank));
+        }
+        return (independentZones & 1 << zone) != 0
+                || Integer.bitCount(independentZones & getVotingZones(chunk, index)) < REQUIRED_ZONE_COUNT;
     }
 
     /** Returns whether outcome now has enough votes. */

@@ -48,7 +48,7 @@ final class RelayViews {
         }
     }
 
-    private record Report(Relay relay, ClusterHealth.Ledger view, int relayLagMillis) {}
+    private record Report(Relay relay, ClusterHealth.Ledger view, int relayLagMillis, boolean isVoting) {}
 
     final CommitSamples commitSamples = new CommitSamples();
 
@@ -66,6 +66,9 @@ final class RelayViews {
     private final List<List<Report>> reports = new ArrayList<>();
     private final List<ClusterHealth.Ledger> ledgers = new ArrayList<>();
     private final IntArrayList votingZones = new IntArrayList();
+
+    /** By ledger: the result of getHomePublisherZones. */
+    private final IntArrayList homePublisherZones = new IntArrayList();
 
     private final BitSet changedLedgers = new BitSet();
     private long lastReportNanos;
@@ -107,6 +110,7 @@ final class RelayViews {
             ledgers.add(new ClusterHealth.Ledger(true, 0, false, List.of(), replicas));
             reports.add(new ArrayList<>());
             votingZones.addInt(0);
+            homePublisherZones.addInt(0);
         }
     }
 
@@ -152,9 +156,14 @@ final class RelayViews {
         return ledgers.get(ledger);
     }
 
-    /** Returns a bit for each zone whose relay follows the log and hears from its own replica of ledger, and so computes outcomes independently. */
+    /** Returns a bit for each zone whose relay follows the log and hears from its own replica of ledger. */
     int getVotingZones(int ledger) {
         return votingZones.getInt(ledger);
+    }
+
+    /** Returns a bit for each zone whose relays take the results of ledger from no other zone's replica. */
+    int getHomePublisherZones(int ledger) {
+        return homePublisherZones.getInt(ledger);
     }
 
     /** Passes consumer each ledger whose view has changed since the last call. */
@@ -198,7 +207,13 @@ final class RelayViews {
                 commitSamples.measureLagNanos(health.position(), lastReportNanos) / GatewaySettings.NANOS_PER_MILLI;
         health.ledgers()
                 .forEach((ledger, view) -> replaceReport(
-                        ledger, relay, new Report(relay, view, Math.clamp(lagMillis, 0, Integer.MAX_VALUE))));
+                        ledger,
+                        relay,
+                        new Report(
+                                relay,
+                                view,
+                                Math.clamp(lagMillis, 0, Integer.MAX_VALUE),
+                                !health.nonVotingLedgers().get(ledger))));
         setServedLedgers(relay, health.servedLedgers());
         for (Relay other : relays.values()) {
             if (reportClockNanos - other.reportNanos >= STALE_NANOS && !other.servedLedgers.isEmpty()) {
@@ -242,7 +257,18 @@ final class RelayViews {
         }
         ledgers.set(ledger, mergeReports(ledgerReports));
         votingZones.setInt(ledger, findVotingZones(ledgerReports));
+        homePublisherZones.setInt(ledger, findHomePublisherZones(ledgerReports));
         changedLedgers.set(ledger);
+    }
+
+    private static int findHomePublisherZones(List<Report> freshReports) {
+        int zones = -1;
+        for (Report report : freshReports) {
+            if (!report.isVoting && !report.view.liveNodes().isEmpty()) {
+                zones &= ~(1 << report.relay.config.zone());
+            }
+        }
+        return zones;
     }
 
     private int findVotingZones(List<Report> freshReports) {

@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.Batch;
-import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.RelayHealth;
 import com.hexmoor.server.wire.ResultStream;
@@ -103,9 +102,7 @@ final class Gateways {
     void sendHealth(RelayHealth health, NodeRuntime runtime) {
         subscribed.stream()
                 .map(gateway -> gateway.link)
-                .collect(Collectors.groupingBy(link -> runtime.getProtocolVersion(link) >= HeapCredit.PROTOCOL_VERSION
-                        ? MessageType.HEALTH_WITH_CREDITS
-                        : MessageType.HEALTH))
+                .collect(Collectors.groupingBy(link -> RelayHealth.chooseMessageType(runtime.getProtocolVersion(link))))
                 .forEach((type, links) -> health.encodeMessages(
                         type, runtime.getMaxMessageBytes(), part -> links.forEach(link -> link.send(part))));
         subscribed.forEach(this::sendResults);

@@ -185,18 +185,22 @@ final class LedgerPeers {
         updateAccountLimits();
         var ledgers = new TreeMap<Integer, ClusterHealth.Ledger>();
         var votingLedgers = new BitSet();
+        var nonVotingLedgers = new BitSet();
         servedLedgers.stream().forEach(ledger -> {
             LedgerMonitor monitor = getOrCreateMonitor(ledger);
             if (monitor.replicas.isEmpty() && !assignedLedgers.get(ledger)) {
                 monitors.remove(ledger);
                 setServed(ledger, false);
             } else {
+                // The results of the previous publishers can follow this report.
+                boolean wasVoting = monitor.hasOnlyHomePublisher();
                 ledgers.put(ledger, monitor.update(window, nowNanos, this::setPublishing));
                 votingLedgers.set(ledger, monitor.hasOnlyHomePublisher());
+                nonVotingLedgers.set(ledger, !wasVoting || !votingLedgers.get(ledger));
             }
         });
         role.setVotingLedgers(votingLedgers, nowNanos);
-        return new RelayHealth(window.getHead().position(), servedLedgers, ledgers);
+        return new RelayHealth(window.getHead().position(), servedLedgers, nonVotingLedgers, ledgers);
     }
 
     private void updateAccountLimits() {

@@ -136,9 +136,8 @@ class StoredOutcomeQuorumTest {
         requireUnspentCredit(0);
     }
 
-    /** The relay of zone 2 takes the diverged replica's publications, and the gateway still counts that zone's vote. */
+    /** The relay of zone 2 takes the diverged replica's publications. */
     @Test
-    @ExpectedFailure(OUTCOME_PROMISE)
     void overdraftIsRejectedWhileASiblingIs800MillisBehind() {
         requireRejectionWithLaggingSibling(800);
     }
@@ -146,6 +145,32 @@ class StoredOutcomeQuorumTest {
     @Test
     void overdraftIsRejectedWhileASiblingIs300MillisBehind() {
         requireRejectionWithLaggingSibling(300);
+    }
+
+    @Test
+    @ExpectedFailure(OUTCOME_PROMISE)
+    void fxOverdraftIsRejectedWithSchedulingByBounds() {
+        requireRejectionWithSettings(Map.of("scheduling", "bounds"));
+    }
+
+    @Test
+    @ExpectedFailure(OUTCOME_PROMISE)
+    void fxOverdraftIsRejectedWithoutRelayEvaluation() {
+        requireRejectionWithSettings(Map.of("relay_evaluation", "off"));
+    }
+
+    @Test
+    void fxOverdraftIsRejectedWithDefaultSettings() {
+        requireRejectionWithSettings(Map.of());
+    }
+
+    private static void requireRejectionWithSettings(Map<String, String> settings) {
+        var setup = new Setup(Fault.REPLICA_DOWN, new Topology(List.of("USD", "EUR"), 2, 1, 0, 0), settings);
+        setup.delayCorrectCopies(30);
+        setup.alterBalance(1);
+        Call call = setup.submitOperations(createFxTransfer(BALANCE + 1));
+        setup.restartNodesLater();
+        assertThat(call.getLastResult().code()).as(OUTCOME_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
     }
 
     private static void requireUnspentCredit(int errorAmount) {
@@ -185,8 +210,12 @@ class StoredOutcomeQuorumTest {
         private final Fault fault;
 
         Setup(Fault fault, int standbyCount, int leafCount) {
+            this(fault, new Topology(List.of("USD", "EUR"), 2, 1, standbyCount, leafCount), Map.of());
+        }
+
+        Setup(Fault fault, Topology topology, Map<String, String> settings) {
             this.fault = fault;
-            cluster = new DamageCluster(new Topology(List.of("USD", "EUR"), 2, 1, standbyCount, leafCount), Map.of());
+            cluster = new DamageCluster(topology, settings);
             cluster.context.findMachines(fault::stopsNode).forEach(SimulatedMachine::crash);
             cluster.runFor(5);
             submitOperations(new AccountOpening("USD", ACCOUNT, BALANCE, 0), new AccountOpening("EUR", ACCOUNT, 0, 0));
