@@ -158,7 +158,7 @@ public final class RestoreCommand implements Callable<Integer> {
         // A rebuild needs the partition's summaries in target, also unlisted ones.
         List<String> missingKeys = ClusterBackup.copyUnlistedObjects(source, old, target);
         lostKeys.removeIf(key -> ClusterBackup.recoverIdFile(key, source, old, target));
-        lostKeys.addAll(missingKeys);
+        missingKeys.stream().filter(key -> !key.endsWith("/")).forEach(lostKeys::add);
         if (!lostKeys.isEmpty()) {
             String loss = "the objects "
                     + lostKeys.stream().limit(MAX_PRINTED_KEY_COUNT).toList()
@@ -172,7 +172,24 @@ public final class RestoreCommand implements Callable<Integer> {
             }
             printProgress(loss + ", so retries and queries that need them will fail");
         }
+        reportUnverifiedIds(
+                missingKeys.stream().filter(key -> key.endsWith("/")).toList(), source);
         source.completeCopy(target);
+    }
+
+    private void reportUnverifiedIds(List<String> idDirectories, RestoreSource source) {
+        if (idDirectories.isEmpty()) {
+            return;
+        }
+        String cause = "the copy of " + idDirectories
+                + " cannot be verified, because no snapshot in the new archive lists every inherited id file";
+        if (!acceptsDataLoss) {
+            throw new IllegalArgumentException(
+                    cause + "; keep " + source.url()
+                            + ", and run restore --resume after the cluster has uploaded a later snapshot, or, if archive_url has"
+                            + " changed, after copying ledgers/*/restore/ from the previous store; or give it --accept-data-loss");
+        }
+        printProgress(cause + ", so retries that need a missing one will fail");
     }
 
     private static <T, R> List<R> mapConcurrently(List<T> items, Function<T, R> function) {

@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import com.hexmoor.server.storage.archive.RestoreSource;
+import com.hexmoor.server.storage.history.ArchivedHistory;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +84,29 @@ class MisplacedSegmentTest {
                 .isTrue();
     }
 
+    /** Segments are cut by size, so one short record that only USD has can leave both ledgers' ranges equal. */
+    @Test
+    @ExpectedFailure("EUR's segment counts as damaged")
+    void segmentWithTheSameRangeAndOnlySharedRecordsIsRejected() {
+        SimulatedArchive archive = IntStream.range(1, 10)
+                .mapToObj(MisplacedSegmentTest::createArchiveWithOneUsdTransfer)
+                .filter(candidate -> listSegmentEnds(candidate, "USD").equals(listSegmentEnds(candidate, "EUR")))
+                .findFirst()
+                .orElseThrow();
+        String key = IntStream.range(1, listSegmentEnds(archive, "USD").size())
+                .mapToObj(new ArchivedHistory(archive, "USD")::getSegmentKey)
+                .filter(usdKey ->
+                        !Arrays.equals(archive.readAll(usdKey), archive.readAll(usdKey.replace("USD", "EUR"))))
+                .findFirst()
+                .orElseThrow();
+
+        misplaceSegment(archive, Evidence.RANGE, key);
+
+        assertThat(RestoreSource.isRequiredAndDamaged(archive, key, 0))
+                .as("EUR's segment counts as damaged")
+                .isTrue();
+    }
+
     static DamageCluster createCluster(Evidence evidence) {
         var settings = new HashMap<>(RestoredBackupTest.SETTINGS);
         settings.put("archive_interval_millis", "1000");
@@ -89,29 +117,50 @@ class MisplacedSegmentTest {
             cluster.commitTransfers("USD", 200);
         } else {
             cluster.commitTransfers("EUR", 20);
-            Workload workload = cluster.started.workload;
-            RestoredBackupTest.commitOperations(
-                    cluster.context,
-                    workload,
-                    Stream.<LedgerOperation>generate(() -> workload.getGenerator()
-                                    .createPairTransfer(List.of("USD", "EUR"), AccountUniverse.FUNDED_ACCOUNTS))
-                            .limit(1200)
-                            .toList());
+            commitFxTransfers(cluster, 1200, List.of("USD", "EUR"));
         }
         return cluster;
     }
 
+    private static void commitFxTransfers(DamageCluster cluster, int transferCount, List<String> ledgerCodes) {
+        Workload workload = cluster.started.workload;
+        RestoredBackupTest.commitOperations(
+                cluster.context,
+                workload,
+                Stream.<LedgerOperation>generate(() -> workload.getGenerator()
+                                .createPairTransfer(ledgerCodes, AccountUniverse.FUNDED_ACCOUNTS))
+                        .limit(transferCount)
+                        .toList());
+    }
+
+    private static SimulatedArchive createArchiveWithOneUsdTransfer(int longTransferCount) {
+        var cluster = new DamageCluster(RestoredBackupTest.SETTINGS);
+        commitFxTransfers(cluster, 150, List.of("USD", "EUR"));
+        commitFxTransfers(cluster, longTransferCount, List.of("USD", "EUR", "USD"));
+        cluster.commitTransfers("USD", 1);
+        commitFxTransfers(cluster, 300, List.of("USD", "EUR"));
+        return cluster.context.getCluster().getArchive();
+    }
+
+    private static List<Long> listSegmentEnds(SimulatedArchive archive, String ledgerCode) {
+        return new ArchivedHistory(archive, ledgerCode).listSegmentEnds(0, Long.MAX_VALUE);
+    }
+
     /** Returns the key of the overwritten segment. */
     static String misplaceSegment(SimulatedArchive archive, Evidence evidence) {
+        return misplaceSegment(archive, evidence, KEY);
+    }
+
+    private static String misplaceSegment(SimulatedArchive archive, Evidence evidence, String key) {
         for (String suffix : KEY_SUFFIXES) {
-            archive.getObjects().put(KEY + suffix, archive.readAll(KEY.replace("USD", "EUR") + suffix));
+            archive.getObjects().put(key + suffix, archive.readAll(key.replace("USD", "EUR") + suffix));
             if (evidence != Evidence.RECEIPT_KEY && !suffix.isEmpty()) {
-                ByteReader in = Objects.requireNonNull(ChecksummedObjects.read(archive, KEY + suffix));
+                ByteReader in = Objects.requireNonNull(ChecksummedObjects.read(archive, key + suffix));
                 ByteWriter out = ArchiveReceipts.Hash.decode(in).encode(new ByteWriter());
                 ChecksummedObjects.write(
-                        archive, KEY + suffix, out.writeString(in.readString()).writeBoolean(in.readBoolean()));
+                        archive, key + suffix, out.writeString(in.readString()).writeBoolean(in.readBoolean()));
             }
         }
-        return KEY;
+        return key;
     }
 }

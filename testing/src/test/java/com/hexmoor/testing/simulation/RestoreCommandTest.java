@@ -3,6 +3,8 @@ package com.hexmoor.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.TransferId;
@@ -13,6 +15,7 @@ import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
@@ -138,6 +141,39 @@ class RestoreCommandTest {
         keys.forEach(key -> assertThat(getNewPath("first", key)).hasBinaryContent(OBJECTS.get(key)));
     }
 
+    /** The replicas do not copy the image after a change of archive_url. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storeWithoutASnapshotNeedsTheImageOrConsent(boolean acceptsDataLoss) throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        String key = listKeys("ledgers/USD/ids/.*\\.partition").getFirst();
+        Files.delete(getOldPath(key));
+        Path image = getNewPath("first", "ledgers/USD/restore");
+        Path movedImage = Files.move(image, directory.resolve("image"));
+
+        assertThat(runCommand(1, "first", List.of("--resume"))).contains("[ledgers/USD/ids/] cannot be verified");
+
+        if (acceptsDataLoss) {
+            assertThat(runCommand(0, "first", List.of("--resume", "--accept-data-loss")))
+                    .contains("cannot be verified", "no longer needs");
+        } else {
+            Files.move(movedImage, image);
+            assertThat(runCommand(0, "first", List.of("--resume"))).contains("no longer needs");
+            assertThat(getNewPath("first", key)).hasBinaryContent(OBJECTS.get(key));
+        }
+    }
+
+    @Test
+    void earlierBuildsCopyKeepsTheOldArchiveWhileNoSnapshotListsADeletedPartition() throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        SimulatedRestores.inheritIdsThroughSnapshotEnd(
+                Archives.openRoot(getNewPath("first", "").toUri().toString()));
+        Files.delete(getOldPath(
+                listKeys("ledgers/USD/ids/.*-0000000000000800-.*\\.partition").getFirst()));
+
+        assertThat(runCommand(1, "first", List.of("--resume"))).contains("ledgers/USD/ids/", "cannot be verified");
+    }
+
     /** Replicas that change the hash at different positions upload different files for one range of positions. */
     @ParameterizedTest
     @ValueSource(strings = {"partition", "summary"})
@@ -198,6 +234,23 @@ class RestoreCommandTest {
         for (String suffix : MisplacedSegmentTest.KEY_SUFFIXES) {
             assertThat(getNewPath("first", key + suffix)).hasBinaryContent(intactObjects.get(key + suffix));
         }
+    }
+
+    @Test
+    void recoveredSegmentIsCopiedDespiteAnotherLedgersReceipts() throws IOException {
+        var evidence = MisplacedSegmentTest.Evidence.RECEIPT_KEY;
+        SimulatedArchive archive = MisplacedSegmentTest.createCluster(evidence)
+                .context
+                .getCluster()
+                .getArchive();
+        Map<String, byte[]> intactObjects = new TreeMap<>(archive.getObjects());
+        String key = MisplacedSegmentTest.misplaceSegment(archive, evidence);
+        archive.getObjects().put(key, intactObjects.get(key));
+        writeArchive("recovered", archive.getObjects());
+
+        assertThat(runRestore(0, "recovered", "first")).contains("no longer needs");
+
+        assertThat(getNewPath("first", key)).hasBinaryContent(intactObjects.get(key));
     }
 
     private static void flipBit(Path file) throws IOException {
@@ -447,7 +500,7 @@ class RestoreCommandTest {
                 .doesNotContain("restored at position " + position + "\n");
     }
 
-    /** Another receipt has the same effect as another ledger's segment with this one's number and positions. */
+    /** Another hash in the receipt has the same effect as another ledger's segment with this one's number and positions. */
     @ParameterizedTest
     @ValueSource(ints = {0, -2})
     void segmentThatContradictsItsReceiptIsRefused(int index) throws IOException {
@@ -455,7 +508,10 @@ class RestoreCommandTest {
         List<String> keys = listSegmentKeys();
         String key = keys.get(Math.floorMod(index, keys.size()));
         for (String suffix : List.of(".receipt", ".confirmation")) {
-            Files.copy(getOldPath(keys.get(1) + suffix), getOldPath(key + suffix), StandardCopyOption.REPLACE_EXISTING);
+            ByteReader in = Objects.requireNonNull(ChecksummedObjects.read(openOldArchive(), keys.get(1) + suffix));
+            ByteWriter out = ArchiveReceipts.Hash.decode(in).encode(new ByteWriter());
+            out.writeString(in.readString()).writeBoolean(in.readBoolean()).writeString(key);
+            ChecksummedObjects.write(openOldArchive(), key + suffix, out);
         }
 
         assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss");

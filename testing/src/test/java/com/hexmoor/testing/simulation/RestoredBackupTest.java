@@ -209,7 +209,13 @@ class RestoredBackupTest {
 
         assertThat(ClusterBackup.copyUnlistedObjects(
                         Objects.requireNonNull(RestoreSource.read(target)), oldArchive, target))
-                .isEmpty();
+                // After 100 transfers, no snapshot lists USD's open partition yet. EUR is idle, and seals none.
+                .isEqualTo(
+                        !isEarlierBuild
+                                ? List.of()
+                                : laterCount == 100
+                                        ? List.of("ledgers/USD/ids/", "ledgers/EUR/ids/")
+                                        : List.of("ledgers/EUR/ids/"));
 
         assertThat(expectedKeys)
                 .filteredOn(key -> !target.getObjects().containsKey(key))
@@ -305,6 +311,30 @@ class RestoredBackupTest {
                 .hasSize(isCopied ? 0 : 1)
                 .allMatch(warning -> warning.contains("file:/old"));
         assertThat(RestoreSource.read(newStore)).isEqualTo(RestoreSource.read(previousStore));
+    }
+
+    @Test
+    void newStoreWithoutTheImageRebuildsAPartitionThatItsOwnSnapshotLists() {
+        commitOperations(old.context, old.started.workload, createTransfers(2400));
+        SimulationContext restored = restoreCluster();
+        startWithoutOldArchive(restored);
+        oldArchive.setFailureProbability(0);
+        SimulatedArchive newStore = new SimulatedArchive(restored.getScheduler().getRandom());
+        restored.getCluster().addStore("file:/new", new RestoredArchive(newStore, _ -> oldArchive));
+        restartWithNewStore(restored, restored.getCluster().getMachines());
+        commitOperations(restored, new Workload(restored), createTransfers(1500));
+        assertThat(newStore.getObjects().keySet()).noneMatch(key -> key.contains("/restore/"));
+        String partitionKey = Objects.requireNonNull(oldArchive.getObjects().ceilingKey("ledgers/USD/ids/"));
+        assertThat(partitionKey)
+                .endsWith(".partition")
+                .isNotIn(newStore.getObjects().keySet());
+        byte[] expected = oldArchive.getObjects().remove(partitionKey);
+
+        assertThat(ClusterBackup.copyUnlistedObjects(
+                        Objects.requireNonNull(RestoreSource.read(newStore)), oldArchive, newStore))
+                .isEmpty();
+
+        assertThat(newStore.getObjects().get(partitionKey)).isEqualTo(expected);
     }
 
     /** The restore writes only to the previous store, and ends before the last replica of USD restarts. */

@@ -185,6 +185,7 @@ public final class ClusterBackup {
     /**
      * Requests from old, by name, the inherited segments and id files that target lacks, because a damaged listing omits
      * objects. Returns the keys of the lost segments, and of at least one lost id file for each ledger that has any.
+     * A key that ends with "/" is the id directory of a ledger whose inherited files no snapshot in target lists completely.
      */
     public static List<String> copyUnlistedObjects(RestoreSource source, Archive old, Archive target) {
         Stream<String> lostIdKeys = IntStream.range(0, source.ledgers().size())

@@ -34,11 +34,16 @@ final class InheritedIdFiles {
     private final Archive old;
     private final Archive target;
 
-    /** Null if the image has no snapshot. */
+    /** Null if target has no snapshot in the image, as after a change of archive_url. */
     private final @Nullable ArchivedIdCheck imageCheck;
 
-    /** The sealed files inside the image's snapshot, by the key that each has in the archive. */
-    private final Map<String, SplitObject> imageFilesByKey = new TreeMap<>();
+    private final List<ArchivedIdCheck> laterChecks;
+
+    /** The sealed files inside the snapshots of imageCheck and laterChecks, by the key that each has in the archive. */
+    private final Map<String, SplitObject> snapshotFilesByKey = new TreeMap<>();
+
+    /** The checks whose snapshots have sealed every partition through extent.idPosition. */
+    private final Set<ArchivedIdCheck> completeChecks = new HashSet<>();
 
     InheritedIdFiles(RestoreSource source, int ledger, Archive old, Archive target) {
         this.source = source;
@@ -48,34 +53,53 @@ final class InheritedIdFiles {
         extent = source.ledgers().get(ledger);
         ArchivedSnapshot snapshot = new RestoreImage(target, extent.code()).getSnapshot();
         SnapshotManifest manifest = snapshot.readManifest();
-        if (manifest == null) {
-            imageCheck = null;
-            return;
-        }
-        imageCheck = ChecksummedObjects.retryIfDamaged(() -> snapshot.createIdCheck(manifest, extent.code()));
-        for (SnapshotManifest.FileEntry entry : manifest.files()) {
-            if (entry.part() == ReplicaPart.IDS && ArchivedIdCheck.isIdFile(entry.name())) {
-                imageFilesByKey.put(imageCheck.getKey(entry.name()), snapshot.getObject(entry));
-            }
-        }
+        imageCheck =
+                manifest == null ? null : ChecksummedObjects.retryIfDamaged(() -> loadSnapshot(snapshot, manifest));
+        laterChecks = listLaterChecks();
     }
 
-    /** Copies by name, or rebuilds, the files that target lacks. Returns at least one key if any file stays lost. */
-    List<String> copyMissingFiles() {
-        if (imageCheck == null) {
-            return List.of();
+    /** Adds the id files inside snapshot to snapshotFilesByKey, and returns the check of those that it omits. */
+    private ArchivedIdCheck loadSnapshot(ArchivedSnapshot snapshot, SnapshotManifest manifest) {
+        ArchivedIdCheck check = snapshot.createIdCheck(manifest, extent.code());
+        for (SnapshotManifest.FileEntry entry : manifest.files()) {
+            if (entry.part() == ReplicaPart.IDS && ArchivedIdCheck.isIdFile(entry.name())) {
+                snapshotFilesByKey.putIfAbsent(check.getKey(entry.name()), snapshot.getObject(entry));
+            }
         }
+        boolean hasLaterRecords = snapshot.readHistoryTip(manifest).position() > manifest.checkpointPosition();
+        if (check.isSealedThrough(
+                extent.idPosition(), hasLaterRecords ? manifest.checkpointPosition() : manifest.endPosition())) {
+            completeChecks.add(check);
+        }
+        return check;
+    }
+
+    /**
+     * Copies by name, or rebuilds, the files that target lacks. Returns at least one key if any file stays lost, and the
+     * ledger's id directory if no intact snapshot in target lists the files through extent.idPosition.
+     */
+    List<String> copyMissingFiles() {
         var lostKeys = new ArrayList<String>();
-        copyListedFiles(imageCheck).ifPresent(lostKeys::add);
-        var otherKeys = new ArrayList<>(imageFilesByKey.keySet());
-        if (inheritsLaterFiles()) {
-            otherKeys.addAll(imageCheck.listLaterKeys(old, extent.idPosition()));
+        var otherKeys = new ArrayList<>(snapshotFilesByKey.keySet());
+        if (imageCheck != null) {
+            copyListedFiles(imageCheck).ifPresent(lostKeys::add);
+            if (inheritsLaterFiles()) {
+                otherKeys.addAll(imageCheck.listLaterKeys(old, extent.idPosition()));
+            }
         }
         otherKeys.stream()
                 .filter(key -> source.isInherited(key) && !copyFile(key))
                 .forEach(lostKeys::add);
-        for (ArchivedIdCheck check : listLaterChecks()) {
-            readIfIntact(() -> copyListedFiles(check)).ifPresent(lostKeys::add);
+        boolean isVerified = !inheritsLaterFiles() || completeChecks.contains(imageCheck);
+        for (ArchivedIdCheck check : laterChecks) {
+            isVerified |= readIfIntact(() -> {
+                        copyListedFiles(check).ifPresent(lostKeys::add);
+                        return Optional.of(completeChecks.contains(check));
+                    })
+                    .orElse(false);
+        }
+        if (!isVerified) {
+            lostKeys.add("ledgers/" + extent.code() + "/ids/");
         }
         return lostKeys;
     }
@@ -86,13 +110,13 @@ final class InheritedIdFiles {
                 .isPresent();
     }
 
-    /** Returns whether it has written the id file at key to target, from the image or from the history in old. */
+    /** Returns whether it has written the id file at key to target, from a snapshot or from the history in old. */
     boolean rebuildFile(String key) {
-        if (copyFromImage(key)) {
+        if (copyFromSnapshot(key)) {
             return true;
         }
         var backup = new LedgerBackup(old, ledger, extent.code());
-        return Stream.concat(Stream.ofNullable(imageCheck), listLaterChecks().stream())
+        return Stream.concat(Stream.ofNullable(imageCheck), laterChecks.stream())
                 .anyMatch(check -> backup.rebuildIdPartition(key, check, target, source.clusterId()));
     }
 
@@ -111,19 +135,20 @@ final class InheritedIdFiles {
         return RestoreSource.copyIfMissing(key, ledger, old, target) || rebuildFile(key);
     }
 
-    private boolean copyFromImage(String key) {
-        return readIfIntact(() -> Optional.ofNullable(imageFilesByKey.get(key)).filter(object -> {
-                    target.replace(
-                            key,
-                            ArchiveContent.of(
-                                    ArchiveCache.createSequential(target).open(object)));
-                    return ArchivedIdCheck.matchesName(target, key);
-                }))
+    private boolean copyFromSnapshot(String key) {
+        return readIfIntact(() -> Optional.ofNullable(snapshotFilesByKey.get(key))
+                        .filter(object -> {
+                            target.replace(
+                                    key,
+                                    ArchiveContent.of(ArchiveCache.createSequential(target)
+                                            .open(object)));
+                            return ArchivedIdCheck.matchesName(target, key);
+                        }))
                 .isPresent();
     }
 
     private boolean inheritsLaterFiles() {
-        return imageCheck != null && extent.idPosition() > imageCheck.getSealedPosition();
+        return extent.idPosition() > (imageCheck == null ? 0 : imageCheck.getSealedPosition());
     }
 
     /** Returns the checks of the restored cluster's own snapshots, if those can list inherited files that the image does not. */
@@ -134,7 +159,7 @@ final class InheritedIdFiles {
                 .flatMap(List::stream)
                 .distinct()
                 .flatMap(snapshot -> readIfIntact(() -> Optional.ofNullable(snapshot.readManifest())
-                                .map(manifest -> snapshot.createIdCheck(manifest, extent.code())))
+                                .map(manifest -> loadSnapshot(snapshot, manifest)))
                         .stream())
                 .toList();
     }

@@ -154,15 +154,28 @@ public final class ArchiveReceipts {
         return receipt != null && receipt.isConfirmed && receipt.hash.equals(hashObject(key));
     }
 
-    /** Returns whether the object lacks the hash on which two nodes have agreed, or has only another key's receipt. It may read it. */
+    /** Returns whether the object lacks the hash on which two nodes have agreed, or has that of another key's receipt. It may read it. */
     public static boolean contradictsConfirmedHash(Archive archive, String key) {
         var receipts = new ArchiveReceipts(archive, NO_VOTER);
         Receipt receipt = receipts.readReceipt(key);
-        boolean mustMatch = (receipt != null && receipt.isConfirmed)
-                || listReceiptKeys(key).stream()
-                        .map(receipts::readCopy)
-                        .anyMatch(copy -> copy != null && copy.namesAnotherKey(key));
-        return mustMatch && (receipt == null || !receipt.hash.equals(receipts.hashObject(key)));
+        if (receipt != null && receipt.isConfirmed) {
+            return !receipt.hash.equals(receipts.hashObject(key));
+        }
+        List<Hash> foreignHashes = listForeignHashes(archive, key);
+        if (foreignHashes.isEmpty()) {
+            return false;
+        }
+        Hash hash = receipts.hashObject(key);
+        return receipt == null ? foreignHashes.contains(hash) : !receipt.hash.equals(hash);
+    }
+
+    /** Returns the hashes in the receipts at key that name another key. */
+    static List<Hash> listForeignHashes(Archive archive, String key) {
+        return listReceiptKeys(key).stream()
+                .map(new ArchiveReceipts(archive, NO_VOTER)::readCopy)
+                .filter(copy -> copy != null && copy.namesAnotherKey(key))
+                .map(copy -> Objects.requireNonNull(copy).hash)
+                .toList();
     }
 
     /** Returns whether a confirmed receipt names key, which that of an earlier build does not. */

@@ -147,6 +147,12 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
                     }
                 }
             }
+            // An earlier attempt may have copied another key's receipts, which do not invalidate the right segment.
+            if (key.endsWith(".segment")
+                    && !ArchiveReceipts.listForeignHashes(target, key).isEmpty()
+                    && ArchiveReceipts.findConfirmedHash(source, key) != null) {
+                ArchiveReceipts.replaceReceipts(key, source, target);
+            }
         } catch (ArchiveException failure) {
             // An old cluster that is still running deletes some of its common checkpoints.
             if (!key.endsWith(CommonCheckpoints.SUFFIX) || source.getSize(key) != Archive.ABSENT) {

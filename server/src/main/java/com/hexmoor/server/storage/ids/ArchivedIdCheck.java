@@ -53,6 +53,14 @@ public final class ArchivedIdCheck {
         return manifest.sealedPosition;
     }
 
+    /** Returns whether the snapshot, which has the claims through indexedPosition, has sealed each partition that ends at or before position. */
+    public boolean isSealedThrough(long position, long indexedPosition) {
+        long partitionCount = position / manifest.partitionPositions;
+        // A partition without claims is never opened or sealed.
+        return Math.max(manifest.sealedPosition, indexedPosition) >= partitionCount * manifest.partitionPositions
+                && manifest.openRuns.headMap(partitionCount).isEmpty();
+    }
+
     /** Returns the key of the sealed id file with fileName. */
     public String getKey(String fileName) {
         return IdArchive.getKey(ledgerCode, new SealedName(fileName));
