@@ -157,6 +157,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [reused-id-replaced-a-reservation](reused-id-replaced-a-reservation.md) | A reused id replaced another transfer's reservation |
 | [snapshot-accounts-counted-twice](snapshot-accounts-counted-twice.md) | Openings were forbidden while an emptied node loaded a snapshot |
 | [inherited-open-id-partition](inherited-open-id-partition.md) | `restore --resume` omitted an id partition that the running cluster needed |
+| [resume-without-the-image](resume-without-the-image.md) | After a change of `archive_url`, `restore --resume` checked no id file |
+| [recovered-segment-with-foreign-receipts](recovered-segment-with-foreign-receipts.md) | Another ledger's receipts invalidated a recovered segment |
 | [misplaced-segment-with-its-receipts](misplaced-segment-with-its-receipts.md) | Another ledger's segment with its receipts passed `restore` and the scrub |
 | [unlisted-id-file-in-a-restore](unlisted-id-file-in-a-restore.md) | A damaged id file that the snapshot does not list failed `restore` |
 | [damaged-listings-of-other-stores](damaged-listings-of-other-stores.md) | One damaged listing ended a copy, or hid a cluster from `restore` |

@@ -14,7 +14,7 @@ The copy also requests the inherited files inside the snapshot by name, and take
 A copy that an earlier build has deferred keeps its wider range, because the replicas may have deleted those files. For that range, `--resume` repeats the listing until two agree, requests the files that the
 restored cluster's own snapshots list, and rebuilds them with those snapshots' layouts. A damaged one that it cannot rebuild counts as lost.
 
-**Limit.** In such a copy, a partition that is deleted from the old archive goes unnoticed if no snapshot of the restored cluster lists it yet. A replica that still has the file uploads it before deleting it.
+**Limit.** In such a copy, a partition that is deleted from the old archive cannot be noticed until a snapshot of the restored cluster lists it, so `--resume` [fails until then](resume-without-the-image.md).
 
 **Other objects.** Segments are inherited only before the snapshot's first one, and each is requested by name. Readers tolerate the loss of marks, segment summaries and common checkpoints.
 

@@ -17,7 +17,8 @@ Receipts of earlier builds name no key, so `SegmentIdentity` also checks the con
 
 Once the operator has recovered the old archive, `--resume` also replaces the receipts that the failed attempt has copied.
 
-**Limit.** A segment with an earlier build's receipts passes if it has the same range, and all of its records involve both ledgers.
+**Limit.** A segment with an earlier build's receipts passes if it has the same range, and all of its records involve both ledgers. Neither object then names its ledger, so detection would need a replay against a checkpoint, which was not built.
+`MisplacedSegmentTest.segmentWithTheSameRangeAndOnlySharedRecordsIsRejected` is expected to fail.
 
 **Wrong guess.** The first test of the receipt's key had only transfers between both ledgers, and the scrub's case passed without the fix: the two ledgers' segments were equal.
 
