@@ -110,6 +110,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [account-table-rebuild-pause](account-table-rebuild-pause.md) | The rebuild for colliding account numbers paused a node |
 | [added-ledger-heap](added-ledger-heap.md) | Added ledgers overcommitted the heap |
 | [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
+| [dropped-read-on-a-new-log](dropped-read-on-a-new-log.md) | The first request to a new cluster could time out |
 | [emptied-store-and-a-short-history](emptied-store-and-a-short-history.md) | A replica with a short history hid an emptied store from its siblings |
 | [expiring-authority](expiring-authority.md) | Renewed node keys hid the authority's expiry |
 | [moved-ledger-counted-on-stopped-node](moved-ledger-counted-on-stopped-node.md) | A ledger that had left a stopped node still limited its other ledgers |

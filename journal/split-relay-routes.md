@@ -15,4 +15,6 @@ earlier builds stop on an unknown kind. Merging the counts in the gateway would 
 **Cost and limits.** The ledger is refused until the replicas meet. A root also slices for a ledger that has lost two replicas. While
 a replica is on both relays, its zone's vote can include another zone's reads. A node of an earlier release ignores the status.
 
-**Tests.** The three in `SplitRoutesTest`.
+A model's independent test of the fix found that a replica with a full disk still counted, and so hid the majority again. For a replica that serves, only those that serve now count.
+
+**Tests.** The four in `SplitRoutesTest`.

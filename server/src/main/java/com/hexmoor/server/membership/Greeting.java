@@ -16,7 +16,7 @@ record Greeting(
     /** A release that changes a message raises NEWEST_PROTOCOL, and still speaks the previous release's version. */
     static final int OLDEST_PROTOCOL = 2;
 
-    static final int NEWEST_PROTOCOL = 4;
+    static final int NEWEST_PROTOCOL = 5;
 
     static Greeting createFor(Layout layout) {
         return new Greeting(

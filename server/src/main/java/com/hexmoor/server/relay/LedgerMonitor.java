@@ -55,6 +55,9 @@ final class LedgerMonitor {
     /** When two voters were last live, or else when this monitor was created. */
     private long majorityNanos;
 
+    /** Likewise for two voters that serve. */
+    private long servingMajorityNanos;
+
     LedgerMonitor(NodeRuntime runtime, long servedSincePosition) {
         this.runtime = runtime;
         this.servedSincePosition = servedSincePosition;
@@ -65,6 +68,7 @@ final class LedgerMonitor {
         isLeaf = new RelayTree(cluster).getRoot(runtime.getSelf().zone()).index()
                 != runtime.getSelf().index();
         majorityNanos = runtime.getNanoTime();
+        servingMajorityNanos = majorityNanos;
     }
 
     /** Returns the replicas that each balance read goes to. */
@@ -125,11 +129,15 @@ final class LedgerMonitor {
         if (live.stream().filter(this::isVoter).count() >= 2) {
             majorityNanos = nowNanos;
         }
+        if (live.stream().filter(this::isServingVoter).count() >= 2) {
+            servingMajorityNanos = nowNanos;
+        }
         live.sort(Comparator.comparingLong(replica -> replica.lagNanos));
         ReplicaPeer publisher = choosePublisher();
         chooseReaders(publisher);
         for (ReplicaPeer replica : replicas) {
-            replica.needsRoot = isLeaf && nowNanos - majorityNanos > silenceTimeoutNanos && isVoter(replica);
+            long sinceNanos = isServingVoter(replica) ? servingMajorityNanos : majorityNanos;
+            replica.needsRoot = isLeaf && nowNanos - sinceNanos > silenceTimeoutNanos && isVoter(replica);
             replica.neededNanos = replica == publisher ? nowNanos : replica.neededNanos;
             boolean publishes = replica == publisher
                     || (replica.publishing
@@ -177,6 +185,10 @@ final class LedgerMonitor {
         return runtime.getCluster().isVoter(replica.node.config.index(), replica.ledger);
     }
 
+    private boolean isServingVoter(ReplicaPeer replica) {
+        return isVoter(replica) && replica.report != null && replica.report.serving();
+    }
+
     private boolean isHome(ReplicaPeer replica) {
         return isVoter(replica)
                 && replica.node.config.zone() == runtime.getSelf().zone();
@@ -190,7 +202,7 @@ final class LedgerMonitor {
         for (ReplicaPeer replica : live) {
             liveNodes.add(replica.node.config.index());
             saturatedCount += isVoter(replica) && replica.report != null && replica.report.saturated() ? 1 : 0;
-            if (isVoter(replica) && replica.report != null && replica.report.serving() && ++servingCount <= 2) {
+            if (isServingVoter(replica) && ++servingCount <= 2) {
                 secondLagNanos = replica.lagNanos;
             }
         }

@@ -220,7 +220,10 @@ final class GatewayService {
             if (answersReads) {
                 sendReadPosition(gateway);
             } else {
-                gateway.reads.clear();
+                // The answer to the last request covers the earlier ones.
+                while (gateway.reads.size() > 1) {
+                    gateway.reads.removeFirst();
+                }
             }
         }
     }

@@ -66,7 +66,7 @@ public final class MessageType {
     /** Gateway to gateway: the varint number of a principal that has just made a call. */
     public static final int ACTIVE_PRINCIPAL = 58;
 
-    /** Relay to gateway, from protocol version 4: HEALTH_WITH_CREDITS with nonVotingLedgers after servedLedgers. */
+    /** Relay to gateway, from protocol version 5: HEALTH_WITH_CREDITS with nonVotingLedgers after servedLedgers. */
     public static final int HEALTH_WITH_VOTING = 59;
 
     /** Relay to ledger node. */

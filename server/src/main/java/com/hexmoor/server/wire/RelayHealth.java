@@ -20,7 +20,7 @@ public record RelayHealth(
         BitSet servedLedgers,
         BitSet nonVotingLedgers,
         SortedMap<Integer, ClusterHealth.Ledger> ledgers) {
-    private static final int VOTING_PROTOCOL_VERSION = 4;
+    private static final int VOTING_PROTOCOL_VERSION = 5;
 
     /** Creates the report of a relay that votes on all of servedLedgers. */
     public RelayHealth(long position, BitSet servedLedgers, SortedMap<Integer, ClusterHealth.Ledger> ledgers) {

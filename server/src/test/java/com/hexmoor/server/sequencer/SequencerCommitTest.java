@@ -5,8 +5,12 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A follower commits from its own durable copy and the leader's, before the leader knows. */
@@ -69,6 +73,27 @@ class SequencerCommitTest {
         group.waitUntil("the read ends", () -> !positions.isEmpty());
 
         assertThat(positions).containsExactly(startPosition + 5);
+    }
+
+    @Test
+    void readOnANewLogIsAnsweredOnceASecondZoneHasReported() {
+        List<SimulatedMachine> lateReplicas = group.cluster.getMachines().stream()
+                .filter(machine -> machine.getConfig().role() == Role.LEDGER
+                        && machine.getConfig().zone() > 0)
+                .toList();
+        lateReplicas.forEach(SimulatedMachine::pause);
+        IntStream.range(0, 3).forEach(sequencer -> group.getMachine(sequencer).crash());
+        IntStream.range(0, 3).forEach(group::start);
+        group.waitUntilReady();
+        var positions = new ArrayList<Long>();
+        group.runOnGateway(0, gateway -> gateway.client.requestReadPosition(positions::add));
+        group.scheduler.runFor(SECOND / 2);
+        assertThat(positions).isEmpty();
+
+        lateReplicas.forEach(SimulatedMachine::resume);
+        group.waitUntil("the read ends", () -> !positions.isEmpty());
+
+        assertThat(positions).containsExactly(startPosition);
     }
 
     @Test

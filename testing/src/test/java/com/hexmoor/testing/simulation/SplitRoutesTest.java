@@ -26,6 +26,23 @@ class SplitRoutesTest {
         requireCommitWithoutFirstReplica(cluster);
     }
 
+    @Test
+    void replicaWithAFullDiskDoesNotHideTheMajority() {
+        var cluster = new StartedCluster(1, Map.of("relay_direct_nodes", "0"));
+        SimulatedMachine changed = cluster.getMachine("ledger-usd-1");
+        restartMachine(
+                cluster,
+                changed,
+                changed.getFileConfig().withSettings(new Settings(Map.of("relay_direct_nodes", "2"))));
+        SimulatedMachine full = cluster.getMachine("ledger-usd-0");
+        full.getDisk().setCapacityBytes(full.getDisk().getUsedBytes() + (1 << 20));
+        cluster.context.getScheduler().runFor(3 * SECOND);
+        assertThat(full.getStatus().ready()).isFalse();
+
+        cluster.submitTransfers(20);
+        cluster.requireFinished(SECOND);
+    }
+
     /** In each zone, `replace` has moved the USD node to the host of a leaf. */
     @Test
     void twoReplicasWithDifferentHostsAreAMajority() {
