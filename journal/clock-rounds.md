@@ -14,8 +14,9 @@ A token command must follow the pending chunks, which under load never all have 
 | Only peers need to confirm, since nothing commits without one. | The leader no longer wrote while both followers stalled, and two fault tests lost their uncommitted entries. After 5 ms, a witness now confirms too. |
 | The ledgers of a new log can be created one round later. | The sequencers reported ready at position 0, which failed five tests. |
 | The bounds of an offset should widen with age, like the witnesses'. | A short jump then put the time 3 ms ahead. Ordinary drift now costs one round of the witnesses every 2 ms of drift. |
+| An unchanged offset shows that the time was right. | It shows only that no clock has moved. In a model's independent test, a 67 ms pause left the time up to 23 ms behind, and 8 of 80 expired transfers committed: a [pause](clock-source-jump.md) counted as resolved within 25 ms. The reply now raises the time too, and a pause needs the witnesses' new answers. |
 | Every reply answers the oldest request. | It does on a real link. The warm-up's links dropped messages and stayed open, and now hold them. |
 
 **Cost.** Every transfer waits one more round trip to the nearer follower; see [the measurements](cost-of-the-fixes.md). Each batch adds four small messages.
 
-**Tests.** Six expected failures of `SequencerClockTest` pass unchanged. `ignoresShortJumpAtAnyPointOfABatch` and `tokenCommandCommitsDuringAStreamOfChunks` are new.
+**Tests.** Six expected failures of `SequencerClockTest` pass unchanged. `ignoresShortJumpAtAnyPointOfABatch`, `pauseOfTheLeaderDoesNotHoldTheTimeBack` and `tokenCommandCommitsDuringAStreamOfChunks` are new.

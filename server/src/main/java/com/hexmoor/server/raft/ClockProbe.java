@@ -90,7 +90,11 @@ final class ClockProbe {
             generation = state.clock.expediteWitnessRequests();
         }
         if (request.generation == generation && request.epochMillis != GroupClock.UNKNOWN_TIME) {
-            rounds.confirmRound(request.round, request.epochMillis);
+            // The reply may have raised a time that delayed samples had left behind.
+            long groupMillis = state.clock.getEpochMillis();
+            long elapsedMillis = state.clock.getMonotonicMillis() - request.sendNanos / 1_000_000;
+            long raisedMillis = state.clock.isDisputed() ? GroupClock.UNKNOWN_TIME : groupMillis - elapsedMillis;
+            rounds.confirmRound(request.round, Math.max(request.epochMillis, raisedMillis));
         } else {
             rounds.deferRound(request.round, generation);
         }

@@ -71,6 +71,7 @@ final class GroupClock {
 
     private long gapEndMillis;
     private long gapDeadlineMillis;
+    private long gapGeneration;
     private boolean hasProbedSinceGap;
 
     /** Whether this node's clock had jumped or drifted away from both peers, when neither was silent. */
@@ -141,7 +142,9 @@ final class GroupClock {
      */
     long getCurrentEpochMillis(long generation) {
         long epochMillis = getEpochMillis();
-        boolean isCurrent = !isDisputed && !isGapUnresolved(lastUpdateMillis) && witnesses.haveAnswered(generation);
+        boolean isCurrent = !isDisputed
+                && !isGapUnresolved(lastUpdateMillis)
+                && witnesses.haveAnswered(Math.max(generation, gapGeneration));
         return isCurrent ? epochMillis : UNKNOWN_TIME;
     }
 
@@ -194,6 +197,7 @@ final class GroupClock {
             gapDeadlineMillis = nowMillis + GAP_TIMEOUT_MILLIS;
         }
         gapEndMillis = nowMillis;
+        gapGeneration = witnesses.expediteRequests();
         hasProbedSinceGap = false;
         groupOffset -= gapMillis;
         for (PeerClock clock : peerClocks) {

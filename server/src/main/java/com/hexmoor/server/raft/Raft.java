@@ -199,8 +199,8 @@ public final class Raft {
             case SegmentRepair.SEGMENT -> repair.onSegment(link, message);
             case RaftState.TIMESTAMPED_MESSAGE -> {
                 long epochMillis = message.readLong();
-                clockProbes.forEach(probe -> probe.onTimestamp(link, epochMillis));
                 state.clock.addSample(link.getPeer(), epochMillis);
+                clockProbes.forEach(probe -> probe.onTimestamp(link, epochMillis));
                 decodeOrClose(link, message).ifPresent(decoded -> onRaftMessage(link, decoded));
             }
             default -> throw new MalformedDataException("unknown message type=" + type + " between sequencers");

@@ -370,6 +370,25 @@ class SequencerClockTest {
         }
     }
 
+    /** A peer's probe that waited for part of the pause restores only part of the time. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "-86400000, false"})
+    void pauseOfTheLeaderDoesNotHoldTheTimeBack(long leaderOffsetMillis, boolean areWitnessesDead) {
+        group.getMachine(leader).setClockOffsetMillis(leaderOffsetMillis);
+        group.scheduler.runFor(SECOND);
+        findMachines(node -> areWitnessesDead && (node.role() == Role.RELAY || node.role() == Role.LEDGER))
+                .forEach(SimulatedMachine::crash);
+        var random = new Random(1);
+        for (int repeat = 0; repeat < 100; repeat++) {
+            group.scheduler.runFor(SECOND + random.nextLong(SECOND));
+            group.getMachine(leader).pause();
+            group.scheduler.schedule(67 * SECOND / 1000, group.getMachine(leader)::resume);
+            group.scheduler.runFor(65 * SECOND / 1000);
+
+            checkBatchTime(0, ROUNDING_ERROR_MILLIS);
+        }
+    }
+
     /** Some chunk always waits for its round trip here. */
     @Test
     void tokenCommandCommitsDuringAStreamOfChunks() {
