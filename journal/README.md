@@ -155,6 +155,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
 | [damaged-id-partition-in-a-restore](damaged-id-partition-in-a-restore.md) | A damaged id partition failed `restore`, although the history was intact |
 | [remount-loses-unconfirmed-segments](remount-loses-unconfirmed-segments.md) | A remounted store did not get the unconfirmed segments |
+| [reservation-ends-before-execution](reservation-ends-before-execution.md) | A reservation ends before its debit is executed (open) |
 | [reused-id-replaced-a-reservation](reused-id-replaced-a-reservation.md) | A reused id replaced another transfer's reservation |
 | [snapshot-accounts-counted-twice](snapshot-accounts-counted-twice.md) | Openings were forbidden while an emptied node loaded a snapshot |
 | [inherited-open-id-partition](inherited-open-id-partition.md) | `restore --resume` omitted an id partition that the running cluster needed |

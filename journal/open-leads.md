@@ -8,11 +8,13 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Where | Lead |
 |---|---|
 | Heap limits | Without `heap_mebibytes`, `restore --hosts` [cannot know](restore-to-small-heaps.md) whether the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
-| Strict probes | Two principals' debits of one account share a reservation if their ids and amounts are equal. A condition or an overdraft limit can change in the 20 ms after a held frame's probe. |
+| Strict probes | A condition or an overdraft limit can change in the 20 ms after a held frame's probe. |
+| Split relay routes | A replica that is alone on the root may have its hash compared by no relay. |
+| `restore --accept-data-loss` | It may rebuild no id partition after the first that it cannot recover. |
 | Relays | Seen on one cluster: with a ledger lost, a restart of all relays stalled healthy FX transfers for 9 to 13 s. |
 | `hexmoor_replica_archive_lag_seconds` | It omits the wait of a stalled segment, which `status` includes, so that warning may have no alert. |
 | Upgrade from format version 2 | Seen once: three snapshot uploads failed on missing objects. An earlier build's sibling may delete unfinished snapshots. |
-| `submit` | It omits the warning about an overtaken line if either line is a duplicate, or the earlier one is `unknown`. |
+| `submit` | It omits the warning about an overtaken line if either line is a duplicate, or the earlier one is `unknown`. It would hang after an `OutOfMemoryError` in its reader thread. |
 | Migration from format version 1 | It logs `backup_failed` before the sequencers answer, so old history may lack common checkpoints, which would slow past reads. In the simulator, the fixture's 549 positions logged no such event, and got no checkpoint whether the sequencers started first or last; the cause is unknown. |
 | `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
 | HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread. |

@@ -11,3 +11,9 @@
 **Cost.** Until then, the conflicting transfer's amount is reserved too.
 
 **Test.** `WaitProbeTest.reusedIdDoesNotReplaceTheReservationOfAnotherAmount`.
+
+## Two principals
+
+A model's independent test of that fix halted USD with equal ids and amounts from two principals, because a probe has no principal. The gateway now adds a multiple of the principal's number to the probed id,
+and the replica does the same when it executes the transfer. No message changes. Two principals that may debit one account could still choose different ids that collide.
+The test is `DebitReservationTest.equalIdsOfTwoPrincipalsHaveSeparateReservations`.

@@ -3,12 +3,14 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.SubmitFrame;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.ReservationIds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -215,6 +217,7 @@ final class WaitProbes {
             for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
                 Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
                 if (operation != null && operation.type == Operation.TRANSFER) {
+                    assignReservationId(connection, operation);
                     collectChecks(operation, debits, conditionAccounts);
                 }
             }
@@ -241,6 +244,10 @@ final class WaitProbes {
                 .forEach(link -> MessageFragments.sendMessage(link, message)));
     }
 
+    private static void assignReservationId(ClientConnection connection, Operation operation) {
+        operation.idHigh = ReservationIds.computeHigh(connection.getToken().principalNumber(), operation.idHigh);
+    }
+
     private static void collectChecks(Operation transfer, List<Debit> debits, List<AccountKey> conditionAccounts) {
         for (int leg = 0; leg < transfer.legCount; leg++) {
             if (transfer.legAmounts[leg] < 0) {
@@ -261,18 +268,18 @@ final class WaitProbes {
         var requestsByLedger = new TreeMap<Integer, UnsentRequest>();
         ByteReader items = frame.createItemReader();
         for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
-            int offset = items.getOffset();
             Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
             if (operation == null || admission.findProbeCause(operation) == null) {
                 continue;
             }
+            assignReservationId(connection, operation);
             probe.probedItems.set(itemIndex);
             probe.pendingCounts[itemIndex] = (byte) operation.participantCount;
             for (int index = 0; index < operation.participantCount; index++) {
                 UnsentRequest request =
                         requestsByLedger.computeIfAbsent(operation.participants[index], this::createRequest);
                 request.items.set(itemIndex);
-                request.message.writeVarint(itemIndex).writeBytes(items.getArray(), offset, items.getOffset() - offset);
+                SubmitFrame.writeOperation(request.message.writeVarint(itemIndex), operation);
             }
         }
         // A probe that is about to be repeated must not reserve its debits on any ledger.

@@ -8,6 +8,7 @@ import com.hexmoor.server.engine.state.WaitPredictor;
 import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.wire.ReservationIds;
 import java.util.List;
 
 /** Executes plans whose ids are claimed, operation by operation. This is the only stage that reads accounts. */
@@ -81,7 +82,9 @@ public final class PlanRunner extends Padded {
             for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {
                 if (plan.checks.amounts[check] < 0) {
                     predictor.releaseDebit(
-                            plan.idFields[offset + 1], plan.idFields[offset + 2], plan.checks.accounts[check]);
+                            ReservationIds.computeHigh(plan.idFields[offset], plan.idFields[offset + 1]),
+                            plan.idFields[offset + 2],
+                            plan.checks.accounts[check]);
                 }
             }
         }
