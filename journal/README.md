@@ -112,6 +112,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
 | [dropped-read-on-a-new-log](dropped-read-on-a-new-log.md) | The first request to a new cluster could time out |
 | [emptied-store-and-a-short-history](emptied-store-and-a-short-history.md) | A replica with a short history hid an emptied store from its siblings |
+| [older-store-keeps-a-gap](older-store-keeps-a-gap.md) | An older copy of the store kept a gap between its segments |
 | [expiring-authority](expiring-authority.md) | Renewed node keys hid the authority's expiry |
 | [moved-ledger-counted-on-stopped-node](moved-ledger-counted-on-stopped-node.md) | A ledger that had left a stopped node still limited its other ledgers |
 | [multiplied-repair-rotations](multiplied-repair-rotations.md) | A ledger waited 67 s for outcomes that another healthy ledger had |

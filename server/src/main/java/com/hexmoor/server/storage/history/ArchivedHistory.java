@@ -393,7 +393,7 @@ public final class ArchivedHistory {
     /** Returns how many consecutive segments from fromNumber on one listing shows with their receipts. */
     long countListedSegments(long fromNumber) {
         String prefix = getKey(fromNumber, "");
-        String directory = prefix.substring(0, prefix.lastIndexOf('/') + 1);
+        String directory = getSegmentDirectory(fromNumber);
         Set<String> names = Set.copyOf(objects.list(directory, prefix.substring(directory.length()), LIST_PAGE_NAMES));
         return LongStream.iterate(fromNumber, number -> number + 1)
                 .mapToObj(number -> HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX))
@@ -401,9 +401,17 @@ public final class ArchivedHistory {
                 .count();
     }
 
+    /** Returns whether a listing from segment number needs the archive from which this cluster was restored. */
+    boolean isListingInherited(long number) {
+        return objects.isInherited(getSegmentDirectory(number));
+    }
+
+    private String getSegmentDirectory(long number) {
+        return segmentDirectory + HexFormat.of().toHexDigits(number >>> DIRECTORY_SHIFT, 8) + "/";
+    }
+
     String getKey(long number, String suffix) {
-        return segmentDirectory + HexFormat.of().toHexDigits(number >>> DIRECTORY_SHIFT, 8) + "/"
-                + HistoryFormat.getFileName(number, suffix);
+        return getSegmentDirectory(number) + HistoryFormat.getFileName(number, suffix);
     }
 
     String getKey(Tail tail) {

@@ -53,6 +53,11 @@ final class SegmentUploader {
 
     private boolean wasIdle = true;
 
+    private long nextGapCheckNanos;
+
+    /** The segment at which the next check for a gap starts. Only steps use it, and they do not overlap. */
+    private volatile long gapCheckNumber;
+
     SegmentUploader(
             ArchiveContext context,
             HistoryMaintenance.SummaryBuilder summaryBuilder,
@@ -98,8 +103,15 @@ final class SegmentUploader {
         wasCopyPending = store.isCopyPending;
         SegmentPrefix known = uploaded;
         boolean mayUpload = nowNanos >= waitStartNanos + context.getRank() * context.intervalNanos / 2;
+        boolean isGapCheckDue = nowNanos >= nextGapCheckNanos;
+        nextGapCheckNanos = isGapCheckDue ? nowNanos + context.intervalNanos : nextGapCheckNanos;
         context.compute(
-                queue, scanner -> runStep(scanner, known, archived, sealedCount, mayUpload), this::finishStep, () -> {
+                queue,
+                scanner -> isGapCheckDue && checkNextRangeForGap(archived)
+                        ? new Step(known, archived, Finding.LOST_RECEIPT, false)
+                        : runStep(scanner, known, archived, sealedCount, mayUpload),
+                this::finishStep,
+                () -> {
                     isBusy = false;
                     lastStepNanos = context.runtime.getNanoTime();
                     nextStepNanos = context.drawPollDeadline();
@@ -202,6 +214,25 @@ final class SegmentUploader {
                 .filter(key -> !context.archive.objects.isInherited(key))
                 .limit(1)
                 .anyMatch(key -> !context.receipts.isConfirmed(key));
+    }
+
+    /**
+     * Advances gapCheckNumber by one listing, and returns whether a confirmed receipt between the oldest local segment and
+     * the last archived one is gone. An older copy of the store has the former, and a sibling may have uploaded the latter.
+     */
+    private boolean checkNextRangeForGap(SegmentPrefix archived) {
+        long lastNumber = archived.segmentCount() - 1;
+        long number = LongStream.range(Math.max(gapCheckNumber, store.deleted.segmentCount() + 1), lastNumber)
+                .filter(candidate -> !context.archive.objects.isInherited(getKey(candidate)))
+                .findFirst()
+                .orElse(lastNumber);
+        if (number < lastNumber && !context.archive.isListingInherited(number)) {
+            number += context.archive.countListedSegments(number);
+        }
+        // A listing can be damaged, and ends with its page or directory, so only the receipt proves a gap.
+        boolean hasGap = number < lastNumber && !context.receipts.isConfirmed(getKey(number));
+        gapCheckNumber = number + 1 < lastNumber ? number + 1 : 0;
+        return hasGap;
     }
 
     /** Detects a store that was emptied or replaced, which the scrub would take hours to notice. */

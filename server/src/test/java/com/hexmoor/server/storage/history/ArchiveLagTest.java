@@ -95,6 +95,26 @@ class ArchiveLagTest {
         assertThat(replicas.openArchive().countListedSegments(0)).isEqualTo(12);
     }
 
+    /** An older copy has the segments before gapStart, and a sibling has uploaded the last two. 300 exceeds one listing page. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 300})
+    void olderCopyOfTheStoreGetsTheSegmentsBeforeThoseOfASibling(int gapStart) {
+        var replicas = new ArchivingReplicas(1, Map.of());
+        long sealedPosition = (gapStart + 8L) * ArchivingReplicas.RECORDS_PER_SEGMENT;
+        replicas.appendToAll(sealedPosition + 1);
+        replicas.runFor(120);
+        assertThat(replicas.histories).allMatch(history -> history.getArchivedPosition() == sealedPosition);
+
+        replicas.cluster
+                .getArchive()
+                .getObjects()
+                .subMap(replicas.getSegmentKey(gapStart), replicas.getSegmentKey(gapStart + 6))
+                .clear();
+        replicas.runFor(20);
+
+        assertThat(replicas.openArchive().countListedSegments(gapStart)).isEqualTo(8);
+    }
+
     @Test
     void lagStaysHighWhileTheArchiveCatchesUpAfterALongOutage() {
         var lag = new StateLag();
