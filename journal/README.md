@@ -343,6 +343,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [status-from-an-isolated-gateway](status-from-an-isolated-gateway.md) | `status` reported the view of an isolated gateway |
 | [stopped-copy-blocked-openings](stopped-copy-blocked-openings.md) | A copy that had stopped executing made gateways refuse openings |
 | [stopped-deletions](stopped-deletions.md) | A replica stopped deleting archived files |
+| [store-of-a-reverted-rollback](store-of-a-reverted-rollback.md) | The store of a reverted rollback is accepted (open) |
 | [submit-overtaken-lines](submit-overtaken-lines.md) | `submit` let later lines overtake one that had timed out |
 | [summaries-fill-the-disk](summaries-fill-the-disk.md) | Statements filled the disks with summaries |
 | [suspended-leader](suspended-leader.md) | Batch time was behind after the leader's clocks had stopped |

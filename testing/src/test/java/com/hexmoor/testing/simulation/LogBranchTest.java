@@ -200,6 +200,48 @@ class LogBranchTest {
         requireRefusalAfterUpgrade();
     }
 
+    /** The records of secondStore precede the last branch's start, and its only states are at the fork. */
+    @Test
+    @ExpectedFailure(PROMISE)
+    void storeOfARevertedRollbackIsRefused() {
+        commitTransfers(300, 1);
+        Runnable restoreOldDisks = copyDisks();
+        restartTogether(machines, "archive_url", FIRST_URL);
+        commitTransfers(1000, 1);
+        Runnable restoreCurrentDisks = copyDisks();
+        restoreOldDisks.run();
+        restartTogether(machines, "archive_url", SECOND_URL);
+        cluster.runFor(10);
+        Map<String, byte[]> forkStates = Map.copyOf(getStates(secondStore));
+        assertThat(forkStates).isNotEmpty();
+        commitTransfers(800, 2);
+        restoreCurrentDisks.run();
+        replaceStates(secondStore, forkStates);
+        Map<String, byte[]> expectedObjects = Map.copyOf(secondStore.getObjects());
+
+        restartTogether(machines, "archive_url", SECOND_URL);
+        commitTransfers(100, 1);
+
+        requireUnchanged(secondStore, expectedObjects);
+    }
+
+    /** As after a reverted rollback, the states name a writer branch that the lineage lacks. */
+    @Test
+    void statesOfAReplacedEmptyBranchKeepTheBackup() {
+        commitTransfers(300, 1);
+        restartTogether(machines, "archive_url", FIRST_URL);
+        cluster.runFor(10);
+        Map<String, byte[]> oldStates = Map.copyOf(getStates(firstStore));
+        restartTogether(machines, "archive_url", FIRST_URL);
+        commitTransfers(800, 1);
+        machines.forEach(SimulatedMachine::crash);
+        replaceStates(firstStore, oldStates);
+
+        restartTogether(machines, "archive_url", FIRST_URL);
+
+        requireCompleteBackup(firstStore);
+    }
+
     private void requireRefusalAfterUpgrade() throws ReflectiveOperationException {
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
         firstStore.setFailureProbability(1);
@@ -695,8 +737,12 @@ class LogBranchTest {
     }
 
     private void requireUnchanged(Map<String, byte[]> expectedObjects) {
-        assertThat(firstStore.getObjects().keySet()).as(PROMISE).hasSameElementsAs(expectedObjects.keySet());
-        assertThat(firstStore.getObjects()).as(PROMISE).containsAllEntriesOf(expectedObjects);
+        requireUnchanged(firstStore, expectedObjects);
+    }
+
+    private static void requireUnchanged(SimulatedArchive store, Map<String, byte[]> expectedObjects) {
+        assertThat(store.getObjects().keySet()).as(PROMISE).hasSameElementsAs(expectedObjects.keySet());
+        assertThat(store.getObjects()).as(PROMISE).containsAllEntriesOf(expectedObjects);
     }
 
     /** Commits more transfers, and requires that a restore from store has the cluster's whole log. */
