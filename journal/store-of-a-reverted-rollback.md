@@ -11,3 +11,15 @@
 `LogBranchTest.statesOfAReplacedEmptyBranchKeepTheBackup` guards that case.
 
 **Test.** `LogBranchTest.storeOfARevertedRollbackIsRefused` is an expected failure.
+
+## A failed fix
+
+**Built.** Each branch also recorded the log's time at its start, in an optional suffix of the lineage's encoding. A record at or before the branch's start with a later time counted as abandoned.
+`AbandonedRecordScan` checked every branch without a state whenever a state named a writer's branch that the log lacked.
+
+**What passed.** The expected failure's store was refused, and so was the finder's on real processes (one run, without a snapshot). The rest of `LogBranchTest`, `LogLineageTest`, `AbandonedStoreTest`, the rollback tests and 600 seeds passed.
+
+**How it failed.** It could refuse a cluster's own store without a rollback. In the scenario of `statesOfAReplacedEmptyBranchKeepTheBackup`, one record's time in the last tail was raised by an hour, with a valid checksum, as a faulty replica could write it.
+`status` then reported another history, and the archived state stayed at position 318 of 1518. Without the change, that backup is complete. The scan selects each ledger's newest record, which tolerates a lowered time but not a raised one.
+
+**Left to try.** Require several records to contradict the branch. First check that no restored or upgraded log starts a branch with a time before its own last record.
