@@ -7,7 +7,10 @@ At 200,000/s of `tight-makers`, `327efd5` took 862 to 938 s of CPU time against 
 `8aed19ef`, which also compares reads and outcomes between replicas, took 989 to 1,020 s against 852 to 959 s in three alternating runs, a mean of 12% more.
 Its p99 was 9.7 to 10.0 ms against 8.1 to 9.8 ms.
 `3fde87b3`, whose relays decide from reads, took 1,030 to 1,106 s against 865 to 967 s, a median of 17% more. Its single-ledger p50 was 4.8 to 5.5 ms against 4.2 to 4.5 ms,
-and its p99 10.0 to 17.0 ms against 8.7 to 9.9 ms. The later fix for slow lookups was not timed.
+and its p99 10.0 to 17.0 ms against 8.7 to 9.9 ms.
+`395ce6f6` adds a [round trip for each batch's time](clock-rounds.md) and the roots' votes on FX outcomes. It took 1,114 to 1,139 s against 899 to 974 s, a median of 22% more.
+Its single-ledger p50 was 5.4 to 5.8 ms against 4.4 to 4.7 ms, and its p99 11.5 to 13.0 ms against 9.4 to 10.5 ms. In three earlier runs of `7e04654c`, the median of the
+sequencing stage grew by 0.5 ms, and one run had a p99.9 of 44 ms against 14 ms.
 With deleted history, `1b315c2` has about five times the p99, and 7% more CPU time. That is where random ids now need lookups.
 [Performance](../docs/performance.md) has those figures. At that rate a cost for each transfer can hide in the nodes' fixed costs.
 
