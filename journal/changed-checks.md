@@ -251,3 +251,17 @@ The product passes all three.
 | `HttpScenarios`, `OverloadScenarios` | Another overload creates the same unscoped token. |
 | `HistoryArchiveTest` | The diverged replica may delete its segments, but must have repaired all ten. The snapshot case resolves `WHOLE_FILE`, with the same assertions. The rest is added. |
 | `SimulatedArchive` | Its new faults are off by default, and it enforces the maximum object size. |
+
+## Eighth review
+
+Models that had not written these changes checked them, by reading unless stated.
+
+| Test | Verdict |
+|---|---|
+| `StatementPermitsTest` | It counted all answers as concurrent, and failed with 14 for a limit of 13 once the [clock rounds](clock-rounds.md) had changed the schedule. It now pauses the gateways until every request has arrived, with the same requests and limit. |
+| `LogBranchTest`, `ReplicaDamageTest`, `ComparedAnswersTest`, `StoredOutcomeQuorumTest` | Stricter: eight expected failures must now pass. |
+| `Version2RestoreTest` | It calls a method that could also copy from the image. An instrumented run still rebuilt all 11 partitions from history. |
+| `RestoreCommandTest.segmentThatContradictsItsReceiptIsRefused` | Its fault is now [accepted on purpose](recovered-segment-with-foreign-receipts.md). It has a wrong hash in the segment's own receipts instead, and the same assertion. |
+| `RestoredBackupTest.copyIncludesIdFilesThatTheSnapshotDoesNotListAsArchived` | Three cases of an earlier build's restore now expect exactly the [unverified directories](resume-without-the-image.md), instead of none. |
+| `LostLedgerBacklogTest.heldDebitDoesNotRefuseALargeFrameOfOtherAccounts` | Weaker: an expected failure, because [its fix was undone](held-debit-refused-a-large-frame.md). |
+| The seventh review's own changes | As strict, or stricter |

@@ -232,7 +232,7 @@ Peak throughput was not measured. On real processes, chained FX transfers matche
 
 A relay takes another zone's publications once its own replica is 500 ms behind. The gateway still counted that zone, because the slow replica was live, so a diverged replica had two votes.
 
-**Fix.** From protocol version 4, a health report names the ledgers whose only publisher is not the zone's replica. The gateway drops that zone's relay results on them, so none can count after the replica has caught up.
+**Fix.** From protocol version 5, a health report names the ledgers whose only publisher is not the zone's replica. The gateway drops that zone's relay results on them, so none can count after the replica has caught up.
 An outcome fetched from the slow replica itself still counts. Without two independent zones the gateway counts as before, because it would otherwise take the first outcome.
 
 **Cost.** Up to three more lookups for each result, on the path of every transfer. While a replica is that far behind, its ledger's transfers have the latency of the slower remaining zone, as when it is down. Neither was measured.

@@ -14,3 +14,8 @@ That also covers a copy that an earlier build has deferred, in which a deleted p
 **Cost.** `--resume` can fail although nothing is lost. The operator then copies `ledgers/*/restore/` from the previous store, or waits for a snapshot. In an earlier build's copy, an idle ledger first needs an operation, because it seals nothing without one.
 
 **Tests.** `RestoreCommandTest.storeWithoutASnapshotNeedsTheImageOrConsent`, `earlierBuildsCopyKeepsTheOldArchiveWhileNoSnapshotListsADeletedPartition`, and `RestoredBackupTest.newStoreWithoutTheImageRebuildsAPartitionThatItsOwnSnapshotLists`.
+
+## A regression
+
+A model's independent test of the fix damaged the image's `history-journal`, and `--resume` then failed even with `--accept-data-loss`. The new check always read that file.
+Without it, the check now assumes that records follow the checkpoint. The test is `RestoredBackupTest.copyNeedsNoHistoryJournalInTheImage`.

@@ -314,6 +314,18 @@ class RestoredBackupTest {
     }
 
     @Test
+    void copyNeedsNoHistoryJournalInTheImage() {
+        commitOperations(old.context, old.started.workload, createTransfers(2400));
+        SimulatedArchive target = restoreCluster().getCluster().getArchive();
+        assertThat(target.getObjects().remove("ledgers/USD/restore/snapshot/history-journal"))
+                .isNotNull();
+
+        assertThat(ClusterBackup.copyUnlistedObjects(
+                        Objects.requireNonNull(RestoreSource.read(target)), oldArchive, target))
+                .isEmpty();
+    }
+
+    @Test
     void newStoreWithoutTheImageRebuildsAPartitionThatItsOwnSnapshotLists() {
         commitOperations(old.context, old.started.workload, createTransfers(2400));
         SimulationContext restored = restoreCluster();

@@ -66,7 +66,9 @@ final class InheritedIdFiles {
                 snapshotFilesByKey.putIfAbsent(check.getKey(entry.name()), snapshot.getObject(entry));
             }
         }
-        boolean hasLaterRecords = snapshot.readHistoryTip(manifest).position() > manifest.checkpointPosition();
+        boolean hasLaterRecords = readIfIntact(() -> Optional.of(snapshot.readHistoryTip(manifest)))
+                .map(tip -> tip.position() > manifest.checkpointPosition())
+                .orElse(true);
         if (check.isSealedThrough(
                 extent.idPosition(), hasLaterRecords ? manifest.checkpointPosition() : manifest.endPosition())) {
             completeChecks.add(check);
