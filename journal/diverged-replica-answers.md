@@ -271,4 +271,3 @@ the client has its final result. EUR may also have acknowledged transfers that s
 | A zone without its USD replica evaluates a later EUR transfer from the disputed outcome, and votes on it. | Votes would have to carry their dependencies, or such a zone would have to wait for a quorum at each link. With a replica down in each zone, that is a hop for each link, as under `locks` above. Neither was built; [abstention](#an-attempt-to-abstain-on-every-ledger) was. | `StoredOutcomeQuorumTest.creditOfADisputedTransferCannotBeSpent` |
 | `scheduling` is not `deferred`, or `relay_evaluation` is `off`. | Each link of a dependency path would wait for its own vote. | `StoredOutcomeQuorumTest.fxOverdraftIsRejectedWithSchedulingByBounds` and `fxOverdraftIsRejectedWithoutRelayEvaluation` |
 | An outcome changes in a replica's memory after the quorum. | A fetched outcome needs only one source, because it can be the last while a ledger is lost. | The two in `AdoptedOutcomeTest` |
-Or an outvoted replica could make the other ledgers audit and replace the outcomes that they took from it, which would repair their state but not an answer already sent.
