@@ -128,6 +128,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [build-version](build-version.md) | The build called itself 1.0.0 |
 | [captures-halted-a-full-ledger](captures-halted-a-full-ledger.md) | With a ledger lost, captures halted another whose accounts filled their heap |
 | [chain-continued-across-a-gap](chain-continued-across-a-gap.md) | A relay continued a chain across a gap |
+| [chained-fx-with-delayed-roots](chained-fx-with-delayed-roots.md) | Dependent FX transfers are slow after restarts with delayed roots and a lost ledger |
 | [changed-archive-url](changed-archive-url.md) | `cluster start` created no directory in another archive |
 | [changed-checks](changed-checks.md) | Review of the changed checks |
 | [checkpoints-of-an-abandoned-log](checkpoints-of-an-abandoned-log.md) | Checkpoints of an abandoned log gave wrong past balances |

@@ -1,0 +1,29 @@
+# Dependent FX transfers are slow after restarts with delayed roots and a lost ledger
+
+**Found by** a model's independent audit on real processes, at 395ce6f6. It saw no wrong answer or loss. The bug is open.
+
+**How it showed.** JPY was lost with 10,000 waiting transfers, and the one-way delay between the roots was 300 ms. Every healthy replica
+restarted. Then a replica of each ledger, a root and a sequencer were down for 12 s. In 4 of 11 rounds, the other ledgers fell from 2,500 transfers/s to
+30–300. That happened in 0 of 8 rounds without the delay, and in 0 of 4 at d98f370.
+
+**Cause.** Not established. The roots' votes of 026b9d2a are a suspect, but the test has no result for an earlier commit.
+
+**Test.** `DelayedRootsTest.dependentTransfersMeetTheDeadlineWithDelayedRoots` is expected to miss a deadline of 3 s, which its control without the delay meets.
+300 transfers wait for JPY. The roots restart, then the replicas. A replica of each ledger stays down, and a root crashes as the others start.
+Of the 6,464 submissions of the next 4 s, 36 miss the deadline. The test therefore shows long latencies under that trigger, but not the fall in throughput.
+
+| JPY is lost | The roots restart first | Maximum latency with the delay | Without it |
+|---|---|---|---|
+| Yes | Yes | 5,806 ms | 344 ms |
+| Yes | No | 1,404 ms | 188 ms |
+| No | Yes | 413 ms | 167 ms |
+| No | No | 411 ms | 170 ms |
+
+**Other variants.**
+
+| Variant | Maximum latency after the last fault |
+|---|---|
+| 48 combinations of the faults and `relay_window_positions`, at 200 two-ledger transfers/s | 906 ms |
+| The test's load, with the last crashes 0.2 to 2 s after the replicas' restart | 1,004 ms |
+| The test's sequence without repeated ids, and with the replicas down for 4 s instead of 1 s | 1,813 ms |
+| The test's sequence with 3,000 waiting transfers and a crashed sequencer | 9,184 ms, or 344 ms without the delay |
