@@ -44,6 +44,17 @@ class FormatVersionTest {
         verifyFixture(new FormatFixture(FIXTURES.resolve("format-v3")));
     }
 
+    /** Commit 905586be wrote format-v3-release. An earlier build of the same version wrote format-v3. */
+    @Test
+    void readsReleasedVersion3() throws IOException {
+        verifyFixture(new FormatFixture(FIXTURES.resolve("format-v3-release")));
+    }
+
+    @Test
+    void restoresFromAnArchiveOfReleasedVersion3() throws IOException {
+        verifyRestore(new FormatFixture(FIXTURES.resolve("format-v3-release")));
+    }
+
     @Test
     void restoresFromAnArchiveOfVersion2() throws IOException {
         verifyRestore(new FormatFixture(FIXTURES.resolve("format-v2")));
