@@ -1,8 +1,8 @@
 package com.hexmoor.server;
 
 import com.hexmoor.server.gateway.GatewayNode;
+import com.hexmoor.server.ledger.LedgerNode;
 import com.hexmoor.server.relay.RelayNode;
-import com.hexmoor.server.replica.LedgerNode;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerNode;

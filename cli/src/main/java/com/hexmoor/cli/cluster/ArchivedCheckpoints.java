@@ -1,11 +1,11 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.verify.CheckpointSource;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.storage.CommonCheckpoints;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;

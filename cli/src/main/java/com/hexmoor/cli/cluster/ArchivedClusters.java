@@ -1,11 +1,11 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.server.ledger.archive.RestoreSource;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.sequencer.ArchivedState;
-import com.hexmoor.server.sequencer.RestoredState;
-import com.hexmoor.server.storage.archive.RestoreSource;
+import com.hexmoor.server.sequencer.archive.ArchivedState;
+import com.hexmoor.server.sequencer.archive.RestoredState;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;

@@ -1,13 +1,13 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.ClusterValidator;
-import com.hexmoor.server.config.LedgerLists;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.ClusterValidator;
+import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.process.archive.Archives;
 import java.nio.file.Files;
 import java.util.List;

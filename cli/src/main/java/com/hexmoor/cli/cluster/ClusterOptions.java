@@ -1,7 +1,7 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.server.config.LedgerLists;
-import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.cluster.Settings;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

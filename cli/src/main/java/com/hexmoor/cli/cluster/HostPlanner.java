@@ -1,11 +1,11 @@
 package com.hexmoor.cli.cluster;
 
-import static com.hexmoor.server.config.ClusterConfig.ZONE_COUNT;
+import static com.hexmoor.server.cluster.ClusterConfig.ZONE_COUNT;
 
-import com.hexmoor.server.config.LedgerLists;
-import com.hexmoor.server.config.LedgerPlacement;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.cluster.LedgerPlacement;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;

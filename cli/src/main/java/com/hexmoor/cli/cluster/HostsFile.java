@@ -1,8 +1,8 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.LedgerLists;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.cluster.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
 import com.hexmoor.server.bootstrap.ClusterInitializer;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.LedgerLists;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.process.archive.Archives;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.LedgerPlacement;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.LedgerPlacement;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.process.HeapPrefaulter;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

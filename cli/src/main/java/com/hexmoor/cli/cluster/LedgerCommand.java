@@ -1,14 +1,14 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.server.config.Layout;
-import com.hexmoor.server.config.LayoutChanges;
-import com.hexmoor.server.config.LedgerLists;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.ledger.lifecycle.CapacityWarnings;
+import com.hexmoor.server.ledger.recovery.MoveAdmission;
 import com.hexmoor.server.monitoring.ClusterStatus;
-import com.hexmoor.server.replica.CapacityWarnings;
-import com.hexmoor.server.replica.recovery.MoveAdmission;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,13 +1,13 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.server.bootstrap.ClusterInitializer;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;

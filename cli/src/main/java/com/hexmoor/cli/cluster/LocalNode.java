@@ -1,8 +1,8 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.server.bootstrap.NodeMain;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.NodeConfig;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

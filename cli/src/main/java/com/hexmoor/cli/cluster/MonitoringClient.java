@@ -1,7 +1,7 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.client.ClientConfig;
-import com.hexmoor.server.config.Pem;
+import com.hexmoor.server.cluster.Pem;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;

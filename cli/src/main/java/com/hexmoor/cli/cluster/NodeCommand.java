@@ -2,10 +2,10 @@ package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
 import com.hexmoor.server.bootstrap.NodeMain;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.RemovedNodeException;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.RemovedNodeException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

@@ -1,9 +1,9 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.server.config.Layout;
-import com.hexmoor.server.config.LayoutChanges;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import picocli.CommandLine.Command;

@@ -2,10 +2,10 @@ package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
 import com.hexmoor.server.bootstrap.ClusterInitializer;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.NodeConfig;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;

@@ -2,8 +2,8 @@ package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
 import com.hexmoor.server.bootstrap.ClusterInitializer;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

@@ -1,10 +1,10 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.client.ClientConfig;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.monitoring.ClusterStatus;
 import com.hexmoor.server.monitoring.StatusCollector;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.server.config.RelayTree;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.RelayTree;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.monitoring.ClusterStatus;
 import com.hexmoor.server.monitoring.ClusterStatus.NodeReport;
 import com.hexmoor.server.monitoring.ClusterStatus.ReplicaReport;

@@ -1,15 +1,15 @@
 package com.hexmoor.cli.cluster;
 
-import static com.hexmoor.server.config.Role.GATEWAY;
-import static com.hexmoor.server.config.Role.LEDGER;
-import static com.hexmoor.server.config.Role.RELAY;
-import static com.hexmoor.server.config.Role.SEQUENCER;
-import static com.hexmoor.server.config.Role.STANDBY;
+import static com.hexmoor.server.cluster.Role.GATEWAY;
+import static com.hexmoor.server.cluster.Role.LEDGER;
+import static com.hexmoor.server.cluster.Role.RELAY;
+import static com.hexmoor.server.cluster.Role.SEQUENCER;
+import static com.hexmoor.server.cluster.Role.STANDBY;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.LedgerPlacement;
-import com.hexmoor.server.config.RelayTree;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.LedgerPlacement;
+import com.hexmoor.server.cluster.RelayTree;
+import com.hexmoor.server.cluster.Role;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

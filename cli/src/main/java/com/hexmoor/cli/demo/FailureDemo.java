@@ -4,7 +4,7 @@ import com.hexmoor.cli.Main;
 import com.hexmoor.cli.cluster.LocalCluster;
 import com.hexmoor.cli.verify.Verification;
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.client.ClientConfig;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.process.disk.DataDirectory;
 import java.io.IOException;
 import java.io.InputStream;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.client.ClientConfig;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Pem;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Pem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package com.hexmoor.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.LedgerLists;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

@@ -3,9 +3,9 @@ package com.hexmoor.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.hexmoor.server.config.Layout;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.monitoring.ClusterStatus;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package com.hexmoor.server.bootstrap;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.ClusterValidator;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.ClusterValidator;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.process.tls.CertificateAuthority;
 import java.io.IOException;

@@ -1,14 +1,14 @@
 package com.hexmoor.server.bootstrap;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.Layout;
-import com.hexmoor.server.config.LayoutChanges;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
-import com.hexmoor.server.membership.Membership;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.rpc.handshake.Membership;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;

@@ -1,11 +1,11 @@
 package com.hexmoor.server.bootstrap;
 
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.ClusterValidator;
-import com.hexmoor.server.config.RemovedNodeException;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.ClusterValidator;
+import com.hexmoor.server.cluster.RemovedNodeException;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.HeapPrefaulter;
 import com.hexmoor.server.process.disk.SyncFailure;

@@ -1,7 +1,7 @@
 package com.hexmoor.server.bootstrap;
 
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.runtime.NodeStatus;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;

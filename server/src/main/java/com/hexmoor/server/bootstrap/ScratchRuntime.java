@@ -1,10 +1,10 @@
 package com.hexmoor.server.bootstrap;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.membership.Membership;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.process.ThreadedWorkerPool;
+import com.hexmoor.server.rpc.handshake.Membership;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;

@@ -1,13 +1,13 @@
 package com.hexmoor.server.bootstrap;
 
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.LedgerLists;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
-import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.gateway.retry.RetryScore;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;

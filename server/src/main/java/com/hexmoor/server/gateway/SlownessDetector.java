@@ -1,6 +1,6 @@
 package com.hexmoor.server.gateway;
 
-import com.hexmoor.server.sequencer.SequencerClient;
+import com.hexmoor.server.gateway.sequencing.SequencerClient;
 
 /**
  * Finds that this gateway or its network is slow, so that load balancers can leave it. It times the first answer to each

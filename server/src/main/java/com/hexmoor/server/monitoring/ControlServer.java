@@ -2,8 +2,8 @@ package com.hexmoor.server.monitoring;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.config.Layout;
-import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.monitoring.TokenChecker.TokenVerdict;
 import com.hexmoor.server.process.net.ManagedLink;
 import com.hexmoor.server.process.net.Transport;

@@ -1,7 +1,7 @@
 package com.hexmoor.server.monitoring;
 
-import com.hexmoor.server.http.HttpResponses;
-import com.hexmoor.server.http.HttpRoutes;
+import com.hexmoor.server.process.http.HttpResponses;
+import com.hexmoor.server.process.http.HttpRoutes;
 import com.hexmoor.server.process.metrics.MetricRegistry;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.NodeStatus;

@@ -1,10 +1,10 @@
 package com.hexmoor.server.monitoring;
 
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.Layout;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.NodeLoop;
 import com.hexmoor.server.process.net.Transport;

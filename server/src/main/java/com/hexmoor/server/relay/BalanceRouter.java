@@ -1,8 +1,11 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.relay.peers.Gateways;
+import com.hexmoor.server.relay.peers.RelayLimits;
+import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

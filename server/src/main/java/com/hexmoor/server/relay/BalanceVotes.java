@@ -1,8 +1,9 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.server.messages.FeedProtocol;
+import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.relay.peers.Gateways;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.wire.FeedProtocol;
-import com.hexmoor.server.wire.ResultStream;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Collects the replicas' answers to the balance reads in flight, and passes on a balance once two have sent it. An answer
  * suffices alone if only one replica was asked, or if no other has come within {@link FeedProtocol#SECOND_ANSWER_TIMEOUT_NANOS}.
  */
-final class BalanceVotes {
+public final class BalanceVotes {
     /** Two equal answers are a majority of this many. */
-    static final int MAX_READER_COUNT = 3;
+    public static final int MAX_READER_COUNT = 3;
 
     private static final long SWEEP_INTERVAL_NANOS = 50_000_000;
 

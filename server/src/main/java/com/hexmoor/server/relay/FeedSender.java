@@ -1,8 +1,12 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.server.messages.FeedProtocol;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.relay.feed.BatchWindow;
+import com.hexmoor.server.relay.peers.LedgerPeer;
+import com.hexmoor.server.relay.peers.LinkQueues;
+import com.hexmoor.server.relay.peers.StageTimes;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.wire.FeedProtocol;
-import com.hexmoor.server.wire.LogCursor;
 
 /** Decides when each ledger node gets its output. An idle relay sends at once. */
 final class FeedSender {

@@ -1,14 +1,19 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.messages.FeedProtocol;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.Publication;
+import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.SectionWriter;
+import com.hexmoor.server.relay.evaluation.Exchange;
+import com.hexmoor.server.relay.evaluation.ReadMerger;
+import com.hexmoor.server.relay.peers.PublicationQueue;
+import com.hexmoor.server.relay.peers.RelayLimits;
+import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.wire.FeedProtocol;
-import com.hexmoor.server.wire.MessageType;
-import com.hexmoor.server.wire.Publication;
-import com.hexmoor.server.wire.ResultStream;
-import com.hexmoor.server.wire.SectionWriter;
 import java.util.BitSet;
 
 /** Connects a leaf's exchange to the root of its zone. */

@@ -1,14 +1,21 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.RelayTree;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.RelayTree;
+import com.hexmoor.server.messages.Batch;
+import com.hexmoor.server.messages.ClusterHealth;
+import com.hexmoor.server.messages.FeedProtocol;
+import com.hexmoor.server.messages.RelayHealth;
+import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.relay.feed.BatchWindow;
+import com.hexmoor.server.relay.feed.Feeds;
+import com.hexmoor.server.relay.feed.SlicedBatch;
+import com.hexmoor.server.relay.health.AccountLimits;
+import com.hexmoor.server.relay.health.LedgerMonitor;
+import com.hexmoor.server.relay.peers.LedgerPeer;
+import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.wire.Batch;
-import com.hexmoor.server.wire.ClusterHealth;
-import com.hexmoor.server.wire.FeedProtocol;
-import com.hexmoor.server.wire.RelayHealth;
-import com.hexmoor.server.wire.ReplicaReport;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -23,7 +30,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * The ledger nodes that are linked to a relay, and the replicas that they have attached. A relay serves the ledgers that
  * the configuration routes to it, and any other ledger while one of its replicas is attached.
  */
-final class LedgerPeers {
+public final class LedgerPeers {
     /** Health is updated at least every 100 ms, so the rest of a longer gap is this relay's own pause. */
     private static final long MAX_UPDATE_GAP_NANOS = 150_000_000;
 
@@ -64,7 +71,7 @@ final class LedgerPeers {
         return nodes.values();
     }
 
-    BitSet getServedLedgers() {
+    public BitSet getServedLedgers() {
         return servedLedgers;
     }
 
@@ -120,7 +127,7 @@ final class LedgerPeers {
         getOrCreateMonitor(replica.ledger).removeReplica(replica);
     }
 
-    LedgerMonitor getOrCreateMonitor(int ledger) {
+    public LedgerMonitor getOrCreateMonitor(int ledger) {
         LedgerMonitor monitor = monitors.get(ledger);
         if (monitor == null) {
             monitor = new LedgerMonitor(runtime, getReceivedPosition.getAsLong());

@@ -1,15 +1,15 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.messages.FeedProtocol;
 
 /**
  * Chooses how long a relay waits between two rounds of messages. A message costs far more than its bytes, so the wait is
  * in proportion to the messages of the last round. At a high rate it also follows the time that the replicas take to
  * answer: busy machines then get fewer and larger messages, and the wait stays a small part of the latency.
  */
-final class TickPolicy {
+public final class TickPolicy {
     private static final long MIN_RESULT_INTERVAL_NANOS = 500_000;
     private static final long MAX_LOAD_INTERVAL_NANOS = 4_000_000;
 
@@ -39,12 +39,12 @@ final class TickPolicy {
     }
 
     /** Records the time from a slice to its publication. An outlier counts little. */
-    void recordExecution(long durationNanos) {
+    public void recordExecution(long durationNanos) {
         long sampleNanos = Math.min(durationNanos, 4 * MAX_LOAD_INTERVAL_NANOS);
         smoothedExecutionNanos += (sampleNanos - smoothedExecutionNanos) / 256;
     }
 
-    void recordOperations(long operationCount) {
+    public void recordOperations(long operationCount) {
         periodOperationCount += operationCount;
     }
 

@@ -1,8 +1,10 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.messages.Publication;
+import com.hexmoor.server.relay.evaluation.Exchange;
+import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.wire.Publication;
 import java.util.BitSet;
 
 /** What differs between a root and a leaf: the exchange, and the links to other relays. */

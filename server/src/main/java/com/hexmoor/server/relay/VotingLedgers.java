@@ -1,9 +1,9 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.wire.FeedProtocol;
-import com.hexmoor.server.wire.SectionWriter;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.messages.FeedProtocol;
+import com.hexmoor.server.messages.SectionWriter;
 import java.util.BitSet;
 
 /** The two ends of {@link FeedProtocol#VOTING_LEDGERS}. */

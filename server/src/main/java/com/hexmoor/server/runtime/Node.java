@@ -1,7 +1,7 @@
 package com.hexmoor.server.runtime;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterConfig;
 
 /**
  * The logic of one role. Its constructor and every method run on the node thread, never reentrantly. An exception

@@ -1,8 +1,8 @@
 package com.hexmoor.server.runtime;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.Layout;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.NodeConfig;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -2,11 +2,11 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.wire.MessageType;
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
 import java.util.List;

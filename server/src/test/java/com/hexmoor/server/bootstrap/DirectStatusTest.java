@@ -2,11 +2,11 @@ package com.hexmoor.server.bootstrap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.Layout;
-import com.hexmoor.server.config.LayoutChanges;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.monitoring.ClusterStatus;
 import com.hexmoor.server.monitoring.StatusCollector;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package com.hexmoor.server.bootstrap;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.process.NodeLoop;
 import com.hexmoor.server.runtime.Link;
 import java.lang.management.ManagementFactory;

@@ -3,7 +3,7 @@ package com.hexmoor.server.bootstrap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.bootstrap.TestNodes.RecordingNode;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -3,9 +3,9 @@ package com.hexmoor.server.bootstrap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.FrameType;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;

@@ -2,7 +2,7 @@ package com.hexmoor.server.bootstrap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.gateway.submission.OperationValidator;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -10,7 +10,7 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import static com.hexmoor.server.gateway.Operations.USD;
 import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.Scheduler;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -9,7 +9,7 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;

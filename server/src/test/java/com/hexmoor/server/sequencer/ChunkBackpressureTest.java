@@ -2,7 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -4,7 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;

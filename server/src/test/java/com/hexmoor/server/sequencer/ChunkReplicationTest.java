@@ -4,11 +4,11 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
-import com.hexmoor.server.wire.MessageType;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

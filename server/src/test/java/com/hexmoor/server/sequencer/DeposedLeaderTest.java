@@ -5,9 +5,11 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.auth.Scope;
-import com.hexmoor.server.auth.TokenCommand;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.tokens.Scope;
+import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.gateway.sequencing.SequencerClient;
+import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.List;

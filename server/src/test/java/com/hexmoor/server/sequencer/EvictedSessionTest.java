@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.auth.Scope;
-import com.hexmoor.server.auth.TokenCommand;
+import com.hexmoor.server.cluster.tokens.Scope;
+import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.messages.Batch;
+import com.hexmoor.server.messages.GatewayProtocol;
+import com.hexmoor.server.messages.SubmittedChunk;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.SimulatedNetwork;
-import com.hexmoor.server.wire.Batch;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

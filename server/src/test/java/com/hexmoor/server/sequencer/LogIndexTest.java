@@ -6,12 +6,13 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.Batch;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.wire.Batch;
-import com.hexmoor.server.wire.LogCursor;
-import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

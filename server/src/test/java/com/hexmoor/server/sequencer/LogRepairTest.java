@@ -5,11 +5,11 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedNetwork;
-import com.hexmoor.server.wire.LogCursor;
-import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

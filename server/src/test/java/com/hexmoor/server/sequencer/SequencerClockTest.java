@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.auth.Scope;
-import com.hexmoor.server.auth.TokenCommand;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.tokens.Scope;
+import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;

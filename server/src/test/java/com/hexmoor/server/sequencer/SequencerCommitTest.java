@@ -5,7 +5,7 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.auth.Scope;
-import com.hexmoor.server.auth.Token;
-import com.hexmoor.server.auth.TokenCommand;
-import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.cluster.tokens.Scope;
+import com.hexmoor.server.cluster.tokens.Token;
+import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.gateway.sequencing.SequencerClient;
+import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;

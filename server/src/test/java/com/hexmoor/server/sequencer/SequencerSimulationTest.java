@@ -6,10 +6,12 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.server.gateway.sequencing.SequencerClient;
+import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Bytes;
-import com.hexmoor.server.raft.LogEntry;
+import com.hexmoor.server.messages.Batch;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.Slice;
+import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.simulation.SimulatedDisk;
-import com.hexmoor.server.wire.Batch;
-import com.hexmoor.server.wire.LogCursor;
-import com.hexmoor.server.wire.Slice;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -4,8 +4,9 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.auth.Scope;
-import com.hexmoor.server.auth.TokenCommand;
+import com.hexmoor.server.cluster.tokens.Scope;
+import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import java.util.List;
 import java.util.Map;

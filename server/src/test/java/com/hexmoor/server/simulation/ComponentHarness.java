@@ -1,9 +1,9 @@
 package com.hexmoor.server.simulation;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

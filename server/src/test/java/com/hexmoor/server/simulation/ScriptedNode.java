@@ -1,8 +1,8 @@
 package com.hexmoor.server.simulation;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.chunks.ChunkCache;
-import com.hexmoor.server.chunks.MessageAssembler;
+import com.hexmoor.server.rpc.chunks.ChunkCache;
+import com.hexmoor.server.rpc.chunks.MessageAssembler;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;

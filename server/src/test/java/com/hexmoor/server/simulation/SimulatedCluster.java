@@ -1,9 +1,9 @@
 package com.hexmoor.server.simulation;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.Layout;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.ledger.archive.RestoredArchive;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.storage.archive.RestoredArchive;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

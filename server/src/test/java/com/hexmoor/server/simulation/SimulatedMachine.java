@@ -1,7 +1,7 @@
 package com.hexmoor.server.simulation;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;

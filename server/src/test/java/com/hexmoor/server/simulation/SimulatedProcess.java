@@ -2,10 +2,10 @@ package com.hexmoor.server.simulation;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.Layout;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.membership.Membership;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.rpc.handshake.Membership;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;

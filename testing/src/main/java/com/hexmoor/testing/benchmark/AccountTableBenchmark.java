@@ -1,8 +1,8 @@
 package com.hexmoor.testing.benchmark;
 
-import com.hexmoor.server.storage.AccountTable;
-import com.hexmoor.server.storage.CheckpointStore;
-import com.hexmoor.server.storage.SipHash;
+import com.hexmoor.server.files.SipHash;
+import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package com.hexmoor.testing.benchmark;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.process.ThreadedWorkerPool;
 import com.hexmoor.server.process.disk.DataDirectory;
 import com.hexmoor.server.runtime.BackgroundQueue;

@@ -1,14 +1,14 @@
 package com.hexmoor.testing.benchmark;
 
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.graph.AccountQueue;
-import com.hexmoor.server.graph.Decision;
-import com.hexmoor.server.graph.DependencyGraph;
-import com.hexmoor.server.graph.LegRead;
-import com.hexmoor.server.graph.PendingSums;
-import com.hexmoor.server.graph.QueuePool;
-import com.hexmoor.server.graph.Rank;
-import com.hexmoor.server.graph.Scheduling;
+import com.hexmoor.server.scheduling.AccountQueue;
+import com.hexmoor.server.scheduling.Decision;
+import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.LegRead;
+import com.hexmoor.server.scheduling.PendingSums;
+import com.hexmoor.server.scheduling.QueuePool;
+import com.hexmoor.server.scheduling.Rank;
+import com.hexmoor.server.scheduling.Scheduling;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

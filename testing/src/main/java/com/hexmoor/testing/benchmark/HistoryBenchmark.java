@@ -2,9 +2,9 @@ package com.hexmoor.testing.benchmark;
 
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.storage.history.History;
-import com.hexmoor.server.storage.history.HistoryScanner;
-import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.history.HistoryScanner;
+import com.hexmoor.server.messages.LogCursor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

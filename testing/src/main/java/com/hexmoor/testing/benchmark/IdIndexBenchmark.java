@@ -1,6 +1,6 @@
 package com.hexmoor.testing.benchmark;
 
-import com.hexmoor.server.storage.ids.IdIndex;
+import com.hexmoor.server.ledger.ids.IdIndex;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

@@ -1,13 +1,13 @@
 package com.hexmoor.testing.benchmark;
 
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.ledger.ids.IdCheckListener;
+import com.hexmoor.server.ledger.ids.IdHasher;
+import com.hexmoor.server.ledger.ids.IdIndex;
+import com.hexmoor.server.ledger.ids.IdKey;
+import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.storage.AccountTable;
-import com.hexmoor.server.storage.ids.IdCheckListener;
-import com.hexmoor.server.storage.ids.IdHasher;
-import com.hexmoor.server.storage.ids.IdIndex;
-import com.hexmoor.server.storage.ids.IdKey;
-import com.hexmoor.server.storage.ids.IdRecords;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

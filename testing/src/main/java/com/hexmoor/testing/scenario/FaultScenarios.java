@@ -4,9 +4,9 @@ import static com.hexmoor.testing.scenario.ScenarioContext.printLine;
 
 import com.hexmoor.cli.bench.Workload;
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.testing.scenario.ScenarioContext.Profile;
 import java.io.IOException;
 import java.util.ArrayList;

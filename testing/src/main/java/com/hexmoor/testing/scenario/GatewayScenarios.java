@@ -4,9 +4,9 @@ import static com.hexmoor.testing.scenario.FaultScenarios.LEAD_SECONDS;
 import static com.hexmoor.testing.scenario.ScenarioContext.printLine;
 
 import com.hexmoor.cli.bench.Workload;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

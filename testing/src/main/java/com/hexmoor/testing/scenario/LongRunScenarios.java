@@ -9,7 +9,7 @@ import static com.hexmoor.testing.scenario.ScenarioContext.printLine;
 import com.hexmoor.cli.bench.Workload;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.OperationBatch;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.NodeConfig;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

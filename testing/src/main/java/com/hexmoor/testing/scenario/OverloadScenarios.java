@@ -12,7 +12,7 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.ResultCode;
-import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -2,8 +2,8 @@ package com.hexmoor.testing.scenario;
 
 import static com.hexmoor.testing.scenario.ScenarioContext.printLine;
 
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package com.hexmoor.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.hexmoor.server.sequencer.ArchivedState;
+import com.hexmoor.server.sequencer.archive.ArchivedState;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.io.IOException;

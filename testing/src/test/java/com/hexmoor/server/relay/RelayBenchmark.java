@@ -1,9 +1,9 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.membership.Membership;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.rpc.handshake.Membership;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;

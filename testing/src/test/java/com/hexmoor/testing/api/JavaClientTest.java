@@ -13,7 +13,7 @@ import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
-import com.hexmoor.server.storage.ChecksummedBlock;
+import com.hexmoor.server.files.ChecksummedBlock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

@@ -6,7 +6,7 @@ import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Topology;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

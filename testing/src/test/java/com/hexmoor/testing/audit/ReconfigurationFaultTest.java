@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.Result;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Topology;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package com.hexmoor.testing.audit;
 
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Topology;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -3,9 +3,9 @@ package com.hexmoor.testing.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.bootstrap.NodeMain;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

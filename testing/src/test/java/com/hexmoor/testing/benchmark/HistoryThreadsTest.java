@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.ledger.history.HistoryRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,12 +3,12 @@ package com.hexmoor.testing.packaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.cluster.LocalCluster;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.LayoutChanges;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;

@@ -3,9 +3,9 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.files.ChecksummedBlock;
+import com.hexmoor.server.objects.ArchiveReceipts;
 import com.hexmoor.server.simulation.SimulatedArchive;
-import com.hexmoor.server.storage.ChecksummedBlock;
-import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

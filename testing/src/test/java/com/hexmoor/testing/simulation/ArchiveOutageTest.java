@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.ledger.history.ArchivedHistory;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -2,11 +2,11 @@ package com.hexmoor.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.LayoutChanges;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.backup.ClusterBackup;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;

@@ -7,7 +7,7 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.LayoutChanges;
+import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;

@@ -1,6 +1,6 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
 import com.hexmoor.testing.history.PromiseViolation;

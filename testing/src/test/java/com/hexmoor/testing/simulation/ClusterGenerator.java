@@ -2,9 +2,9 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.MICROSECOND;
 
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
-import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;

@@ -5,7 +5,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;

@@ -5,10 +5,10 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static com.hexmoor.testing.history.PromiseViolation.require;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.RelayTree;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.RelayTree;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.Scheduler;
 import java.util.Comparator;

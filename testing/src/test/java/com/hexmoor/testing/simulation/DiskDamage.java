@@ -2,8 +2,8 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.EnumMap;

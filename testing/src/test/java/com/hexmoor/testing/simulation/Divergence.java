@@ -5,8 +5,8 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.wire.MessageType;
 import java.util.Arrays;
 import java.util.List;
 

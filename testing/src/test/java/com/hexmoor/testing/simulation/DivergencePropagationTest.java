@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.storage.AccountTable;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;

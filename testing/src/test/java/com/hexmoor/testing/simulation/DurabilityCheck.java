@@ -1,7 +1,7 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.raft.SegmentLog;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;

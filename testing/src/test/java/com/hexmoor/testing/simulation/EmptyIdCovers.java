@@ -2,11 +2,11 @@ package com.hexmoor.testing.simulation;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.ledger.ids.IdCover;
+import com.hexmoor.server.ledger.ids.IdIntervals;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.storage.ids.IdCover;
-import com.hexmoor.server.storage.ids.IdIntervals;
-import com.hexmoor.server.wire.MessageType;
 
 /** Makes a gateway sequence old retries, by omitting their ids from the intervals. */
 final class EmptyIdCovers {

@@ -2,9 +2,9 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;

@@ -3,10 +3,10 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
 import com.hexmoor.protocol.codec.Bytes;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.storage.ChecksummedBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;

@@ -8,7 +8,7 @@ import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LogEntry;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.HistoryChecker;

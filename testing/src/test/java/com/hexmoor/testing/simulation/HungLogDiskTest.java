@@ -2,7 +2,7 @@ package com.hexmoor.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

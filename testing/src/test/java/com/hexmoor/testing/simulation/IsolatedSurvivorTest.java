@@ -4,7 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;

@@ -4,6 +4,8 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.ScriptedNode;
@@ -11,8 +13,6 @@ import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
-import com.hexmoor.server.storage.history.History;
-import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.testing.history.PromiseViolation;
 import java.util.List;
 import java.util.function.Consumer;

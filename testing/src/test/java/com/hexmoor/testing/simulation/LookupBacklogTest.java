@@ -8,7 +8,7 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.server.scheduling.rules.IdKeys;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.List;

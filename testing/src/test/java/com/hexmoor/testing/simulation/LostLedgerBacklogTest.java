@@ -14,7 +14,7 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;

@@ -4,8 +4,8 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;

@@ -4,8 +4,8 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.LayoutChanges;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;

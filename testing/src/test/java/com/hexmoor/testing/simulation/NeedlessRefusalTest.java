@@ -8,7 +8,7 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;

@@ -6,7 +6,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.PromiseViolation;

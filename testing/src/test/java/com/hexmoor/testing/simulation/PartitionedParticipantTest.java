@@ -3,8 +3,8 @@ package com.hexmoor.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.LedgerOperation;
-import com.hexmoor.server.config.Role;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.List;

@@ -3,8 +3,8 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.LayoutChanges;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;

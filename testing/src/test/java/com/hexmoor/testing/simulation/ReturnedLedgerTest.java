@@ -9,7 +9,7 @@ import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;

@@ -5,7 +5,7 @@ import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.StatementEntry;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;

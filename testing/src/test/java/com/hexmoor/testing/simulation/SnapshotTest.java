@@ -4,9 +4,9 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.wire.MessageType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

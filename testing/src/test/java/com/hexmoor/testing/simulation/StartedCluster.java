@@ -5,9 +5,9 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.LedgerOperation;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
-import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;

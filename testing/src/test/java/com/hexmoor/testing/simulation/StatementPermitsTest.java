@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;

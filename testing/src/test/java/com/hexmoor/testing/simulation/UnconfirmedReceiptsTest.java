@@ -3,10 +3,10 @@ package com.hexmoor.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.storage.AccountTable;
-import com.hexmoor.server.storage.CommonCheckpoints;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,9 +1,9 @@
 package com.hexmoor.server.gateway.retry;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.storage.ids.IdCover;
-import com.hexmoor.server.wire.ClusterHealth;
-import com.hexmoor.server.wire.IdStatus;
+import com.hexmoor.server.ledger.ids.IdCover;
+import com.hexmoor.server.messages.ClusterHealth;
+import com.hexmoor.server.messages.IdStatus;
 
 /** A gateway's knowledge of which ids of one ledger may need the archive. */
 final class ArchivedIds {

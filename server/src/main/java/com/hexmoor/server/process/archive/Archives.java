@@ -1,9 +1,9 @@
 package com.hexmoor.server.process.archive;
 
-import com.hexmoor.server.config.ArchiveUrl;
-import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.cluster.ArchiveUrl;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.ledger.archive.RestoredArchive;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.storage.archive.RestoredArchive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -1,6 +1,6 @@
 package com.hexmoor.server.process.archive;
 
-import com.hexmoor.server.config.ArchiveUrl;
+import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;

@@ -1,6 +1,6 @@
 package com.hexmoor.server.process.archive;
 
-import com.hexmoor.server.config.ArchiveUrl;
+import com.hexmoor.server.cluster.ArchiveUrl;
 import java.time.Duration;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;

@@ -1,6 +1,6 @@
 package com.hexmoor.server.process.metrics;
 
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.process.NodeLoop;
 import com.hexmoor.server.process.net.TrafficCounters;
 import com.hexmoor.server.process.net.Transport;

@@ -1,6 +1,6 @@
 package com.hexmoor.server.process.net;
 
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.runtime.Link;
 import io.netty.channel.Channel;
 import java.util.function.Function;

@@ -1,8 +1,8 @@
 package com.hexmoor.server.process.net;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.process.EventLog;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package com.hexmoor.server.process.net;
 
-import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.process.tls.TlsContexts;
 import io.netty.handler.ssl.SslProvider;
 

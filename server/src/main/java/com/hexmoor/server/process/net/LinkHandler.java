@@ -2,8 +2,8 @@ package com.hexmoor.server.process.net;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.NodeIdentity;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.NodeIdentity;
 import com.hexmoor.server.process.NodeLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

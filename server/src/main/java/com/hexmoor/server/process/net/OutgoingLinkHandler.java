@@ -1,7 +1,7 @@
 package com.hexmoor.server.process.net;
 
 import com.hexmoor.client.Sockets;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.process.tls.TlsContexts;
 import com.hexmoor.server.runtime.Link;
 import io.netty.channel.ChannelHandlerContext;

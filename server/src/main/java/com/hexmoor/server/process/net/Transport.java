@@ -1,10 +1,10 @@
 package com.hexmoor.server.process.net;
 
 import com.hexmoor.client.Sockets;
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.NodeLoop;
 import com.hexmoor.server.process.tls.TlsContexts;

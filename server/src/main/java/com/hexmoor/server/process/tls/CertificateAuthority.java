@@ -1,10 +1,10 @@
 package com.hexmoor.server.process.tls;
 
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.NodeIdentity;
-import com.hexmoor.server.config.Pem;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.NodeIdentity;
+import com.hexmoor.server.cluster.Pem;
+import com.hexmoor.server.cluster.Topology;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

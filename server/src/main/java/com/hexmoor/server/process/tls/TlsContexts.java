@@ -1,11 +1,11 @@
 package com.hexmoor.server.process.tls;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.NodeIdentity;
-import com.hexmoor.server.config.Pem;
-import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.NodeIdentity;
+import com.hexmoor.server.cluster.Pem;
+import com.hexmoor.server.cluster.Settings;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;

@@ -3,8 +3,8 @@ package com.hexmoor.server.process.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;

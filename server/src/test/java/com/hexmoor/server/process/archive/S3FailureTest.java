@@ -3,7 +3,7 @@ package com.hexmoor.server.process.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.hexmoor.server.config.ArchiveUrl;
+import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;

@@ -2,11 +2,11 @@ package com.hexmoor.server.process.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.process.EventLog;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

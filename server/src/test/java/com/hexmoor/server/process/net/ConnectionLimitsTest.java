@@ -2,7 +2,7 @@ package com.hexmoor.server.process.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.cluster.Settings;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

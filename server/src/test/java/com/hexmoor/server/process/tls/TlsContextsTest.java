@@ -2,12 +2,12 @@ package com.hexmoor.server.process.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.ClusterFiles;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Pem;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Pem;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,2 +1,0 @@
-/** Access tokens, their scopes, and the policy that decides what they allow. */
-package com.hexmoor.server.auth;

@@ -1,0 +1,161 @@
+package com.hexmoor.server.cluster;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/**
+ * The replicated part of a cluster's configuration: its ledgers, its nodes and the placement of replicas. Ledgers and
+ * nodes are only appended, so their indexes are permanent.
+ *
+ * @param version the number of changes that the sequencers have committed
+ * @param removedNodes the indexes of the nodes that have left the cluster
+ * @param moves the moves in progress; both nodes of a move host its ledger
+ */
+public record Layout(
+        long version, List<String> ledgers, List<NodeConfig> nodes, List<Integer> removedNodes, List<Move> moves) {
+    /** The limit on nodes, including the removed ones. */
+    public static final int MAX_NODE_COUNT = 4096;
+
+    /** The move of ledger's replica between two nodes, all given by index. */
+    public record Move(int ledger, int source, int target) {}
+
+    public Layout {
+        ledgers = List.copyOf(ledgers);
+        nodes = List.copyOf(nodes);
+        removedNodes = removedNodes.stream().sorted().toList();
+        moves = List.copyOf(moves);
+    }
+
+    /** Returns the node with id, even if it is removed. */
+    public Optional<NodeConfig> findNode(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
+    }
+
+    /** Returns the node with id, or throws IllegalArgumentException if it is unknown or removed. */
+    public NodeConfig getNode(String id) {
+        NodeConfig node =
+                findNode(id).orElseThrow(() -> new IllegalArgumentException("the cluster has no node with id " + id));
+        if (isRemoved(node.index())) {
+            throw new RemovedNodeException(id);
+        }
+        return node;
+    }
+
+    public boolean isRemoved(int nodeIndex) {
+        return removedNodes.contains(nodeIndex);
+    }
+
+    /** Returns the move of one of ledger's replicas; a ledger has at most one. */
+    public Optional<Move> findMove(int ledger) {
+        return moves.isEmpty()
+                ? Optional.empty()
+                : moves.stream().filter(move -> move.ledger == ledger).findFirst();
+    }
+
+    public boolean isMoveTarget(int nodeIndex, int ledger) {
+        return findMove(ledger).filter(move -> move.target == nodeIndex).isPresent();
+    }
+
+    public Layout withNodes(List<NodeConfig> newNodes) {
+        return new Layout(version, ledgers, newNodes, removedNodes, moves);
+    }
+
+    /** Returns this layout with the addresses that local has for its nodes, because `replace` changes only files. */
+    public Layout withAddressesOf(Layout local) {
+        return withNodes(nodes.stream()
+                .map(node -> node.index() < local.nodes.size() && isSameNode(node, local.nodes.get(node.index()))
+                        ? local.nodes.get(node.index()).withLedgers(node.ledgers())
+                        : node)
+                .toList());
+    }
+
+    /** Returns whether this layout gives every ledger and node of earlier the same index, and revives no removed node. */
+    public boolean isExtensionOf(Layout earlier) {
+        return ledgers.size() >= earlier.ledgers.size()
+                && ledgers.subList(0, earlier.ledgers.size()).equals(earlier.ledgers)
+                && nodes.size() >= earlier.nodes.size()
+                && removedNodes.containsAll(earlier.removedNodes)
+                && earlier.nodes.stream().allMatch(node -> isSameNode(node, nodes.get(node.index())));
+    }
+
+    /** Returns a checksum of everything but the addresses. */
+    public int computeChecksum() {
+        byte[] bytes = withNodes(
+                        nodes.stream().map(node -> node.withAddress("", 0)).toList())
+                .toBytes();
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+
+    public byte[] toBytes() {
+        return encode(new ByteWriter()).toByteArray();
+    }
+
+    public ByteWriter encode(ByteWriter out) {
+        out.writeVarint(version).writeVarint(ledgers.size());
+        ledgers.forEach(out::writeString);
+        out.writeVarint(nodes.size());
+        for (NodeConfig node : nodes) {
+            out.writeString(node.id()).writeString(node.role().getName()).writeVarint(node.zone());
+            out.writeString(node.host()).writeVarint(node.port());
+            out.writeVarint(node.httpPort()).writeVarint(node.clientPort());
+            encodeIndexes(node.ledgers(), out);
+        }
+        encodeIndexes(removedNodes, out);
+        out.writeVarint(moves.size());
+        moves.forEach(
+                move -> out.writeVarint(move.ledger).writeVarint(move.source).writeVarint(move.target));
+        return out;
+    }
+
+    /** Decodes a layout without validating it; see {@link ClusterValidator}. */
+    public static Layout decode(ByteReader in) {
+        return new Layout(
+                in.readVarint(),
+                decodeList(in, _ -> in.readString()),
+                decodeList(in, index -> decodeNode(in, index)),
+                decodeList(in, _ -> in.readVarintAsInt()),
+                decodeList(in, _ -> new Move(in.readVarintAsInt(), in.readVarintAsInt(), in.readVarintAsInt())));
+    }
+
+    private static boolean isSameNode(NodeConfig first, NodeConfig second) {
+        return first.id().equals(second.id()) && first.role() == second.role() && first.zone() == second.zone();
+    }
+
+    private static void encodeIndexes(List<Integer> indexes, ByteWriter out) {
+        out.writeVarint(indexes.size());
+        indexes.forEach(out::writeVarint);
+    }
+
+    private static NodeConfig decodeNode(ByteReader in, int index) {
+        try {
+            return new NodeConfig(
+                    index,
+                    in.readString(),
+                    Role.parse(in.readString()),
+                    in.readVarintAsInt(),
+                    in.readString(),
+                    in.readVarintAsInt(),
+                    in.readVarintAsInt(),
+                    in.readVarintAsInt(),
+                    decodeList(in, _ -> in.readVarintAsInt()));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedDataException("node index=" + index + ": " + e.getMessage());
+        }
+    }
+
+    private static <T> List<T> decodeList(ByteReader in, IntFunction<T> decodeElement) {
+        int count = in.readCount();
+        if (count > MAX_NODE_COUNT) {
+            throw new MalformedDataException("a layout's list has count=" + count + " above " + MAX_NODE_COUNT);
+        }
+        return IntStream.range(0, count).mapToObj(decodeElement).toList();
+    }
+}

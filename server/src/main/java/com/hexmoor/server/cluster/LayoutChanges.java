@@ -1,0 +1,195 @@
+package com.hexmoor.server.cluster;
+
+import static com.hexmoor.server.cluster.ClusterValidator.require;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * The changes of a running cluster. Each returns the next version, or layout itself if the change has already been
+ * made, and throws IllegalArgumentException if it is refused.
+ */
+public final class LayoutChanges {
+    private final Layout base;
+    private final List<String> ledgers;
+    private final List<NodeConfig> nodes;
+    private final List<Integer> removedNodes;
+    private final List<Layout.Move> moves;
+
+    private LayoutChanges(Layout base) {
+        this.base = base;
+        ledgers = new ArrayList<>(base.ledgers());
+        nodes = new ArrayList<>(base.nodes());
+        removedNodes = new ArrayList<>(base.removedNodes());
+        moves = new ArrayList<>(base.moves());
+    }
+
+    /** Adds a ledger on the nodes with nodeIds, and on the least loaded node of each other zone and of the standbys. */
+    public static Layout addLedger(Layout layout, String code, List<String> nodeIds) {
+        String normalizedCode = LedgerLists.normalize(List.of(code)).getFirst();
+        if (layout.ledgers().contains(normalizedCode)) {
+            return layout;
+        }
+        var change = new LayoutChanges(layout);
+        int ledger = layout.ledgers().size();
+        change.ledgers.add(normalizedCode);
+        var hosts =
+                new ArrayList<>(nodeIds.stream().distinct().map(layout::getNode).toList());
+        Set<Integer> filledSlots =
+                hosts.stream().map(NodeConfig::getReplicaSlot).collect(Collectors.toCollection(HashSet::new));
+        List<NodeConfig> candidates = layout.nodes().stream()
+                .filter(node -> node.role().hostsReplicas() && !layout.isRemoved(node.index()))
+                .sorted(Comparator.comparingDouble(node -> LedgerPlacement.estimateShare(node.ledgers(), ledger)))
+                .toList();
+        for (NodeConfig candidate : candidates) {
+            if (filledSlots.add(candidate.getReplicaSlot())) {
+                hosts.add(candidate);
+            }
+        }
+        hosts.forEach(node -> change.setHosted(node.index(), ledger, true));
+        return change.buildValidated();
+    }
+
+    /** Starts the move of a replica. The reverse of a move in progress cancels it. */
+    public static Layout moveReplica(Layout layout, String code, String sourceId, String targetId) {
+        int ledger = LedgerLists.findIndexes(List.of(code), layout.ledgers()).getFirst();
+        NodeConfig source = layout.getNode(sourceId);
+        NodeConfig target = layout.getNode(targetId);
+        require(!source.equals(target), "the source and the target are both node %s", sourceId);
+        require(
+                source.role() == target.role() && source.role().hostsReplicas(),
+                "a replica moves between ledger nodes or between standby nodes, but %s has role %s and %s has role %s",
+                sourceId,
+                source.role().getName(),
+                targetId,
+                target.role().getName());
+        require(
+                source.getReplicaSlot() == target.getReplicaSlot(),
+                "each zone needs one replica of a ledger, but %s is in zone %d and %s is in zone %d",
+                sourceId,
+                source.zone(),
+                targetId,
+                target.zone());
+        var move = new Layout.Move(ledger, source.index(), target.index());
+        var change = new LayoutChanges(layout);
+        if (change.moves.remove(new Layout.Move(ledger, target.index(), source.index()))) {
+            change.setHosted(source.index(), ledger, false);
+            return change.buildValidated();
+        }
+        if (layout.moves().contains(move)
+                || (target.ledgers().contains(ledger)
+                        && !layout.isMoveTarget(target.index(), ledger)
+                        && !source.ledgers().contains(ledger))) {
+            return layout;
+        }
+        require(source.ledgers().contains(ledger), "node %s has no replica of ledger %s", sourceId, code);
+        require(layout.findMove(ledger).isEmpty(), "another replica of ledger %s is moving; see hexmoor status", code);
+        change.moves.add(move);
+        change.setHosted(target.index(), ledger, true);
+        return change.buildValidated();
+    }
+
+    /** Retires the source of move. Only the sequencers' leader makes this change. */
+    public static Layout finishMove(Layout layout, Layout.Move move) {
+        var change = new LayoutChanges(layout);
+        change.moves.remove(move);
+        change.setHosted(move.source(), move.ledger(), false);
+        return change.build();
+    }
+
+    /** Adds a node without replicas, which listens on consecutive ports from firstPort. */
+    public static Layout addNode(Layout layout, String id, Role role, int zone, String host, int firstPort) {
+        NodeConfig existing = layout.findNode(id).orElse(null);
+        if (existing != null) {
+            require(!layout.isRemoved(existing.index()), "node id %s belongs to a removed node; choose another", id);
+            require(
+                    existing.role() == role
+                            && existing.zone() == zone
+                            && existing.host().equals(host),
+                    "node %s already exists, with another role, zone or host",
+                    id);
+            return layout;
+        }
+        var change = new LayoutChanges(layout);
+        change.nodes.add(new NodeConfig(layout.nodes().size(), id, role, zone, host, 0, 0, 0, List.of())
+                .withAddress(host, firstPort));
+        return change.buildValidated();
+    }
+
+    public static Layout removeNode(Layout layout, String id) {
+        if (layout.findNode(id).filter(node -> layout.isRemoved(node.index())).isPresent()) {
+            return layout;
+        }
+        var change = new LayoutChanges(layout);
+        change.removedNodes.add(layout.getNode(id).index());
+        return change.buildValidated();
+    }
+
+    /** Throws IllegalArgumentException unless an administrator may replace current with next. */
+    public static void validateSuccessor(Layout current, Layout next) {
+        require(
+                next.version() == current.version() + 1 && next.isExtensionOf(current),
+                "layout version %d does not extend version %d",
+                next.version(),
+                current.version());
+        for (NodeConfig node : next.nodes()) {
+            boolean isNew = node.index() >= current.nodes().size();
+            require(
+                    node.role() != Role.SEQUENCER || !(isNew || next.isRemoved(node.index())),
+                    "the three sequencers are fixed; move one to another host with hexmoor replace");
+        }
+        ClusterValidator.validateLayout(next);
+        for (NodeConfig node : next.nodes()) {
+            List<Integer> hosted = node.index() < current.nodes().size()
+                    ? current.nodes().get(node.index()).ledgers()
+                    : List.of();
+            require(
+                    listEstablishedReplicas(
+                                    next,
+                                    node.index(),
+                                    node.ledgers(),
+                                    current.ledgers().size())
+                            .equals(listEstablishedReplicas(
+                                    current,
+                                    node.index(),
+                                    hosted,
+                                    current.ledgers().size())),
+                    "the replicas of node %s may change only by a move",
+                    node.id());
+        }
+        ClusterValidator.validateAddresses(next, current.nodes().size());
+    }
+
+    /** Returns the ledgers of hosted below ledgerCount whose replica on nodeIndex is not the target of a move. */
+    private static List<Integer> listEstablishedReplicas(
+            Layout layout, int nodeIndex, List<Integer> hosted, int ledgerCount) {
+        return hosted.stream()
+                .filter(ledger -> ledger < ledgerCount && !layout.isMoveTarget(nodeIndex, ledger))
+                .toList();
+    }
+
+    private void setHosted(int nodeIndex, int ledger, boolean isHosted) {
+        var hosted = new TreeSet<>(nodes.get(nodeIndex).ledgers());
+        if (isHosted) {
+            hosted.add(ledger);
+        } else {
+            hosted.remove(ledger);
+        }
+        nodes.set(nodeIndex, nodes.get(nodeIndex).withLedgers(List.copyOf(hosted)));
+    }
+
+    private Layout build() {
+        return new Layout(base.version() + 1, ledgers, nodes, removedNodes, moves);
+    }
+
+    private Layout buildValidated() {
+        Layout next = build();
+        validateSuccessor(base, next);
+        return next;
+    }
+}

@@ -1,0 +1,125 @@
+package com.hexmoor.server.cluster.tokens;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.TokenRole;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what a token's role and scope allow. Each check returns the refusal, or null. */
+public final class AccessPolicy {
+    /** A larger credit would reveal the payee's balance, by whether it is rejected with balance_overflow. */
+    private static final long MAX_CREDIT_OUTSIDE_SCOPE = 1_000_000_000_000_000_000L;
+
+    private final List<String> ledgerCodes;
+
+    public AccessPolicy(List<String> ledgerCodes) {
+        this.ledgerCodes = ledgerCodes;
+    }
+
+    /** Checks a valid operation. */
+    public Reply.@Nullable Failure checkOperation(Token token, Operation operation) {
+        TokenRole role = operation.type == Operation.TRANSFER ? TokenRole.TRANSFER : TokenRole.ADMIN;
+        Reply.Failure refusal = checkRole(token, role);
+        if (refusal != null || token.scope().isUnrestricted()) {
+            return refusal;
+        }
+        refusal = checkScope(token, operation);
+        return refusal != null ? refusal : checkCredits(token, operation);
+    }
+
+    /** Limits the sum over all legs, since several may credit one account. */
+    private static Reply.@Nullable Failure checkCredits(Token token, Operation operation) {
+        long remainingAmount = MAX_CREDIT_OUTSIDE_SCOPE;
+        for (int leg = 0; leg < operation.legCount && remainingAmount >= 0; leg++) {
+            if (operation.legAmounts[leg] > 0
+                    && !token.scope().allowsAccount(operation.legLedgers[leg], operation.legAccounts[leg])) {
+                remainingAmount -= operation.legAmounts[leg];
+            }
+        }
+        return remainingAmount >= 0
+                ? null
+                : createForbidden("a transfer may credit at most 10^18 to accounts outside the token's scope");
+    }
+
+    /** Checks the accounts that operation debits, reads or administers. Any account may be credited. */
+    public Reply.@Nullable Failure checkScope(Token token, Operation operation) {
+        if (token.scope().isUnrestricted()) {
+            return null;
+        }
+        if (operation.type != Operation.TRANSFER) {
+            return checkAccount(token, operation.ledger, operation.account);
+        }
+        Reply.Failure refusal = null;
+        for (int leg = 0; leg < operation.legCount && refusal == null; leg++) {
+            if (operation.legAmounts[leg] < 0) {
+                refusal = checkAccount(token, operation.legLedgers[leg], operation.legAccounts[leg]);
+            }
+        }
+        for (int index = 0; index < operation.conditionCount && refusal == null; index++) {
+            refusal = checkAccount(token, operation.conditionLedgers[index], operation.conditionAccounts[index]);
+        }
+        return refusal;
+    }
+
+    /** Checks a request whose ledgers exist. Lookups and account pages are also filtered when they are answered. */
+    public Reply.@Nullable Failure checkRequest(Token token, Request request) {
+        if (!token.role().includes(TokenRole.READ)) {
+            return checkRole(token, TokenRole.READ);
+        }
+        return switch (request) {
+            case Request.ReadPosition _, Request.FindPosition _ -> null;
+            case Request.ReadBalances read -> checkAccounts(token, read.accounts());
+            case Request.LookupTransfer lookup ->
+                lookup.principal().isEmpty() || lookup.principal().equals(token.principal())
+                        ? null
+                        : checkRole(token, TokenRole.ADMIN);
+            case Request.ReadStatement read -> checkAccount(token, read.ledger(), read.account());
+            case Request.ListAccounts list ->
+                token.scope().allowsLedger(list.ledger())
+                        ? null
+                        : createForbidden("ledger " + ledgerCodes.get(list.ledger()) + " is outside the token's scope");
+            case Request.ReadTotals _, Request.ReadLog _, Request.ListNodes _ -> checkUnscoped(token);
+            case Request.CreateToken _, Request.ListTokens _, Request.RevokeToken _, Request.ChangeLayout _ -> {
+                Reply.Failure refusal = checkRole(token, TokenRole.ADMIN);
+                yield refusal != null ? refusal : checkUnscoped(token);
+            }
+        };
+    }
+
+    private Reply.@Nullable Failure checkAccounts(Token token, List<Request.AccountKey> accounts) {
+        for (Request.AccountKey key : accounts) {
+            Reply.Failure refusal = checkAccount(token, key.ledger(), key.account());
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        return null;
+    }
+
+    private Reply.@Nullable Failure checkAccount(Token token, int ledger, long account) {
+        return token.scope().allowsAccount(ledger, account)
+                ? null
+                : createForbidden(
+                        "account " + ledgerCodes.get(ledger) + ":" + account + " is outside the token's scope");
+    }
+
+    private static Reply.@Nullable Failure checkRole(Token token, TokenRole requiredRole) {
+        if (token.role().includes(requiredRole)) {
+            return null;
+        }
+        String message = "this needs the role " + requiredRole + ", but the token has " + token.role();
+        return createForbidden(message.toLowerCase(Locale.ROOT));
+    }
+
+    private static Reply.@Nullable Failure checkUnscoped(Token token) {
+        return token.scope().isUnrestricted() ? null : createForbidden("this needs an unscoped token");
+    }
+
+    private static Reply.Failure createForbidden(String message) {
+        return new Reply.Failure(ErrorCode.FORBIDDEN, message);
+    }
+}

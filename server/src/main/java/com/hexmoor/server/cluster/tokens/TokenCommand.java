@@ -1,0 +1,59 @@
+package com.hexmoor.server.cluster.tokens;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.TokenRole;
+
+/** A change of the token table. Commands are idempotent, so a gateway resends them after a failover. */
+public sealed interface TokenCommand {
+    TokenTable applyTo(TokenTable table);
+
+    void encode(ByteWriter out);
+
+    static TokenCommand decode(ByteReader in) {
+        boolean isCreation = in.readBoolean();
+        return isCreation
+                ? new Create(in.readString(), in.readString(), TokenRole.decode(in), Scope.decode(in))
+                : new Revoke(
+                        in.readVarint(),
+                        in.hasRemaining() && in.readBoolean(),
+                        in.hasRemaining() ? in.readVarint() : 0);
+    }
+
+    record Create(String hash, String principal, TokenRole role, Scope scope) implements TokenCommand {
+        @Override
+        public TokenTable applyTo(TokenTable table) {
+            return table.addToken(hash, principal, role, scope);
+        }
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeBoolean(true).writeString(hash).writeString(principal).writeByte(role.getWireValue());
+            scope.encode(out);
+        }
+    }
+
+    /**
+     * The leader sets isEvictable for an admin token other than that of admin_token_hash. Earlier releases omit it, so a
+     * configuredId other than 0, the id of that hash's token, also marks the tokens that they revoked.
+     */
+    record Revoke(long id, boolean isEvictable, long configuredId) implements TokenCommand {
+        public Revoke(long id) {
+            this(id, false, 0);
+        }
+
+        @Override
+        public TokenTable applyTo(TokenTable table) {
+            TokenTable revoked = table.revokeToken(id, isEvictable);
+            return configuredId == 0 ? revoked : revoked.markEvictable(configuredId);
+        }
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeBoolean(false).writeVarint(id).writeBoolean(isEvictable);
+            if (configuredId != 0) {
+                out.writeVarint(configuredId);
+            }
+        }
+    }
+}

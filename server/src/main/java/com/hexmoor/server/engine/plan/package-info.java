@@ -1,2 +1,0 @@
-/** Parses input into plans of checks, claims their ids, and runs them on the node thread or on workers. */
-package com.hexmoor.server.engine.plan;

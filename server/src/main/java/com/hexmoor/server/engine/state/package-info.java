@@ -1,2 +1,0 @@
-/** A ledger's accounts, the checks on them, and the hashes that replicas compare. */
-package com.hexmoor.server.engine.state;

@@ -1,0 +1,12 @@
+package com.hexmoor.server.files;
+
+import com.hexmoor.server.runtime.NodeRuntime;
+
+/** The free disk space that a ledger node keeps for finishing sequenced operations. */
+public final class DiskReserve {
+    private DiskReserve() {}
+
+    public static long getBytes(NodeRuntime runtime) {
+        return runtime.getCluster().settings().getLong("replica_disk_reserve_bytes", 512 << 20);
+    }
+}

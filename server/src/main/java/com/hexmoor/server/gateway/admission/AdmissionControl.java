@@ -1,0 +1,486 @@
+package com.hexmoor.server.gateway.admission;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.gateway.common.GatewaySettings;
+import com.hexmoor.server.gateway.common.RefusalCause;
+import com.hexmoor.server.gateway.connection.ClientConnection;
+import com.hexmoor.server.gateway.connection.PrincipalUsage;
+import com.hexmoor.server.gateway.connection.RefusalFences;
+import com.hexmoor.server.gateway.sequencing.SequencerClient;
+import com.hexmoor.server.gateway.submission.Submission;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a valid operation enters the log now, and otherwise names the cause. */
+public final class AdmissionControl {
+    private static final long UPDATE_INTERVAL_NANOS = 2_000_000;
+
+    /** A longer gap between updates is this gateway's own pause, which says nothing about the other nodes. */
+    private static final long MAX_ELAPSED_NANOS = 150_000_000;
+
+    /** Outlasts the charges of the operations that a stalled ledger holds. */
+    private static final long STALL_ALLOWANCE_NANOS = 600_000_000;
+
+    private final NodeRuntime runtime;
+    private final GatewaySettings settings;
+    private final SequencerClient sequencer;
+    private final RelayViews relayViews;
+    private final AdmissionWindow window;
+    private final SecondReplicaLimit secondReplica;
+    /** Ledgers share their node's heap, so one count covers the openings of all of them. */
+    private final UnreportedUsage openings;
+
+    private final RefusalCause noLeader;
+    private final RefusalCause leaderNotAccepting;
+    private final RefusalCause noRelay;
+    private final RefusalCause shuttingDown;
+    private final RefusalCause sequencerBacklogged;
+    private final RefusalCause gatewayFull;
+    private final RefusalCause principalFull;
+
+    private LedgerGate[] gates = {};
+    private HeapCreditPools creditPools;
+    private int gatewayCount;
+    private long operationsInFlight;
+    private boolean isShuttingDown;
+    private long lastUpdateNanos;
+    private long serviceNanos;
+    private long sequencerOutageNanos;
+    private long relayOutageNanos;
+    private long lastAppliedReportNanos;
+    private long stallEndNanos;
+    private long creditRenewalCount;
+    private boolean isSequencerSlow;
+    private @Nullable RefusalCause sequencerRefusal;
+
+    public AdmissionControl(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            SequencerClient sequencer,
+            RelayViews relayViews,
+            AdmissionWindow window) {
+        this.runtime = runtime;
+        this.settings = settings;
+        this.sequencer = sequencer;
+        this.relayViews = relayViews;
+        this.window = window;
+        secondReplica = new SecondReplicaLimit(settings);
+        openings = new UnreportedUsage(sequencer);
+        lastUpdateNanos = runtime.getNanoTime();
+        long limit = settings.maxOperationsInFlight();
+        noLeader = createCause("no_leader", ErrorCode.SEQUENCER_UNAVAILABLE, "the gateway reaches no sequencer leader");
+        leaderNotAccepting = createCause(
+                "leader_not_accepting",
+                ErrorCode.SEQUENCER_UNAVAILABLE,
+                "the sequencer leader takes no work; see its status");
+        noRelay = createCause("no_relay", ErrorCode.LEDGER_UNAVAILABLE, "the gateway reaches no relay");
+        shuttingDown = createCause("shutdown", ErrorCode.OVERLOADED, Reply.Failure.SHUTTING_DOWN.message());
+        sequencerBacklogged = createCause(
+                        "sequencer_backlog",
+                        ErrorCode.OVERLOADED,
+                        "the sequencer receives more operations than it can store")
+                .allowWaiting();
+        gatewayFull = createCause(
+                "gateway_memory",
+                ErrorCode.OVERLOADED,
+                "the gateway has its limit of " + limit + " unanswered operations");
+        principalFull = createCause(
+                "principal_memory",
+                ErrorCode.OVERLOADED,
+                "the principal has its share of the gateway's " + limit + " unanswered operations");
+        runtime.registerMetric(
+                "hexmoor_gateway_operations_in_flight",
+                "Admitted operations without a result",
+                () -> operationsInFlight);
+        onClusterChanged();
+    }
+
+    public void onClusterChanged() {
+        gatewayCount = runtime.getCluster().findNodes(Role.GATEWAY).size();
+        int previousCount = gates.length;
+        gates = Arrays.copyOf(gates, runtime.getCluster().ledgers().size());
+        for (int ledger = previousCount; ledger < gates.length; ledger++) {
+            var gate = new LedgerGate(runtime, ledger, new UnreportedUsage(sequencer));
+            gate.costLimit = window.computeLimit(0);
+            gates[ledger] = gate;
+            runtime.registerMetric(
+                    "hexmoor_gateway_backlog_seconds",
+                    "The queueing delay of a ledger's fastest replica and its relay",
+                    () -> gate.load.backlogMillis() / 1e3,
+                    "ledger",
+                    runtime.getCluster().ledgers().get(ledger));
+            runtime.registerMetric(
+                    "hexmoor_gateway_lag_seconds",
+                    "The lag of a ledger's second replica and its relay",
+                    () -> gate.lagMillis / 1e3,
+                    "ledger",
+                    runtime.getCluster().ledgers().get(ledger));
+        }
+        creditPools = new HeapCreditPools(runtime.getCluster(), gates);
+    }
+
+    /** Returns why operation cannot be admitted now, or null. isCleared says that a probe found that it would not wait. */
+    public @Nullable RefusalCause checkOperation(ClientConnection connection, Operation operation, boolean isCleared) {
+        RefusalCause cause = isShuttingDown ? shuttingDown : checkAvailability(operation);
+        if (cause == null && connection.fences != null) {
+            cause = connection.fences.findCause(operation);
+        }
+        if (cause == null) {
+            cause = checkKeyFences(connection.fences, operation);
+        }
+        if (cause == null) {
+            cause = checkMemory(connection.getUsage());
+        }
+        return cause != null ? cause : checkLoad(connection.getUsage(), operation, isCleared);
+    }
+
+    /** Returns the cause for which operation is refused unless a probe clears it, or null if no probe is needed or possible. */
+    public @Nullable RefusalCause findProbeCause(Operation operation) {
+        return canProbe(operation) ? checkSaturation(operation) : null;
+    }
+
+    /** Returns whether operation lacks heap credit although the sequencer and its ledgers keep up, which is no overload. */
+    public boolean lacksOnlyCredit(Operation operation) {
+        for (int index = 0; index < operation.participantCount; index++) {
+            if (gates[operation.participants[index]].backlogMillis > settings.targetDelayMillis()) {
+                return false;
+            }
+        }
+        return !isSequencerSlow && checkHeapCredits(operation) != null;
+    }
+
+    /** Returns the cause to report for an operation that cannot wait any longer for cause to end. */
+    public RefusalCause explainWait(RefusalCause cause) {
+        return sequencerOutageNanos > 0 ? getSequencerOutageCause() : cause;
+    }
+
+    /** Counts an operation that has passed {@link #checkOperation} as in flight. */
+    public void admitOperation(Submission submission, Operation operation, int encodedBytes) {
+        changeOperationsInFlight(submission.connection(), 1);
+        window.addOperation(submission.charge(), AdmissionWindow.computeCost(operation, encodedBytes));
+        if (operation.type == Operation.OPEN_ACCOUNT) {
+            openings.addUnits(1);
+        } else if (operation.participantCount > 1 || gates[operation.participants[0]].mayHaveUndecided()) {
+            chargeHeap(operation);
+        }
+    }
+
+    /** Notes that every operation admitted so far has been passed to the sequencer client, and returns that chunk's heap charges. */
+    public List<UnreportedUsage.ChunkUnits> onChunkAppended() {
+        long nowNanos = runtime.getNanoTime();
+        openings.onChunkAppended(nowNanos);
+        var heapCharges = new ArrayList<UnreportedUsage.ChunkUnits>();
+        for (LedgerGate gate : gates) {
+            UnreportedUsage.ChunkUnits charge = gate.unreportedBytes.onChunkAppended(nowNanos);
+            if (charge != null) {
+                heapCharges.add(charge);
+            }
+        }
+        return heapCharges;
+    }
+
+    /** Counts an operation of submission as answered with outcome. */
+    public void completeOperation(Submission submission, int outcome) {
+        changeOperationsInFlight(submission.connection(), -1);
+        window.completeOperation(
+                submission.charge(), Outcome.isDuplicate(outcome) || Outcome.getCode(outcome) == Outcome.ID_CONFLICT);
+    }
+
+    /** Counts an operation of submission as answered without an outcome. */
+    public void abandonOperation(Submission submission) {
+        changeOperationsInFlight(submission.connection(), -1);
+    }
+
+    /** Returns the cause for a ledger of accounts whose backlog is near or above the target, or null. */
+    public @Nullable RefusalCause findBackloggedLedger(List<Request.AccountKey> accounts) {
+        for (Request.AccountKey key : accounts) {
+            if (gates[key.ledger()].backlogMillis > settings.targetDelayMillis() / 2) {
+                return gates[key.ledger()].backlogged;
+            }
+        }
+        return null;
+    }
+
+    /** Returns how often a saturated ledger's report has freed the credit of operations that may still be undecided. */
+    long getCreditRenewalCount() {
+        return creditRenewalCount;
+    }
+
+    public long getOperationsInFlight() {
+        return operationsInFlight;
+    }
+
+    /** Returns a clock that stops while there is no leader or this gateway is paused, since that is no overload. */
+    public long getServiceNanos() {
+        return serviceNanos;
+    }
+
+    /** Returns the refusal for held operations once the sequencer's outage has outlasted an election, or null. */
+    public @Nullable RefusalCause getSequencerRefusal() {
+        return sequencerRefusal;
+    }
+
+    public @Nullable RefusalCause getShutdownRefusal() {
+        return isShuttingDown ? shuttingDown : null;
+    }
+
+    public void refuseAllOperations() {
+        isShuttingDown = true;
+    }
+
+    /** Returns one sentence for each fault for which operations are now refused. */
+    public List<String> describeProblems() {
+        var causes = new ArrayList<RefusalCause>();
+        if (leaderNotAccepting.equals(sequencerRefusal)) {
+            causes.add(leaderNotAccepting);
+        }
+        for (LedgerGate gate : gates) {
+            if (!gate.isAvailable) {
+                causes.add(gate.unavailable);
+            } else if (gate.hasSaturation()) {
+                causes.add(gate.saturated);
+            } else if (gate.isLagExcessive()) {
+                causes.add(gate.lagging);
+            } else if (gate.load.freeAccountCount() <= 0) {
+                causes.add(gate.full);
+            }
+        }
+        return causes.stream().map(cause -> cause.failure.message()).toList();
+    }
+
+    public boolean isRelayOutage() {
+        return relayOutageNanos > settings.outageHoldNanos();
+    }
+
+    /** Applies what the leader and the relays have reported since the last call. */
+    public void applyReports() {
+        if (sequencer.isAcceptingChunks()) {
+            sequencerOutageNanos = 0;
+            sequencerRefusal = null;
+        }
+        if (relayViews.getLastReportNanos() != lastAppliedReportNanos) {
+            lastAppliedReportNanos = relayViews.getLastReportNanos();
+            relayOutageNanos = 0;
+            relayViews.drainChangedLedgers(ledger -> gates[ledger].applyView(relayViews.getLedger(ledger)));
+        }
+    }
+
+    /** Advances the outage timers and the window. It must follow the admissions, so that it samples a refilled window. */
+    public void doWork(long nowNanos) {
+        long elapsedNanos = Math.min(nowNanos - lastUpdateNanos, MAX_ELAPSED_NANOS);
+        if (elapsedNanos < UPDATE_INTERVAL_NANOS) {
+            return;
+        }
+        lastUpdateNanos = nowNanos;
+        relayOutageNanos += elapsedNanos;
+        if (sequencer.isAcceptingChunks()) {
+            serviceNanos += elapsedNanos;
+        } else {
+            sequencerOutageNanos += elapsedNanos;
+            if (sequencerOutageNanos > settings.outageHoldNanos()) {
+                sequencerRefusal = getSequencerOutageCause();
+            }
+        }
+        int maxBacklogMillis = 0;
+        int maxLagMillis = 0;
+        boolean hasStalledLedger = false;
+        long accountPosition = Long.MAX_VALUE;
+        for (LedgerGate gate : gates) {
+            maxBacklogMillis = Math.max(maxBacklogMillis, gate.backlogMillis);
+            maxLagMillis = Math.max(maxLagMillis, gate.isLagExcessive() ? 0 : gate.lagMillis);
+            // Until a stalled ledger is unavailable, its operations would fill the window and block all others behind
+            // them.
+            if (gate.load.silent() && gate.backlogMillis <= settings.targetDelayMillis()) {
+                stallEndNanos = nowNanos + STALL_ALLOWANCE_NANOS;
+            }
+            hasStalledLedger |= gate.load.silent() || !gate.isAvailable;
+            accountPosition = Math.min(accountPosition, gate.load.accountPosition());
+        }
+        isSequencerSlow = sequencer.getUnplacedAgeNanos(nowNanos) / GatewaySettings.NANOS_PER_MILLI
+                > settings.targetDelayMillis() + (long) maxBacklogMillis;
+        long expiredCost = window.advanceTime(nowNanos, elapsedNanos, maxBacklogMillis);
+        runtime.reportContention(window.getContention());
+        double laggingLimit = secondReplica.updateRate(window.getAdmittedCost(), maxLagMillis, nowNanos, elapsedNanos)
+                * window.getMeanLatencyNanos()
+                / 1e6;
+        double allowance = hasStalledLedger && nowNanos < stallEndNanos ? window.getStallAllowance() : 0;
+        for (LedgerGate gate : gates) {
+            long chargedBytes = gate.unreportedBytes.getCount();
+            gate.unreportedBytes.removeReported(
+                    gate.credit.isKnown() ? gate.credit.position() : Long.MAX_VALUE, nowNanos);
+            creditRenewalCount += gate.hasSaturation() && gate.unreportedBytes.getCount() < chargedBytes ? 1 : 0;
+            gate.updateExpiredBytes(expiredCost);
+            double limit = window.computeLimit(gate.backlogMillis);
+            gate.costLimit = allowance
+                    + (gate.lagMillis > SecondReplicaLimit.MIN_LAG_MILLIS ? Math.min(limit, laggingLimit) : limit);
+        }
+        openings.removeReported(accountPosition, nowNanos);
+    }
+
+    private @Nullable RefusalCause checkAvailability(Operation operation) {
+        if (sequencerRefusal != null) {
+            return sequencerRefusal;
+        }
+        if (isRelayOutage()) {
+            return noRelay;
+        }
+        RefusalCause cause = null;
+        for (int index = 0; index < operation.participantCount; index++) {
+            LedgerGate gate = gates[operation.participants[index]];
+            if (!gate.isAvailable || sequencer.isLedgerRefused(operation.participants[index])) {
+                return gate.unavailable;
+            }
+            cause = gate.isLagExcessive() ? gate.lagging : cause;
+        }
+        return cause;
+    }
+
+    /** A fence on the whole ledger would let the archive stop fresh transfers, so only dependent ones are fenced. */
+    public RefusalCause fenceUncheckedId(@Nullable RefusalFences fences, int ledger, Operation operation) {
+        if (fences != null) {
+            fences.addKeys(operation);
+        }
+        return operation.type == Operation.UPDATE_ACCOUNT ? gates[ledger].saturatedForUpdates : getIdRefusal(ledger);
+    }
+
+    public RefusalCause getIdRefusal(int ledger) {
+        return gates[ledger].stalledIds;
+    }
+
+    private @Nullable RefusalCause checkKeyFences(@Nullable RefusalFences fences, Operation operation) {
+        return fences != null && fences.hasFencedKey(operation)
+                ? fenceUncheckedId(fences, operation.participants[0], operation)
+                : null;
+    }
+
+    /** A principal may take half of what the others leave. */
+    private @Nullable RefusalCause checkMemory(PrincipalUsage principal) {
+        long freeCount = settings.maxOperationsInFlight() - operationsInFlight;
+        if (freeCount <= 0) {
+            return gatewayFull;
+        }
+        return principal.operationsInFlight >= freeCount ? principalFull : null;
+    }
+
+    private @Nullable RefusalCause checkLoad(PrincipalUsage principal, Operation operation, boolean isCleared) {
+        LedgerGate tightest = gates[operation.participants[0]];
+        boolean hasSaturation = tightest.hasSaturation();
+        for (int index = 1; index < operation.participantCount; index++) {
+            LedgerGate gate = gates[operation.participants[index]];
+            tightest = gate.costLimit < tightest.costLimit ? gate : tightest;
+            hasSaturation |= gate.hasSaturation();
+        }
+        RefusalCause cause = hasSaturation && !isCleared ? checkSaturation(operation) : null;
+        if (cause == null) {
+            cause = operation.type == Operation.OPEN_ACCOUNT
+                    ? checkAccountCapacity(tightest)
+                    : checkHeapCredits(operation);
+        }
+        if (cause != null) {
+            return cause;
+        }
+
+        if (!window.hasRoom(principal, tightest.costLimit)) {
+            return isSequencerSlow ? sequencerBacklogged : tightest.backlogged;
+        }
+        return sequencer.getUnplacedBytes() >= settings.maxUnplacedBytes() ? sequencerBacklogged : null;
+    }
+
+    /** Replicas that report a credit also answer probes. */
+    private boolean canProbe(Operation operation) {
+        for (int index = 0; index < operation.participantCount; index++) {
+            LedgerGate gate = gates[operation.participants[index]];
+            if (!gate.isAvailable || !gate.credit.isKnown()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Counts the heap that operation takes on each of its ledgers if all of its checks wait. */
+    private void chargeHeap(Operation operation) {
+        for (int index = 0; index < operation.participantCount; index++) {
+            gates[operation.participants[index]].chargeOperation();
+        }
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            gates[operation.legLedgers[leg]].chargeCheck(operation.legAccounts[leg], operation.legAmounts[leg] < 0);
+        }
+        for (int index = 0; index < operation.conditionCount; index++) {
+            gates[operation.conditionLedgers[index]].chargeCheck(operation.conditionAccounts[index], true);
+        }
+        if (operation.type == Operation.UPDATE_ACCOUNT) {
+            gates[operation.ledger].chargeCheck(operation.account, true);
+        }
+    }
+
+    /** An operation that has its outcome needs no credit, reported or not. */
+    private @Nullable RefusalCause checkHeapCredits(Operation operation) {
+        long maxUnansweredBytes = window.getCostInFlight() * LedgerGate.MAX_HEAP_BYTES_PER_COST;
+        for (int index = 0; index < operation.participantCount; index++) {
+            LedgerGate gate = gates[operation.participants[index]];
+            // Before the first report, an unknown credit may be an exhausted one.
+            if (lastAppliedReportNanos == 0
+                    || !creditPools.hasCredit(operation.participants[index], maxUnansweredBytes)) {
+                return isSequencerSlow ? sequencerBacklogged : gate.backlogged;
+            }
+        }
+        return null;
+    }
+
+    /** Refuses only what could wait; a credit may be what settles the waiting checks. */
+    private @Nullable RefusalCause checkSaturation(Operation operation) {
+        if (operation.type == Operation.UPDATE_ACCOUNT && gates[operation.ledger].refusesUpdate(operation.account)) {
+            return gates[operation.ledger].saturatedForUpdates;
+        }
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            LedgerGate gate = gates[operation.legLedgers[leg]];
+            long account = operation.legAccounts[leg];
+            if (operation.legAmounts[leg] < 0 ? gate.refusesCheck(account) : gate.refusesCredit(account)) {
+                return gate.saturated;
+            }
+        }
+        for (int index = 0; index < operation.conditionCount; index++) {
+            LedgerGate gate = gates[operation.conditionLedgers[index]];
+            if (gate.refusesCheck(operation.conditionAccounts[index])) {
+                return gate.saturated;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether operation is an account opening that its ledger has no memory for. */
+    public boolean exceedsAccountCapacity(Operation operation) {
+        return operation.type == Operation.OPEN_ACCOUNT && gates[operation.ledger].load.freeAccountCount() <= 0;
+    }
+
+    /** Between reports each gateway uses an equal part of the free accounts, so together they do not exceed them. */
+    private @Nullable RefusalCause checkAccountCapacity(LedgerGate gate) {
+        long freeCount = gate.load.freeAccountCount();
+        if (freeCount <= 0) {
+            return gate.full;
+        }
+        return lastAppliedReportNanos == 0 || openings.getCount() * gatewayCount >= freeCount ? gate.backlogged : null;
+    }
+
+    public void changeOperationsInFlight(ClientConnection connection, int change) {
+        operationsInFlight += change;
+        connection.operationsInFlight += change;
+        connection.getUsage().operationsInFlight += change;
+    }
+
+    private RefusalCause getSequencerOutageCause() {
+        return sequencer.isLeaderKnown() ? leaderNotAccepting : noLeader;
+    }
+
+    private RefusalCause createCause(String name, ErrorCode code, String message) {
+        return new RefusalCause(runtime, name, code, message, RefusalCause.ALL_LEDGERS);
+    }
+}

@@ -1,0 +1,63 @@
+package com.hexmoor.server.gateway.admission;
+
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Lets the ledgers of a node share their heap credits. Each keeps half of its own, and the other halves form the node's pool, so
+ * the total never exceeds the sum of the credits. Each gateway uses an equal part of both.
+ */
+final class HeapCreditPools {
+    private final LedgerGate[] gates;
+    private final int gatewayCount;
+    /** By ledger: the distinct sets of ledgers on the nodes that host it. */
+    private final LedgerGate[][][] poolsByLedger;
+
+    HeapCreditPools(ClusterConfig cluster, LedgerGate[] gates) {
+        this.gates = gates;
+        gatewayCount = cluster.findNodes(Role.GATEWAY).size();
+        List<List<Integer>> hostedLedgers = cluster.findNodes(Role.LEDGER).stream()
+                .map(NodeConfig::ledgers)
+                .distinct()
+                .toList();
+        List<LedgerGate[]> pools = hostedLedgers.stream()
+                .map(hosted -> hosted.stream().map(ledger -> gates[ledger]).toArray(LedgerGate[]::new))
+                .toList();
+        poolsByLedger = IntStream.range(0, gates.length)
+                .mapToObj(ledger -> IntStream.range(0, pools.size())
+                        .filter(index -> hostedLedgers.get(index).contains(ledger))
+                        .mapToObj(pools::get)
+                        .toArray(LedgerGate[][]::new))
+                .toArray(LedgerGate[][][]::new);
+    }
+
+    /** Returns whether ledger may take another operation. No ledger is charged more than maxUnansweredBytes and its expiredBytes. */
+    boolean hasCredit(int ledger, long maxUnansweredBytes) {
+        if (computePooledBytes(gates[ledger], maxUnansweredBytes) == 0) {
+            return true;
+        }
+        for (LedgerGate[] pool : poolsByLedger[ledger]) {
+            long freeBytes = 0;
+            for (LedgerGate gate : pool) {
+                if (gate.credit.isKnown()) {
+                    freeBytes += gate.credit.byteCount() / 2 - computePooledBytes(gate, maxUnansweredBytes);
+                }
+            }
+            if (freeBytes < 0) {
+                return false;
+            }
+        }
+        return poolsByLedger[ledger].length > 0;
+    }
+
+    /** Returns what gate uses beyond the half of its credit that it keeps, as if every gateway used as much. */
+    private long computePooledBytes(LedgerGate gate, long maxUnansweredBytes) {
+        long usedBytes =
+                (gate.expiredBytes + Math.min(gate.unreportedBytes.getCount() - gate.expiredBytes, maxUnansweredBytes))
+                        * gatewayCount;
+        return Math.max(0, usedBytes - gate.credit.byteCount() / 2);
+    }
+}

@@ -1,0 +1,166 @@
+package com.hexmoor.server.gateway.admission;
+
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.server.gateway.common.RefusalCause;
+import com.hexmoor.server.messages.ClusterHealth;
+import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.QueuePool;
+import java.util.Arrays;
+
+/** What admission knows about one ledger. */
+final class LedgerGate {
+    /** The window keeps overload far below this backlog, so such a replica has stopped although it still reports. */
+    private static final int STALL_MILLIS = 2000;
+
+    /** The most that is charged for one unit of an operation's cost, which is at least 2. */
+    static final int MAX_HEAP_BYTES_PER_COST =
+            DependencyGraph.OPERATION_BYTES / 2 + DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.WAITING_ENTRY_BYTES;
+
+    private static final int RECENT_ACCOUNT_COUNT = 64;
+
+    final RefusalCause unavailable;
+    final RefusalCause backlogged;
+    final RefusalCause lagging;
+    final RefusalCause saturated;
+    final RefusalCause saturatedForUpdates;
+    final RefusalCause stalledIds;
+    final RefusalCause full;
+
+    /** The heap of the admitted operations that credit does not reflect. */
+    final UnreportedUsage unreportedBytes;
+
+    /** An upper bound of the unreportedBytes of unanswered operations that the admission window no longer counts. */
+    long expiredBytes;
+
+    HeapCredit credit = HeapCredit.UNKNOWN;
+    boolean isAvailable = true;
+    int backlogMillis;
+    int lagMillis;
+    ClusterHealth.Load load = ClusterHealth.Load.NONE;
+
+    /** The admission window for operations on this ledger. */
+    double costLimit;
+
+    /** A direct-mapped cache of the accounts for which a queue has been charged. */
+    private final long[] recentAccounts = new long[RECENT_ACCOUNT_COUNT];
+
+    private boolean isSaturated;
+    private long[] saturatedAccounts = {};
+
+    LedgerGate(NodeRuntime runtime, int ledger, UnreportedUsage unreportedBytes) {
+        this.unreportedBytes = unreportedBytes;
+        String code = runtime.getCluster().ledgers().get(ledger);
+        String subject = "ledger " + code;
+        String[] labels = {"ledger", code};
+        unavailable = new RefusalCause(
+                runtime,
+                "ledger_unavailable",
+                ErrorCode.LEDGER_UNAVAILABLE,
+                subject + " lacks a majority of working replicas",
+                ledger,
+                labels);
+        backlogged = new RefusalCause(
+                        runtime,
+                        "ledger_backlog",
+                        ErrorCode.OVERLOADED,
+                        subject + " receives more operations than it can execute",
+                        ledger,
+                        labels)
+                .allowWaiting();
+        lagging = new RefusalCause(
+                runtime,
+                "replica_lag",
+                ErrorCode.OVERLOADED,
+                subject + " has only one replica that keeps up with the log",
+                ledger,
+                labels);
+        // A saturated account waits for some other ledger, so a fence would spread that ledger's outage.
+        saturated = new RefusalCause(
+                runtime,
+                "waiting_checks",
+                ErrorCode.OVERLOADED,
+                subject + " has too many checks that wait for undecided transfers",
+                RefusalCause.NO_FENCE,
+                labels);
+        // No operation may overtake an update, such as a freeze, so this one does set a fence.
+        saturatedForUpdates = new RefusalCause(
+                runtime, "waiting_updates", ErrorCode.OVERLOADED, saturated.failure.message(), ledger, labels);
+        stalledIds = new RefusalCause(
+                runtime,
+                "waiting_ids",
+                ErrorCode.OVERLOADED,
+                subject + " cannot check this id, because the archive or every replica is slow or unavailable",
+                RefusalCause.NO_FENCE,
+                labels);
+        full = new RefusalCause(
+                runtime,
+                "account_capacity",
+                ErrorCode.FORBIDDEN,
+                subject + " has no memory for more accounts; raise heap_mebibytes on its nodes",
+                RefusalCause.NO_FENCE,
+                labels);
+    }
+
+    void applyView(ClusterHealth.Ledger view) {
+        load = view.load();
+        credit = view.credit();
+        isAvailable = view.available() && Math.min(load.backlogMillis(), view.lagMillis()) < STALL_MILLIS;
+        // An unavailable ledger gets no work, so its delays must not limit that of the others.
+        backlogMillis = isAvailable ? Math.min(load.backlogMillis(), STALL_MILLIS) : 0;
+        lagMillis = isAvailable ? view.lagMillis() : 0;
+        isSaturated = view.saturated();
+        if (saturatedAccounts.length > 0 || !view.saturatedAccounts().isEmpty()) {
+            saturatedAccounts = view.saturatedAccounts().stream()
+                    .mapToLong(Long::longValue)
+                    .sorted()
+                    .toArray();
+        }
+    }
+
+    boolean isLagExcessive() {
+        return lagMillis >= SecondReplicaLimit.REFUSAL_LAG_MILLIS;
+    }
+
+    /** Returns whether an operation on this ledger alone could find one to wait for, as far as this gateway knows. */
+    boolean mayHaveUndecided() {
+        return credit.hasUndecided() || unreportedBytes.getCount() > 0;
+    }
+
+    void updateExpiredBytes(long newlyExpiredCost) {
+        expiredBytes = Math.min(expiredBytes + newlyExpiredCost * MAX_HEAP_BYTES_PER_COST, unreportedBytes.getCount());
+    }
+
+    void chargeOperation() {
+        unreportedBytes.addUnits(DependencyGraph.OPERATION_BYTES);
+    }
+
+    /** Any check gets an entry behind a waiting one. If it may wait itself, its account also needs a queue. */
+    void chargeCheck(long account, boolean mayWait) {
+        unreportedBytes.addUnits(DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.ENTRY_BYTES);
+        int index = Long.hashCode(account) & (RECENT_ACCOUNT_COUNT - 1);
+        if (mayWait && recentAccounts[index] != account) {
+            recentAccounts[index] = account;
+            unreportedBytes.addUnits(QueuePool.QUEUE_BYTES);
+        }
+    }
+
+    boolean hasSaturation() {
+        return isSaturated || saturatedAccounts.length > 0;
+    }
+
+    /** Returns whether a debit or a condition of account is refused. */
+    boolean refusesCheck(long account) {
+        return isSaturated || Arrays.binarySearch(saturatedAccounts, account) >= 0 || refusesCredit(account);
+    }
+
+    boolean refusesUpdate(long account) {
+        return isSaturated || refusesCredit(account);
+    }
+
+    /** Credits wait only behind an undecided close, which the complement of the account's number reports. */
+    boolean refusesCredit(long account) {
+        return Arrays.binarySearch(saturatedAccounts, ~account) >= 0;
+    }
+}

@@ -1,0 +1,95 @@
+package com.hexmoor.server.gateway.admission;
+
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.server.gateway.common.GatewaySettings;
+import com.hexmoor.server.gateway.common.RefusalCause;
+import com.hexmoor.server.gateway.connection.ClientConnection;
+import com.hexmoor.server.gateway.connection.PrincipalUsage;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.Arrays;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Limits unanswered requests apart from operations, so that neither can starve the other. */
+public final class ReadPermits {
+    /** Cheap balance reads and expensive queries have separate limits too. */
+    public enum Kind {
+        BALANCE_ITEMS,
+        QUERIES;
+
+        @SuppressWarnings("EnumOrdinal")
+        public // It only indexes arrays in memory.
+        int getIndex() {
+            return ordinal();
+        }
+    }
+
+    /** A request's fixed cost in memory, counted in balance items. */
+    public static final int REQUEST_OVERHEAD_ITEMS = 3;
+
+    private static final int OVERLOAD_DIVISOR = 64;
+    private static final int OPERATIONS_PER_ACCOUNT = 4;
+
+    private final long[] limits;
+    private final RefusalCause[] causes = new RefusalCause[Kind.values().length];
+    private final long[] used = new long[Kind.values().length];
+
+    public ReadPermits(NodeRuntime runtime, GatewaySettings settings) {
+        limits = new long[] {settings.maxBalanceItems(), settings.maxQueries()};
+        for (Kind kind : Kind.values()) {
+            String message = "the connection or its principal has its share of the gateway's " + limits[kind.getIndex()]
+                    + " unanswered " + getName(kind);
+            causes[kind.getIndex()] =
+                    new RefusalCause(runtime, getName(kind), ErrorCode.OVERLOADED, message, RefusalCause.NO_FENCE);
+            runtime.registerMetric(
+                    "hexmoor_gateway_reads_in_flight",
+                    "Permits held by unanswered requests",
+                    () -> used[kind.getIndex()],
+                    "kind",
+                    getName(kind));
+        }
+    }
+
+    /** Takes permitCount permits and returns null, or returns the refusal. */
+    public @Nullable RefusalCause acquirePermits(ClientConnection connection, Kind kind, int permitCount) {
+        int index = kind.getIndex();
+        long[] principalPermits = connection.getUsage().readPermits;
+        // Of what the others leave, a connection may take half and a principal three quarters.
+        long available = limits[index] - used[index];
+        if (connection.readPermits[index] + permitCount > available
+                || principalPermits[index] > 3 * (available - permitCount)) {
+            return causes[index];
+        }
+        principalPermits[index] += permitCount;
+        connection.getUsage().requestCounts[index]++;
+        used[index] += permitCount;
+        connection.readPermits[index] += permitCount;
+        return null;
+    }
+
+    public void releasePermits(ClientConnection connection, Kind kind, int permitCount) {
+        connection.getUsage().requestCounts[kind.getIndex()]--;
+        used[kind.getIndex()] -= permitCount;
+        connection.getUsage().readPermits[kind.getIndex()] -= permitCount;
+        connection.readPermits[kind.getIndex()] -= permitCount;
+    }
+
+    /**
+     * Returns whether a principal's balance reads name more accounts than they may on a backlogged ledger. Reads accumulate
+     * behind a backlog as operations do, so the share grows with the principal's operations in flight.
+     */
+    public boolean exceedsOverloadShare(ClientConnection connection) {
+        int index = Kind.BALANCE_ITEMS.getIndex();
+        PrincipalUsage principal = connection.getUsage();
+        long accountCount = principal.readPermits[index] - REQUEST_OVERHEAD_ITEMS * principal.requestCounts[index];
+        return accountCount > limits[index] / OVERLOAD_DIVISOR + principal.operationsInFlight / OPERATIONS_PER_ACCOUNT;
+    }
+
+    public boolean isIdle() {
+        return Arrays.stream(used).allMatch(permitCount -> permitCount == 0);
+    }
+
+    private static String getName(Kind kind) {
+        return kind.name().toLowerCase(Locale.ROOT);
+    }
+}

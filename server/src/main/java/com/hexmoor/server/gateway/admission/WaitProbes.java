@@ -1,0 +1,318 @@
+package com.hexmoor.server.gateway.admission;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.server.gateway.connection.ClientConnection;
+import com.hexmoor.server.gateway.submission.QueuedFrame;
+import com.hexmoor.server.gateway.submission.RetryFilter;
+import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.ReservationIds;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Asks the replicas whether the operations on a saturated ledger or account would wait, so that admission refuses only those.
+ * Every ledger of an operation must answer, which also shows that none of them has just been lost. All live replicas get the
+ * request, so that each knows the debits that are about to be admitted, and the first answer counts.
+ */
+public final class WaitProbes {
+    /** How long a probe's answers are awaited and valid. Replicas reserve the cleared debits for at least as long. */
+    private static final long VALIDITY_NANOS = 500_000_000;
+    /** After this time a probe is repeated for which some ledger had no usable link. */
+    private static final long UNSENT_RETRY_NANOS = 20_000_000;
+
+    /** How long after its arrival an operation may wait for funds in flight. Later, those count as stalled. */
+    private static final long MAX_HOLD_NANOS = 200_000_000;
+
+    private static final long HELD_RETRY_NANOS = 20_000_000;
+
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
+    private static final int MAX_REQUEST_COUNT = 16_384;
+    private static final int RELEASE_PROTOCOL_VERSION = 4;
+
+    /** The answers for the items of one frame, by item index. */
+    public final class Probe {
+        private final BitSet probedItems = new BitSet();
+        private final BitSet waitingItems = new BitSet();
+
+        /** The items that would wait on some ledger if an operation in flight stalled. */
+        private final BitSet uncertainItems = new BitSet();
+
+        /** The items of which some ledger has no heap for that case. */
+        private final BitSet strictItems = new BitSet();
+        /** The ledgers that have yet to answer. */
+        private final byte[] pendingCounts;
+
+        private final long creditRenewalCount = admission.getCreditRenewalCount();
+
+        private final long startNanos;
+        private final long holdEndNanos;
+        private long expiryNanos;
+
+        private Probe(QueuedFrame frame, long nowNanos) {
+            pendingCounts = new byte[frame.itemCount];
+            startNanos = nowNanos;
+            holdEndNanos = frame.arrivalNanos + MAX_HOLD_NANOS;
+        }
+
+        /** Returns whether only strictness refuses the item, so that it is probed again while operations in flight are decided. */
+        private boolean isHeld(int itemIndex, long nowNanos) {
+            return nowNanos < holdEndNanos && mayWait(itemIndex) && !waitingItems.get(itemIndex);
+        }
+
+        private boolean mayWait(int itemIndex) {
+            return waitingItems.get(itemIndex) || (uncertainItems.get(itemIndex) && strictItems.get(itemIndex));
+        }
+
+        /** A replica clears uncertain items only for one credit, because all of them may stall. */
+        private boolean coversItem(int itemIndex, long nowNanos) {
+            return nowNanos < expiryNanos
+                    && probedItems.get(itemIndex)
+                    && (nowNanos < startNanos + HELD_RETRY_NANOS || !isHeld(itemIndex, nowNanos))
+                    && (!uncertainItems.get(itemIndex)
+                            || mayWait(itemIndex)
+                            || creditRenewalCount == admission.getCreditRenewalCount());
+        }
+    }
+
+    /** The items of probe about which ledger is asked. */
+    private static final class Request {
+        final Probe probe;
+        final int ledger;
+
+        /** Empty after the first answer. */
+        final BitSet items;
+
+        int pendingAnswerCount;
+
+        Request(Probe probe, int ledger, BitSet items, int pendingAnswerCount) {
+            this.probe = probe;
+            this.ledger = ledger;
+            this.items = items;
+            this.pendingAnswerCount = pendingAnswerCount;
+        }
+    }
+
+    private record UnsentRequest(long id, BitSet items, ByteWriter message, List<Link> links) {}
+
+    private record AccountKey(int ledger, long account) {}
+
+    private record Debit(long idHigh, long idLow, AccountKey key) {}
+
+    private final NodeRuntime runtime;
+    private final AdmissionControl admission;
+    private final RelayViews relayViews;
+    private final PeerLinks links;
+    /** By id, oldest first. */
+    private final LinkedHashMap<Long, Request> requests = new LinkedHashMap<>();
+
+    /** By ledger. The replica that answers first may have more heap than one that has asked for strict probes. */
+    private final Map<Integer, Long> strictEndNanos = new HashMap<>();
+
+    private long lastRequestId;
+
+    public WaitProbes(NodeRuntime runtime, AdmissionControl admission, RelayViews relayViews) {
+        this.runtime = runtime;
+        this.admission = admission;
+        this.relayViews = relayViews;
+        links = new PeerLinks(runtime);
+    }
+
+    /** Returns whether it is known if the next item of frame would wait. */
+    public static boolean hasAnswer(QueuedFrame frame, long nowNanos) {
+        Probe probe = frame.probe;
+        return probe != null
+                && probe.coversItem(frame.nextItemIndex, nowNanos)
+                && !probe.isHeld(frame.nextItemIndex, nowNanos)
+                && (probe.pendingCounts[frame.nextItemIndex] == 0 || probe.mayWait(frame.nextItemIndex));
+    }
+
+    /** Returns whether the next item of frame is known not to wait. */
+    public static boolean isCleared(QueuedFrame frame, long nowNanos) {
+        Probe probe = frame.probe;
+        return probe != null && hasAnswer(frame, nowNanos) && !probe.mayWait(frame.nextItemIndex);
+    }
+
+    /** Returns whether a probe has found that the item of frame at itemIndex may wait, so that it is held or refused. */
+    public static boolean predictsWait(QueuedFrame frame, int itemIndex) {
+        return frame.probe != null && frame.probe.mayWait(itemIndex);
+    }
+
+    /** Unless a probe covers the next item of connection, probes its frame and each later one that has no valid probe. */
+    public void startProbes(ClientConnection connection, RetryFilter.ItemDecoder decoder, long nowNanos) {
+        QueuedFrame first = connection.queuedFrames.getFirst();
+        if (first.probe != null && first.probe.coversItem(first.nextItemIndex, nowNanos)) {
+            return;
+        }
+        if (first.probe != null && first.probe.isHeld(first.nextItemIndex, nowNanos)) {
+            releaseCompetingDebits(connection, decoder);
+        }
+        first.probe = null;
+        while (!requests.isEmpty() && nowNanos >= requests.firstEntry().getValue().probe.expiryNanos) {
+            requests.pollFirstEntry();
+        }
+        for (QueuedFrame frame : connection.queuedFrames) {
+            boolean needsProbe = frame.probe == null || nowNanos >= frame.probe.expiryNanos;
+            if (requests.size() >= MAX_REQUEST_COUNT
+                    || (needsProbe && !probeFrame(connection, frame, decoder, nowNanos))) {
+                return;
+            }
+        }
+    }
+
+    /** Handles a WAITS message after its type byte. */
+    public void onWaits(ByteReader message) {
+        long requestId = message.readVarint();
+        Request request = requests.get(requestId);
+        if (request == null) {
+            return;
+        }
+        if (--request.pendingAnswerCount == 0) {
+            requests.remove(requestId);
+        }
+        BitSet waitingItems = BitSet.valueOf(message.readSizedBytes());
+        // A replica of an earlier build omits the other fields.
+        BitSet uncertainItems = message.hasRemaining() ? BitSet.valueOf(message.readSizedBytes()) : new BitSet();
+        long nowNanos = runtime.getNanoTime();
+        if (message.hasRemaining() && message.readBoolean()) {
+            strictEndNanos.put(request.ledger, nowNanos + VALIDITY_NANOS);
+        }
+        if (!request.items.isEmpty()) {
+            Probe probe = request.probe;
+            probe.waitingItems.or(waitingItems);
+            probe.uncertainItems.or(uncertainItems);
+            if (nowNanos < strictEndNanos.getOrDefault(request.ledger, Long.MIN_VALUE)) {
+                probe.strictItems.or(request.items);
+            }
+            request.items.stream().forEach(itemIndex -> probe.pendingCounts[itemIndex]--);
+            request.items.clear();
+        }
+    }
+
+    /**
+     * Ends the reservations of the frames of connection that must be probed again, and invalidates their probes. Those are the
+     * first frame, and each later one with a debit on an account whose funds an earlier such frame needs. A debit must not count
+     * against an item that is admitted before it.
+     */
+    private void releaseCompetingDebits(ClientConnection connection, RetryFilter.ItemDecoder decoder) {
+        var reprobedAccounts = new HashSet<AccountKey>();
+        var messagesByLedger = new TreeMap<Integer, ByteWriter>();
+        for (QueuedFrame frame : connection.queuedFrames) {
+            if (frame.probe == null) {
+                continue;
+            }
+            var debits = new ArrayList<Debit>();
+            var conditionAccounts = new ArrayList<AccountKey>();
+            ByteReader items = frame.createItemReader();
+            for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
+                Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
+                if (operation != null && operation.type == Operation.TRANSFER) {
+                    assignReservationId(connection, operation);
+                    collectChecks(operation, debits, conditionAccounts);
+                }
+            }
+            if (!frame.equals(connection.queuedFrames.getFirst())
+                    && debits.stream().noneMatch(debit -> reprobedAccounts.contains(debit.key))) {
+                continue;
+            }
+            frame.probe = null;
+            reprobedAccounts.addAll(conditionAccounts);
+            for (Debit debit : debits) {
+                reprobedAccounts.add(debit.key);
+                messagesByLedger
+                        .computeIfAbsent(
+                                debit.key.ledger,
+                                ledger -> new ByteWriter()
+                                        .writeByte(MessageType.RELEASE_DEBITS)
+                                        .writeVarint(ledger))
+                        .writeLong(debit.idHigh)
+                        .writeLong(debit.idLow)
+                        .writeLong(debit.key.account);
+            }
+        }
+        messagesByLedger.forEach((ledger, message) -> findUsableLinks(ledger, RELEASE_PROTOCOL_VERSION)
+                .forEach(link -> MessageFragments.sendMessage(link, message)));
+    }
+
+    private static void assignReservationId(ClientConnection connection, Operation operation) {
+        operation.idHigh = ReservationIds.computeHigh(connection.getToken().principalNumber(), operation.idHigh);
+    }
+
+    private static void collectChecks(Operation transfer, List<Debit> debits, List<AccountKey> conditionAccounts) {
+        for (int leg = 0; leg < transfer.legCount; leg++) {
+            if (transfer.legAmounts[leg] < 0) {
+                var key = new AccountKey(transfer.legLedgers[leg], transfer.legAccounts[leg]);
+                debits.add(new Debit(transfer.idHigh, transfer.idLow, key));
+            }
+        }
+        for (int index = 0; index < transfer.conditionCount; index++) {
+            conditionAccounts.add(new AccountKey(transfer.conditionLedgers[index], transfer.conditionAccounts[index]));
+        }
+    }
+
+    /** Returns whether the requests were sent. */
+    private boolean probeFrame(
+            ClientConnection connection, QueuedFrame frame, RetryFilter.ItemDecoder decoder, long nowNanos) {
+        var probe = new Probe(frame, nowNanos);
+        frame.probe = probe;
+        var requestsByLedger = new TreeMap<Integer, UnsentRequest>();
+        ByteReader items = frame.createItemReader();
+        for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
+            Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
+            if (operation == null || admission.findProbeCause(operation) == null) {
+                continue;
+            }
+            assignReservationId(connection, operation);
+            probe.probedItems.set(itemIndex);
+            probe.pendingCounts[itemIndex] = (byte) operation.participantCount;
+            for (int index = 0; index < operation.participantCount; index++) {
+                UnsentRequest request =
+                        requestsByLedger.computeIfAbsent(operation.participants[index], this::createRequest);
+                request.items.set(itemIndex);
+                SubmitFrame.writeOperation(request.message.writeVarint(itemIndex), operation);
+            }
+        }
+        // A probe that is about to be repeated must not reserve its debits on any ledger.
+        boolean isSent = requestsByLedger.values().stream().noneMatch(request -> request.links.isEmpty());
+        if (isSent) {
+            requestsByLedger.forEach((ledger, request) -> {
+                requests.put(request.id, new Request(probe, ledger, request.items, request.links.size()));
+                request.links.forEach(link -> MessageFragments.sendMessage(link, request.message));
+            });
+        }
+        probe.expiryNanos = nowNanos + (isSent ? VALIDITY_NANOS : UNSENT_RETRY_NANOS);
+        return isSent;
+    }
+
+    private UnsentRequest createRequest(int ledger) {
+        var message = new ByteWriter()
+                .writeByte(MessageType.PROBE_WAITS)
+                .writeVarint(ledger)
+                .writeVarint(++lastRequestId);
+        return new UnsentRequest(
+                lastRequestId, new BitSet(), message, findUsableLinks(ledger, HeapCredit.PROTOCOL_VERSION));
+    }
+
+    private List<Link> findUsableLinks(int ledger, int minProtocolVersion) {
+        // A new link has its protocol version only after the peer's greeting.
+        return relayViews.findLiveNodes(ledger).stream()
+                .map(links::getLink)
+                .filter(link -> link.isOpen()
+                        && link.getQueuedBytes() <= MAX_QUEUED_BYTES
+                        && runtime.getProtocolVersion(link) >= minProtocolVersion)
+                .toList();
+    }
+}

@@ -1,0 +1,117 @@
+package com.hexmoor.server.gateway.http;
+
+import com.hexmoor.client.ClientOptions;
+import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Texts;
+import com.hexmoor.server.process.http.HttpExchange;
+import com.hexmoor.server.process.http.HttpResponses;
+import com.hexmoor.server.process.http.HttpRoutes;
+import com.hexmoor.server.process.net.ClientConnector;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Authenticates and routes the HTTP API's requests on one I/O thread. A body is read only after its token is
+ * accepted, and always parsed as JSON, whatever its Content-Type.
+ */
+public final class HttpApi implements HttpRoutes {
+    private static final String BEARER = "Bearer ";
+    private static final String TIMEOUT_PARAMETER = "timeout_ms";
+
+    private final ClientPool clients;
+
+    public HttpApi(ClientConnector connector, EventExecutor eventLoop) {
+        clients = new ClientPool(connector, eventLoop);
+    }
+
+    @Override
+    public CompletableFuture<FullHttpResponse> handle(HttpExchange exchange) {
+        String authorization = exchange.getRequest().headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        if (!authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            throw new HexmoorException(
+                    ResultCode.UNAUTHENTICATED, "the request needs the header 'Authorization: Bearer TOKEN'");
+        }
+        return clients.callWithClient(
+                authorization.substring(BEARER.length()).strip(), client -> routeRequest(client, exchange));
+    }
+
+    private CompletableFuture<FullHttpResponse> routeRequest(HexmoorClient client, HttpExchange exchange) {
+        exchange.setPrincipal(client.getPrincipal());
+        HttpMethod method = exchange.getRequest().method();
+        String uri = exchange.getRequest().uri();
+        // Netty would silently drop the parameters beyond its default count; the URI's length is limited anyway.
+        var target = QueryStringDecoder.builder().maxParams(Integer.MAX_VALUE).build(uri);
+        List<String> path;
+        Map<String, List<String>> query;
+        try {
+            path = Route.splitPath(target.path());
+            query = target.parameters();
+        } catch (IllegalArgumentException _) {
+            throw ApiRequest.createInvalid("the URI " + Texts.quote(uri) + " has a malformed percent escape");
+        }
+        List<String> allowedMethods = new ArrayList<>();
+        for (Route route : ApiHandlers.ROUTES) {
+            Map<String, String> parameters = route.matchPath(path);
+            if (parameters != null && route.method().equals(method)) {
+                addQueryParameters(route, query, parameters);
+                Duration timeout = parseTimeout(parameters);
+                return route.handler()
+                        .handle(new ApiRequest(
+                                client.withTimeout(timeout),
+                                parameters,
+                                exchange,
+                                System.nanoTime() + timeout.toNanos()));
+            } else if (parameters != null) {
+                allowedMethods.add(route.method().name());
+            }
+        }
+        if (allowedMethods.isEmpty()) {
+            throw new HexmoorException(
+                    ResultCode.NOT_FOUND,
+                    "no route has the path " + Texts.quote(target.path()) + "; see /openapi.json");
+        }
+        String allowed = String.join(", ", allowedMethods);
+        FullHttpResponse response =
+                HttpResponses.createProblem(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path allows only " + allowed);
+        response.headers().set(HttpHeaderNames.ALLOW, allowed);
+        return CompletableFuture.completedFuture(response);
+    }
+
+    /** Refuses an unknown name, because a misspelt filter would silently select other data. An empty value is absent. */
+    private static void addQueryParameters(
+            Route route, Map<String, List<String>> query, Map<String, String> parameters) {
+        query.forEach((name, values) -> {
+            if (!name.equals(TIMEOUT_PARAMETER) && !route.queryNames().contains(name)) {
+                List<String> known = new ArrayList<>(route.queryNames());
+                known.add(TIMEOUT_PARAMETER);
+                throw ApiRequest.createInvalid(
+                        "unknown query parameter " + Texts.quote(name) + "; expected " + String.join(", ", known));
+            }
+            if (values.size() > 1) {
+                throw ApiRequest.createInvalid("repeated query parameter " + Texts.quote(name));
+            }
+            if (!values.getFirst().isEmpty()) {
+                parameters.put(name, values.getFirst());
+            }
+        });
+    }
+
+    private static Duration parseTimeout(Map<String, String> parameters) {
+        String text = parameters.get(TIMEOUT_PARAMETER);
+        return text == null
+                ? ClientOptions.DEFAULTS.timeout()
+                : Duration.ofMillis(ApiRequest.parseLong(TIMEOUT_PARAMETER, text, 1, FrameLimits.MAX_TIMEOUT_MILLIS));
+    }
+}

@@ -1,0 +1,199 @@
+package com.hexmoor.server.gateway.read;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.messages.Query;
+import com.hexmoor.server.messages.StatementCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answers of different replicas to one query. Correct replicas can end a page of a statement or of the log at
+ * different positions, so a longer page confirms a shorter one that is its prefix.
+ */
+final class AnswerComparison {
+    /** A statement's page is complete through endPosition. cursor is null on the last page. */
+    private record StatementPage(
+            List<Reply.Entry> entries,
+            long endPosition,
+            @Nullable StatementCursor cursor) {}
+
+    private final int ledger;
+    private final Query query;
+
+    /** No two of them agree. */
+    private final List<Reply> answers = new ArrayList<>(1);
+
+    AnswerComparison(int ledger, Query query) {
+        this.ledger = ledger;
+        this.query = query;
+    }
+
+    /** Returns the reply that answer and an earlier one both support, or null. */
+    @Nullable
+    Reply addAnswer(Reply answer) {
+        for (Reply earlier : answers) {
+            if (isConfirmedBy(answer, earlier)) {
+                return answer;
+            }
+            if (isConfirmedBy(earlier, answer)) {
+                return earlier;
+            }
+        }
+        answers.add(answer);
+        return null;
+    }
+
+    /** Returns null unless exactly one replica has answered. */
+    @Nullable
+    Reply getOnlyAnswer() {
+        return answers.size() == 1 ? answers.getFirst() : null;
+    }
+
+    boolean hasDifferentAnswers() {
+        return answers.size() > 1;
+    }
+
+    /**
+     * If one replica has not found the id or account and another has found it past the query's position, both can be
+     * correct. Returns the query for that later position, or otherwise null.
+     */
+    @Nullable
+    Query findLaterQuery() {
+        long position =
+                answers.stream().mapToLong(AnswerComparison::getPosition).max().orElse(0);
+        if (position <= query.position() || answers.stream().noneMatch(AnswerComparison::isNotFound)) {
+            return null;
+        }
+        return switch (query) {
+            case Query.Lookup lookup -> new Query.Lookup(position, lookup.principal(), lookup.idHigh(), lookup.idLow());
+            case Query.Statement statement ->
+                new Query.Statement(
+                        position,
+                        statement.account(),
+                        statement.fromTimeMillis(),
+                        statement.toTimeMillis(),
+                        statement.cursor(),
+                        statement.limit(),
+                        statement.endPosition());
+            default -> null;
+        };
+    }
+
+    /**
+     * A longer page does not have the balance at the end of an empty one. For such a pair, returns the query whose pages end there,
+     * or otherwise null. Its endPosition is lower than this query's.
+     */
+    @Nullable
+    Query findShorterQuery() {
+        if (!(query instanceof Query.Statement statement)) {
+            return null;
+        }
+        List<StatementPage> pages = answers.stream()
+                .filter(Reply.Statement.class::isInstance)
+                .map(answer -> parsePage((Reply.Statement) answer))
+                .toList();
+        for (StatementPage page : pages) {
+            if (page.entries.isEmpty()
+                    && page.cursor != null
+                    && page.endPosition > 0
+                    && (statement.endPosition() == 0 || page.endPosition < statement.endPosition())
+                    && pages.stream()
+                            .anyMatch(other -> other.cursor == null
+                                    ? other.endPosition >= page.endPosition
+                                    : other.endPosition > page.endPosition)) {
+                return new Query.Statement(
+                        Math.max(statement.position(), page.endPosition),
+                        statement.account(),
+                        statement.fromTimeMillis(),
+                        statement.toTimeMillis(),
+                        statement.cursor(),
+                        statement.limit(),
+                        page.endPosition);
+            }
+        }
+        return null;
+    }
+
+    private boolean isConfirmedBy(Reply answer, Reply other) {
+        if (answer instanceof Reply.Failure failure) {
+            return other instanceof Reply.Failure otherFailure && failure.code() == otherFailure.code();
+        }
+        if (answer instanceof Reply.Statement statement) {
+            StatementPage page = parsePage(statement);
+            return other instanceof Reply.Statement otherStatement
+                    ? isPrefix(page, parsePage(otherStatement))
+                    : isNotFound(other) && page.entries.isEmpty() && page.cursor != null && !page.cursor.isOpened();
+        }
+        Reply expected = query instanceof Query.Log && other instanceof Reply.Records part
+                ? truncatePart(part, getPosition(answer))
+                : other;
+        return Arrays.equals(encodeReply(answer), encodeReply(expected));
+    }
+
+    private StatementPage parsePage(Reply.Statement page) {
+        StatementCursor cursor = page.nextCursor().isEmpty()
+                ? null
+                : StatementCursor.parseText(page.nextCursor(), ledger, ((Query.Statement) query).account());
+        return new StatementPage(page.entries(), cursor == null ? page.position() : cursor.position(), cursor);
+    }
+
+    private boolean isPrefix(StatementPage page, StatementPage longer) {
+        List<Reply.Entry> expectedEntries = longer.entries.stream()
+                .filter(entry -> entry.position() <= page.endPosition)
+                .toList();
+        if (page.endPosition > longer.endPosition || !page.entries.equals(expectedEntries)) {
+            return false;
+        }
+        // The next page continues from the cursor's balance on every replica.
+        if (page.cursor == null) {
+            return true;
+        }
+        if (longer.cursor != null && longer.endPosition == page.endPosition) {
+            return page.cursor.equals(longer.cursor);
+        }
+        return page.entries.isEmpty()
+                ? ignoresEndPosition(longer)
+                : page.entries.getLast().balanceAfter() == page.cursor.balance();
+    }
+
+    /** A replica of an earlier release does that, and can confirm no cursor of a shorter page. */
+    private boolean ignoresEndPosition(StatementPage page) {
+        long endPosition = ((Query.Statement) query).endPosition();
+        return endPosition != 0 && (page.cursor == null || page.endPosition > endPosition);
+    }
+
+    private static Reply.Records truncatePart(Reply.Records part, long endPosition) {
+        if (part.position() <= endPosition) {
+            return part;
+        }
+        var page = new RecordPage.Builder();
+        RecordPage.Cursor cursor = part.page().openCursor();
+        while (cursor.readNext() && cursor.getPosition() <= endPosition) {
+            page.addRecord(cursor);
+        }
+        return new Reply.Records(endPosition, part.principals(), page.buildPage());
+    }
+
+    private static long getPosition(Reply answer) {
+        return switch (answer) {
+            case Reply.Records records -> records.position();
+            case Reply.Statement statement -> statement.position();
+            default -> 0;
+        };
+    }
+
+    private static boolean isNotFound(Reply answer) {
+        return answer instanceof Reply.Failure failure && failure.code() == ErrorCode.NOT_FOUND;
+    }
+
+    private static byte[] encodeReply(Reply reply) {
+        var out = new ByteWriter();
+        reply.encode(out);
+        return out.toByteArray();
+    }
+}

@@ -1,0 +1,75 @@
+package com.hexmoor.server.gateway.read;
+
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.gateway.admission.RelayViews;
+import com.hexmoor.server.gateway.common.TokenLease;
+import com.hexmoor.server.gateway.sequencing.SequencerClient;
+import com.hexmoor.server.gateway.submission.OutcomeTracker;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+
+/** Turns the position that a request names into a committed one, provided that its token is known to be valid. */
+public final class ReadPositions {
+    private final SequencerClient sequencer;
+    private final RelayViews relayViews;
+    private final OutcomeTracker tracker;
+    private final TokenLease lease;
+
+    public ReadPositions(SequencerClient sequencer, RelayViews relayViews, OutcomeTracker tracker, TokenLease lease) {
+        this.lease = lease;
+        this.sequencer = sequencer;
+        this.relayViews = relayViews;
+        this.tracker = tracker;
+    }
+
+    /** Returns the highest position that this gateway knows to be committed. */
+    public long getKnownPosition() {
+        return Math.max(
+                sequencer.getCommittedPosition(),
+                Math.max(relayViews.getHighestPosition(), tracker.getHighestPosition()));
+    }
+
+    /**
+     * Passes onPosition the leader's confirmed commit position for {@link Request#LATEST}, or else requestedPosition
+     * once it is known to be committed. Otherwise it fails call. Without a token lease every call needs the
+     * leader, whose token table precedes its answer.
+     */
+    void resolvePosition(PendingCall call, long requestedPosition, LongConsumer onPosition) {
+        if (isServedLocally(requestedPosition)) {
+            onPosition.accept(requestedPosition);
+            return;
+        }
+        sequencer.requestReadPosition(confirmedPosition -> {
+            if (call.isAnswered()) {
+                return;
+            }
+            if (Objects.requireNonNull(sequencer.getTokenTable())
+                            .findValidToken(call.getToken().hash())
+                    == null) {
+                call.sendFailure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+            } else if (confirmedPosition == SequencerClient.NO_POSITION && !isServedLocally(requestedPosition)) {
+                call.sendFailure(
+                        ErrorCode.SEQUENCER_UNAVAILABLE,
+                        isKnown(requestedPosition)
+                                ? "no sequencer confirms that the token is still valid"
+                                : "no sequencer leader confirms the read position");
+            } else if (requestedPosition == Request.LATEST) {
+                onPosition.accept(confirmedPosition);
+            } else if (isKnown(requestedPosition)) {
+                onPosition.accept(requestedPosition);
+            } else {
+                String message = "position=" + requestedPosition + " is past the log's end at " + confirmedPosition;
+                call.sendFailure(ErrorCode.INVALID_REQUEST, message);
+            }
+        });
+    }
+
+    private boolean isKnown(long requestedPosition) {
+        return requestedPosition != Request.LATEST && requestedPosition <= getKnownPosition();
+    }
+
+    private boolean isServedLocally(long requestedPosition) {
+        return isKnown(requestedPosition) && lease.isValid();
+    }
+}

@@ -1,0 +1,119 @@
+package com.hexmoor.server.gateway.read;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.tokens.Scope;
+import com.hexmoor.server.cluster.tokens.Token;
+import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.cluster.tokens.TokenSecrets;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.gateway.sequencing.SequencerClient;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** Changes the tokens and the layout for an authorized caller. */
+public final class TokenAdministration {
+    private static final Pattern TOKEN_ID = Pattern.compile("[0-9]{1,18}");
+
+    private final NodeRuntime runtime;
+    private final SequencerClient sequencer;
+    private final ReadPositions positions;
+
+    public TokenAdministration(NodeRuntime runtime, SequencerClient sequencer, ReadPositions positions) {
+        this.runtime = runtime;
+        this.sequencer = sequencer;
+        this.positions = positions;
+    }
+
+    static Reply.TokenInfo describeToken(Token token) {
+        return new Reply.TokenInfo(
+                Long.toString(token.id()),
+                token.principal(),
+                token.role(),
+                token.scope().ranges());
+    }
+
+    void createToken(PendingCall call, Request.CreateToken request) {
+        String secret = TokenSecrets.createSecret(runtime.getRandom());
+        String hash = TokenSecrets.hashSecret(secret);
+        var command = new TokenCommand.Create(hash, request.principal(), request.role(), new Scope(request.scope()));
+        runWithCurrentTable(
+                call,
+                _ -> runCommand(call, command, () -> {
+                    Token token = getTable().findByHash(hash);
+                    return token == null
+                            ? new Reply.Failure(ErrorCode.NOT_FOUND, "the new token has already been revoked")
+                            : new Reply.CreatedToken(describeToken(token), secret);
+                }));
+    }
+
+    void listTokens(PendingCall call) {
+        runWithCurrentTable(
+                call,
+                table -> call.sendReply(new Reply.Tokens(table.getTokens().stream()
+                        .filter(token -> !token.revoked())
+                        .map(TokenAdministration::describeToken)
+                        .toList())));
+    }
+
+    void revokeToken(PendingCall call, String tokenId) {
+        runWithCurrentTable(call, table -> {
+            Token token = TOKEN_ID.matcher(tokenId).matches() ? table.findById(Long.parseLong(tokenId)) : null;
+            if (token == null) {
+                call.sendFailure(ErrorCode.NOT_FOUND, "no token has that id");
+            } else {
+                runCommand(
+                        call,
+                        new TokenCommand.Revoke(token.id()),
+                        () -> new Reply.Tokens(List.of(describeToken(token))));
+            }
+        });
+    }
+
+    void changeLayout(PendingCall call, byte[] proposal) {
+        Supplier<Reply> createReply =
+                () -> new Reply.CurrentLayout(runtime.getCluster().layout().toBytes());
+        if (proposal.length == 0) {
+            runWithCurrentTable(call, _ -> call.sendReply(createReply.get()));
+            return;
+        }
+        try {
+            Layout next = Layout.decode(new ByteReader(proposal));
+            runWithCurrentTable(
+                    call,
+                    _ -> sequencer.proposeLayout(
+                            call.getToken().id(),
+                            next,
+                            refusal -> call.sendReply(refusal == null ? createReply.get() : refusal)));
+        } catch (MalformedDataException e) {
+            call.sendFailure(ErrorCode.INVALID_REQUEST, "malformed layout: " + e.getMessage());
+        }
+    }
+
+    private void runCommand(PendingCall call, TokenCommand command, Supplier<Reply> createReply) {
+        sequencer.changeTokens(
+                call.getToken().id(),
+                command,
+                refusal -> call.sendReply(refusal == null ? createReply.get() : refusal));
+    }
+
+    private TokenTable getTable() {
+        return Objects.requireNonNull(sequencer.getTokenTable());
+    }
+
+    /**
+     * Waits for the leader first. A command is then not queued during an outage, to take effect long after its
+     * timeout, and a caller whose revocation this gateway had missed cannot create itself a new token.
+     */
+    private void runWithCurrentTable(PendingCall call, Consumer<TokenTable> action) {
+        positions.resolvePosition(call, Request.LATEST, _ -> action.accept(getTable()));
+    }
+}

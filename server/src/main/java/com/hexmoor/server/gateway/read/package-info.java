@@ -1,0 +1,5 @@
+/** Balance reads, queries and administrative requests. */
+@NullMarked
+package com.hexmoor.server.gateway.read;
+
+import org.jspecify.annotations.NullMarked;

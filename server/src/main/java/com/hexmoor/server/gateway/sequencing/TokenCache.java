@@ -1,0 +1,94 @@
+package com.hexmoor.server.gateway.sequencing;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.GatewayProtocol;
+import com.hexmoor.server.runtime.Link;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's copy of the token table, and the time at which it was last known to be current. The leader pushes each
+ * change; followers answer periodic checks, so a revocation also reaches a gateway that is cut off from the leader.
+ */
+final class TokenCache {
+    /** The answers also show a gateway whether it is slow, for which it needs several a second. */
+    private static final long CHECK_INTERVAL_NANOS = 200_000_000;
+
+    /** A time before any bound on the table's age, whose subtraction cannot overflow. */
+    private static final long NEVER_CONFIRMED = Long.MIN_VALUE / 2;
+
+    private final Consumer<TokenTable> onChanged;
+    private @Nullable TokenTable table;
+    private long confirmedNanos = NEVER_CONFIRMED;
+    private long answeredNanos = NEVER_CONFIRMED;
+    private long nextCheckNanos;
+    private long leaderVersion;
+
+    TokenCache(Consumer<TokenTable> onChanged) {
+        this.onChanged = onChanged;
+    }
+
+    @Nullable
+    TokenTable getTable() {
+        return table;
+    }
+
+    long getAnsweredNanos() {
+        return answeredNanos;
+    }
+
+    long getConfirmedNanos() {
+        return confirmedNanos;
+    }
+
+    /** Adopts the leader's table. It can be older after a restore. One that a follower's answer overtook is ignored. */
+    void onLeaderTable(TokenTable leaderTable) {
+        boolean wasOvertaken = leaderTable.getVersion() >= leaderVersion && leaderTable.getVersion() < getVersion();
+        leaderVersion = leaderTable.getVersion();
+        if (wasOvertaken) {
+            return;
+        }
+        if (table == null || leaderTable.getVersion() < table.getVersion()) {
+            confirmedNanos = NEVER_CONFIRMED;
+            nextCheckNanos = 0;
+        }
+        setTable(leaderTable);
+    }
+
+    /** A confirmation counts from when its check was sent, so an answer that waited out a pause extends nothing. */
+    void onTokenVersion(ByteReader message) {
+        long checkNanos = message.readLong();
+        long version = message.readVarint();
+        answeredNanos = Math.max(answeredNanos, checkNanos);
+        if (version > getVersion() && message.hasRemaining()) {
+            setTable(TokenTable.decode(message));
+        }
+        if (version <= getVersion()) {
+            confirmedNanos = Math.max(confirmedNanos, checkNanos);
+        }
+    }
+
+    void sendChecksIfDue(@Nullable Link[] sequencerLinks, ByteWriter out, long nowNanos) {
+        if (table == null || nowNanos < nextCheckNanos) {
+            return;
+        }
+        nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+        out.clear().writeByte(GatewayProtocol.CHECK_TOKENS).writeLong(nowNanos).writeVarint(getVersion());
+        for (Link link : sequencerLinks) {
+            if (link != null) {
+                link.send(out);
+            }
+        }
+    }
+
+    private long getVersion() {
+        return table == null ? -1 : table.getVersion();
+    }
+
+    private void setTable(TokenTable newTable) {
+        table = newTable;
+        onChanged.accept(newTable);
+    }
+}

@@ -1,0 +1,98 @@
+package com.hexmoor.server.gateway.submission;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.gateway.admission.RelayViews;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Asks replicas, in bulk, for the outcomes that no relay has delivered. */
+final class OutcomeFetcher {
+    /** A replica that leaves this much unread is paused, and is not sent more. */
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
+
+    /** One replica in each zone, and the standby. */
+    private static final int REPLICA_COUNT = ClusterConfig.ZONE_COUNT + 1;
+
+    private final RelayViews relayViews;
+    private final PeerLinks peerLinks;
+
+    /** The requests being built, by ledger and then by the rank of the replica to ask. */
+    private final TreeMap<Integer, PendingFetch> fetches = new TreeMap<>();
+
+    private final PendingFetch[] fetchesByKey;
+    private long fetchedCount;
+
+    private static final class PendingFetch {
+        final ByteWriter message = new ByteWriter(0);
+        long lastPosition;
+    }
+
+    OutcomeFetcher(NodeRuntime runtime, RelayViews relayViews) {
+        this.relayViews = relayViews;
+        peerLinks = new PeerLinks(runtime);
+        fetchesByKey = new PendingFetch[LedgerLists.MAX_LEDGER_COUNT * REPLICA_COUNT];
+        Arrays.setAll(fetchesByKey, key -> new PendingFetch());
+        runtime.registerMetric(
+                "hexmoor_gateway_outcome_fetches_total", "Outcomes requested from replicas", () -> fetchedCount);
+    }
+
+    /**
+     * Adds chunk's operations that are overdueNanos late; chunks must come in position order. Successive attempts rotate through the
+     * operation's three remembered ledgers and their four replicas, which visits every pair of the two.
+     */
+    void addChunk(TrackedChunk chunk, long overdueNanos) {
+        for (int index = 0; index < chunk.getEntryCount(); index++) {
+            if (chunk.getSubmission(index) != null && !isExplainedByBacklog(chunk, index, overdueNanos)) {
+                int ledger = chunk.getLedger(index, chunk.fetchCount % TrackedChunk.MAX_LEDGERS);
+                addPosition(ledger, chunk.fetchCount % REPLICA_COUNT, chunk.getPosition(index));
+            }
+        }
+    }
+
+    void sendRequests() {
+        fetches.forEach((key, fetch) -> {
+            List<Integer> liveNodes = relayViews.findLiveNodes(key / REPLICA_COUNT);
+            if (!liveNodes.isEmpty()) {
+                Link link = peerLinks.getLink(liveNodes.get(key % REPLICA_COUNT % liveNodes.size()));
+                if (link.getQueuedBytes() < MAX_QUEUED_BYTES) {
+                    link.send(fetch.message);
+                }
+            }
+            fetch.message.clear();
+        });
+        fetches.clear();
+    }
+
+    private boolean isExplainedByBacklog(TrackedChunk chunk, int index, long overdueNanos) {
+        for (int ledgerRank = 0; ledgerRank < TrackedChunk.MAX_LEDGERS; ledgerRank++) {
+            if (overdueNanos < relayViews.getBacklogAllowanceNanos(chunk.getLedger(index, ledgerRank))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void addPosition(int ledger, int replicaRank, long position) {
+        int key = ledger * REPLICA_COUNT + replicaRank;
+        PendingFetch fetch = fetchesByKey[key];
+        if (fetch.message.isEmpty()) {
+            fetch.message
+                    .writeByte(MessageType.FETCH_OUTCOMES)
+                    .writeVarint(ledger)
+                    .writeVarint(ledger)
+                    .writeVarint(0);
+            fetch.lastPosition = 0;
+            fetches.put(key, fetch);
+        }
+        fetch.message.writeVarint(position - fetch.lastPosition);
+        fetch.lastPosition = position;
+        fetchedCount++;
+    }
+}

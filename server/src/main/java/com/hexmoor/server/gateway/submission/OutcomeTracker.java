@@ -1,0 +1,359 @@
+package com.hexmoor.server.gateway.submission;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.gateway.admission.AdmissionControl;
+import com.hexmoor.server.gateway.admission.RelayViews;
+import com.hexmoor.server.gateway.admission.UnreportedUsage;
+import com.hexmoor.server.gateway.common.GatewaySettings;
+import com.hexmoor.server.gateway.common.RefusalCause;
+import com.hexmoor.server.gateway.connection.ClientOutput;
+import com.hexmoor.server.gateway.retry.RetryScore;
+import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.runtime.Histogram;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives every admitted operation exactly one result: an outcome, a timeout, or a refusal if its chunk was never sent.
+ *
+ * <p>While two zones compute an operation's outcome from their own replicas, it needs two of them to agree. An outcome
+ * that had to be fetched from a replica suffices if no such zone contradicts it.
+ */
+public final class OutcomeTracker {
+    private static final long SWEEP_INTERVAL_NANOS = 10_000_000;
+    private static final int REQUIRED_ZONE_COUNT = 2;
+    private static final int MAX_FETCH_BACKOFF_SHIFT = 2;
+
+    private final NodeRuntime runtime;
+    private final GatewaySettings settings;
+    private final AdmissionControl admission;
+    private final ClientOutput output;
+    private final OutcomeFetcher fetcher;
+    private final RelayViews relayViews;
+    private final Histogram latencies;
+    private final Histogram sequencingDurations;
+    private final Histogram outcomeDurations;
+
+    /** By sequence number. */
+    private final TreeMap<Long, TrackedChunk> unplacedChunks = new TreeMap<>();
+
+    /** In position order. Answered chunks stay until the next sweep. */
+    private final List<TrackedChunk> placedChunks = new ArrayList<>();
+
+    /** Outcomes come in runs of near positions, so most lookups end at this index. */
+    private int recentIndex;
+
+    private long nextSweepNanos;
+    private long highestPosition;
+
+    public OutcomeTracker(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            AdmissionControl admission,
+            ClientOutput output,
+            RelayViews relayViews) {
+        this.runtime = runtime;
+        this.settings = settings;
+        this.admission = admission;
+        this.output = output;
+        this.relayViews = relayViews;
+        fetcher = new OutcomeFetcher(runtime, relayViews);
+        latencies = new Histogram(
+                runtime,
+                "hexmoor_gateway_latency_seconds",
+                "Time from an operation's arrival at the gateway to its outcome");
+        sequencingDurations = Histogram.forStage(runtime, "sequencing");
+        outcomeDurations = Histogram.forStage(runtime, "outcome");
+    }
+
+    /** Returns the highest position of a placed chunk, which is committed. */
+    public long getHighestPosition() {
+        return highestPosition;
+    }
+
+    void addChunk(TrackedChunk chunk) {
+        chunk.stageStartNanos = runtime.getNanoTime();
+        unplacedChunks.put(chunk.sequenceNumber, chunk);
+    }
+
+    /** Handles a placement from the leader or a relay. A relay may skip some, so they can come out of order. */
+    public void onPlacement(long sequenceNumber, long firstPosition, long timeMillis) {
+        TrackedChunk chunk = unplacedChunks.remove(sequenceNumber);
+        if (chunk == null) {
+            return;
+        }
+        chunk.firstPosition = firstPosition;
+        chunk.timeMillis = timeMillis;
+        // A fetch after the deadline would find no entry left, and every retry could miss the relays in the same way.
+        long nowNanos = runtime.getNanoTime();
+        long halfRemainingNanos = Math.max(0, chunk.earliestDeadlineNanos - nowNanos) / 2;
+        chunk.firstFetchNanos = nowNanos + Math.min(settings.outcomeFetchNanos(), halfRemainingNanos);
+        chunk.nextFetchNanos = chunk.firstFetchNanos;
+        sequencingDurations.recordDuration(nowNanos - chunk.stageStartNanos, chunk.operationCount);
+        chunk.stageStartNanos = nowNanos;
+        highestPosition = Math.max(highestPosition, firstPosition + chunk.operationCount - 1);
+        placedChunks.add(findFloorIndex(firstPosition) + 1, chunk);
+    }
+
+    /**
+     * Handles a replica's reply to a fetch, which names only positions. If every sequencer lost the end of the log, the
+     * replica has other operations at those positions; their batch time tells them apart.
+     */
+    public void onFetchedOutcomes(int zone, ByteReader results, long nowNanos) {
+        ResultStream.decode(results, new ResultStream.Handler() {
+            private long batchTimeMillis = -1;
+
+            @Override
+            public void onBatchTime(long timeMillis) {
+                batchTimeMillis = timeMillis;
+            }
+
+            @Override
+            public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+                TrackedChunk chunk = findPlacedChunk(position);
+                int index = chunk == null || chunk.timeMillis != batchTimeMillis ? -1 : chunk.findEntry(position);
+                if (chunk != null
+                        && index >= 0
+                        && (addVote(chunk, index, zone, outcome) || isUncontradicted(chunk, index, outcome))) {
+                    completeEntry(chunk, index, outcome, originalPosition, originalTimeMillis, nowNanos);
+                }
+            }
+        });
+    }
+
+    public void onOutcome(
+            int zone, long position, int outcome, long originalPosition, long originalTimeMillis, long nowNanos) {
+        TrackedChunk chunk = findPlacedChunk(position);
+        if (chunk == null) {
+            return;
+        }
+        int index = chunk.findEntry(position);
+        if (index >= 0 && acceptsRelayResult(chunk, index, zone) && addVote(chunk, index, zone, outcome)) {
+            completeEntry(chunk, index, outcome, originalPosition, originalTimeMillis, nowNanos);
+        }
+    }
+
+    /** Handles the commits of the operations on ledger alone in a range of positions, which lies in one chunk. */
+    public void onCommittedRange(int zone, int ledger, long firstPosition, long lastPosition, long nowNanos) {
+        TrackedChunk chunk = findPlacedChunk(firstPosition);
+        if (chunk == null || chunk.isAnswered()) {
+            return;
+        }
+        ChunkIndex entries = chunk.getIndex();
+        for (int index = entries.findFirstEntry(ledger);
+                index >= 0 && chunk.getPosition(index) <= lastPosition;
+                index = entries.findNextEntry(index)) {
+            if (chunk.getPosition(index) >= firstPosition
+                    && chunk.getSubmission(index) != null
+                    && acceptsRelayResult(chunk, index, zone)
+                    && addVote(chunk, index, zone, Outcome.COMMITTED)) {
+                completeEntry(chunk, index, Outcome.COMMITTED, 0, 0, nowNanos);
+            }
+        }
+    }
+
+    /** A zone votes for a commit once each participant has passed on one of its relays. Without a vote, any zones' relays suffice. */
+    public void onMerged(int zone, long position, int pendingParticipants, long nowNanos) {
+        TrackedChunk chunk = findPlacedChunk(position);
+        int index = chunk == null ? -1 : chunk.findEntry(position);
+        if (chunk == null || index < 0 || !acceptsRelayResult(chunk, index, zone)) {
+            return;
+        }
+        OutcomeVotes votes = chunk.getVotes();
+        boolean isCommitted = votes.addMerge(index, zone, pendingParticipants)
+                ? addVote(chunk, index, zone, Outcome.COMMITTED)
+                : votes.haveAllPassed(index) && Integer.bitCount(getVotingZones(chunk, index)) < REQUIRED_ZONE_COUNT;
+        if (isCommitted) {
+            completeEntry(chunk, index, Outcome.COMMITTED, 0, 0, nowNanos);
+        }
+    }
+
+    /** Returns false if the relays of zone may repeat another zone's replica, and the other two zones report independently. */
+    private boolean acceptsRelayResult(TrackedChunk chunk, int index, int zone) {
+        int independentZones = -1;
+        for (int ledgerRank = 0; ledgerRank < TrackedChunk.MAX_LEDGERS; ledgerRank++) {
+            independentZones &= relayViews.getHomePublisherZones(chunk.getLedger(index, ledgerRank));
+        }
+        return (independentZones & 1 << zone) != 0
+                || Integer.bitCount(independentZones & getVotingZones(chunk, index)) < REQUIRED_ZONE_COUNT;
+    }
+
+    /** Returns whether outcome now has enough votes. */
+    private boolean addVote(TrackedChunk chunk, int index, int zone, int outcome) {
+        int votingZones = getVotingZones(chunk, index);
+        OutcomeVotes votes = chunk.getVotes();
+        votes.setOutcome(index, zone, outcome);
+        return Integer.bitCount(votingZones) < REQUIRED_ZONE_COUNT
+                || Integer.bitCount(votingZones & votes.findZones(index, outcome)) >= REQUIRED_ZONE_COUNT;
+    }
+
+    private boolean isUncontradicted(TrackedChunk chunk, int index, int outcome) {
+        OutcomeVotes votes = chunk.getVotes();
+        int compatibleZones = votes.findZones(index, outcome) | votes.findZones(index, Outcome.UNDECIDED);
+        return (getVotingZones(chunk, index) & ~compatibleZones) == 0;
+    }
+
+    private int getVotingZones(TrackedChunk chunk, int index) {
+        int zones = -1;
+        for (int ledgerRank = 0; ledgerRank < TrackedChunk.MAX_LEDGERS; ledgerRank++) {
+            zones &= relayViews.getVotingZones(chunk.getLedger(index, ledgerRank));
+        }
+        return zones;
+    }
+
+    private void completeEntry(
+            TrackedChunk chunk, int index, int outcome, long originalPosition, long originalTimeMillis, long nowNanos) {
+        long position = chunk.getPosition(index);
+        Submission submission = chunk.removeEntry(index);
+        admission.completeOperation(submission, outcome);
+        if (chunk.isAnswered()) {
+            chunk.heapCharges.forEach(UnreportedUsage.ChunkUnits::releaseUnits);
+        }
+        latencies.recordDuration(nowNanos - submission.arrivalNanos(), 1);
+        outcomeDurations.recordDuration(nowNanos - chunk.stageStartNanos, 1);
+        boolean isDuplicate = Outcome.isDuplicate(outcome);
+        if (isDuplicate && chunk.timeMillis - originalTimeMillis >= RetryScore.MIN_AGE_MILLIS) {
+            submission.connection().retryScore.addOldRetry();
+        }
+        output.addOutcome(
+                submission.connection(),
+                submission.firstOperationNumber() + chunk.getItemIndex(index),
+                outcome,
+                isDuplicate ? originalPosition : position,
+                isDuplicate ? originalTimeMillis : chunk.timeMillis);
+    }
+
+    /** Fails the operations at offsets of an unplaced chunk, which is resent without them. */
+    public void removeRevokedOperations(long sequenceNumber, BitSet offsets, boolean mayBeSequenced) {
+        TrackedChunk chunk = unplacedChunks.get(sequenceNumber);
+        if (chunk != null) {
+            Reply.Failure failure = mayBeSequenced
+                    ? new Reply.Failure(ErrorCode.TIMEOUT, "the token has been revoked, and the outcome is unknown")
+                    : new Reply.Failure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+            offsets.stream()
+                    .filter(index -> chunk.getSubmission(index) != null)
+                    .forEach(index -> failEntry(chunk, index, failure));
+            chunk.removeOperations(offsets);
+        }
+    }
+
+    /** Refuses the operations of the chunks after lastSentSequenceNumber, which the caller has discarded. */
+    void refuseUnsentChunks(long lastSentSequenceNumber, RefusalCause cause) {
+        Map<Long, TrackedChunk> unsentChunks = unplacedChunks.tailMap(lastSentSequenceNumber, false);
+        for (TrackedChunk chunk : unsentChunks.values()) {
+            for (int index = 0; index < chunk.getEntryCount(); index++) {
+                if (chunk.getSubmission(index) != null) {
+                    Submission submission = chunk.removeEntry(index);
+                    admission.abandonOperation(submission);
+                    output.addRefusal(
+                            submission.connection(),
+                            submission.firstOperationNumber() + chunk.getItemIndex(index),
+                            cause);
+                }
+            }
+        }
+        unsentChunks.clear();
+    }
+
+    public long doWork(long nowNanos) {
+        if (unplacedChunks.isEmpty() && placedChunks.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos >= nextSweepNanos) {
+            nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
+            unplacedChunks.values().removeIf(chunk -> sweepChunk(chunk, nowNanos));
+            placedChunks.removeIf(chunk -> sweepChunk(chunk, nowNanos));
+            fetcher.sendRequests();
+        }
+        return nextSweepNanos;
+    }
+
+    /** Runs chunk's timers, and returns whether it is answered. */
+    private boolean sweepChunk(TrackedChunk chunk, long nowNanos) {
+        if (nowNanos >= chunk.earliestDeadlineNanos) {
+            expireEntries(chunk, nowNanos);
+        }
+        if (nowNanos >= chunk.nextFetchNanos && !chunk.isAnswered()) {
+            expireEntries(chunk, nowNanos);
+            chunk.compactEntries();
+            fetcher.addChunk(chunk, nowNanos - chunk.firstFetchNanos);
+            int backoffShift = Math.min(chunk.fetchCount++, MAX_FETCH_BACKOFF_SHIFT);
+            // Rounded down, so that the chunks that wait long share their requests.
+            long dueNanos = nowNanos + (settings.outcomeFetchNanos() << backoffShift);
+            chunk.nextFetchNanos = dueNanos - dueNanos % (settings.outcomeFetchNanos() / 2 + 1);
+        }
+        return chunk.isAnswered();
+    }
+
+    /** Times out the entries whose deadline has passed or whose connection has ended. */
+    private void expireEntries(TrackedChunk chunk, long nowNanos) {
+        chunk.earliestDeadlineNanos = Long.MAX_VALUE;
+        Reply.Failure timeout = null;
+        int timeoutMillis = 0;
+        for (int index = 0; index < chunk.getEntryCount(); index++) {
+            Submission submission = chunk.getSubmission(index);
+            if (submission == null) {
+                continue;
+            }
+            if (nowNanos < submission.getDeadlineNanos()
+                    && submission.connection().isOpen()) {
+                chunk.earliestDeadlineNanos = Math.min(chunk.earliestDeadlineNanos, submission.getDeadlineNanos());
+                continue;
+            }
+            if (timeout == null || timeoutMillis != submission.timeoutMillis()) {
+                timeoutMillis = submission.timeoutMillis();
+                timeout = createTimeout(chunk, timeoutMillis);
+            }
+            failEntry(chunk, index, timeout);
+        }
+    }
+
+    private static Reply.Failure createTimeout(TrackedChunk chunk, int timeoutMillis) {
+        String stage = chunk.firstPosition == TrackedChunk.NOT_PLACED
+                ? "the sequencer did not confirm the operation"
+                : "the operation is sequenced, but its outcome was not known";
+        return new Reply.Failure(ErrorCode.TIMEOUT, stage + " within " + timeoutMillis + " ms; retry with the same id");
+    }
+
+    private void failEntry(TrackedChunk chunk, int index, Reply.Failure failure) {
+        chunk.heapCharges = List.of();
+        Submission submission = chunk.removeEntry(index);
+        admission.abandonOperation(submission);
+        output.addError(
+                submission.connection(), submission.firstOperationNumber() + chunk.getItemIndex(index), failure);
+    }
+
+    private @Nullable TrackedChunk findPlacedChunk(long position) {
+        if (recentIndex >= placedChunks.size() || !placedChunks.get(recentIndex).containsPosition(position)) {
+            int floorIndex = findFloorIndex(position);
+            if (floorIndex < 0 || !placedChunks.get(floorIndex).containsPosition(position)) {
+                return null;
+            }
+            recentIndex = floorIndex;
+        }
+        return placedChunks.get(recentIndex);
+    }
+
+    /** Returns the index of the last placed chunk that starts at or before position, or -1. */
+    private int findFloorIndex(long position) {
+        int low = 0;
+        int high = placedChunks.size() - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            if (placedChunks.get(middle).firstPosition <= position) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return high;
+    }
+}

@@ -1,0 +1,267 @@
+package com.hexmoor.server.gateway.submission;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.server.cluster.tokens.AccessPolicy;
+import com.hexmoor.server.cluster.tokens.Token;
+import com.hexmoor.server.gateway.admission.AdmissionControl;
+import com.hexmoor.server.gateway.admission.AdmissionWindow;
+import com.hexmoor.server.gateway.admission.TickIntervals;
+import com.hexmoor.server.gateway.admission.WaitProbes;
+import com.hexmoor.server.gateway.common.GatewaySettings;
+import com.hexmoor.server.gateway.common.RefusalCause;
+import com.hexmoor.server.gateway.common.Tick;
+import com.hexmoor.server.gateway.connection.ClientConnection;
+import com.hexmoor.server.gateway.connection.ClientOutput;
+import com.hexmoor.server.gateway.sequencing.SequencerClient;
+import com.hexmoor.server.messages.ChunkTokens;
+import com.hexmoor.server.runtime.Histogram;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes, validates, authorizes and admits the operations of SUBMIT frames, and packs them into chunks in order. */
+public final class SubmissionHandler {
+    /** A record's length prefix, principal and operation. */
+    private static final int MAX_RECORD_BYTES = 2 + 10 + OperationCodec.MAX_ENCODED_BYTES;
+
+    private static final long OVERLOAD_STATUS_NANOS = 1_000_000_000;
+
+    private final NodeRuntime runtime;
+    private final SequencerClient sequencer;
+
+    private final AdmissionControl admission;
+    private final AdmissionWindow window;
+    private final OutcomeTracker tracker;
+    private final RetryFilter retries;
+    private final WaitProbes probes;
+    private final ClientOutput output;
+    private final Histogram gatewayDurations;
+    private final Tick tick;
+    private final int fullChunkBytes;
+
+    private final Operation operation = new Operation();
+    private final ByteReader item = new ByteReader();
+    private final ByteWriter records = new ByteWriter();
+    private final ChunkTokens chunkTokens = new ChunkTokens();
+    private final TrackedChunk.Builder openChunk = new TrackedChunk.Builder();
+
+    /** The open chunk's operations, as pairs of an arrival time and a count. */
+    private final LongArrayList arrivals = new LongArrayList();
+
+    private OperationValidator validator;
+    private AccessPolicy policy;
+    private @Nullable RefusalCause overloadCause;
+    private long overloadNanos;
+
+    public SubmissionHandler(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            SequencerClient sequencer,
+            AdmissionControl admission,
+            AdmissionWindow window,
+            OutcomeTracker tracker,
+            RetryFilter retries,
+            WaitProbes probes,
+            ClientOutput output,
+            TickIntervals ticks) {
+        this.runtime = runtime;
+        this.sequencer = sequencer;
+        this.admission = admission;
+        this.window = window;
+        this.tracker = tracker;
+        this.retries = retries;
+        this.probes = probes;
+        this.output = output;
+        onClusterChanged();
+        gatewayDurations = Histogram.forStage(runtime, "gateway");
+        tick = new Tick(ticks::findClusterTickEnd, this::appendChunk);
+        fullChunkBytes = settings.maxChunkBytes() - MAX_RECORD_BYTES;
+    }
+
+    public void onClusterChanged() {
+        validator = new OperationValidator(runtime.getCluster().ledgers());
+        policy = new AccessPolicy(runtime.getCluster().ledgers());
+    }
+
+    /**
+     * Admits or refuses up to maxCount items of frame. If mayWait, it stops at one for which the window has no room.
+     *
+     * @return whether it refused such an item
+     */
+    boolean handleItems(ClientConnection connection, QueuedFrame frame, int maxCount, boolean mayWait, long nowNanos) {
+        var submission = new Submission(
+                connection,
+                frame.firstOperationNumber,
+                frame.arrivalNanos,
+                frame.timeoutMillis,
+                window.openCharge(connection.getUsage(), nowNanos));
+        Token token = connection.getToken();
+        ByteReader items = frame.items;
+        int firstIndex = frame.nextItemIndex;
+        int admittedCount = 0;
+        boolean hasOverflowed = false;
+        for (int endIndex = Math.min(frame.itemCount, frame.nextItemIndex + maxCount);
+                frame.nextItemIndex < endIndex;
+                frame.nextItemIndex++) {
+            int offset = items.getOffset();
+            int remainingBytes = items.getRemaining();
+            int length = items.readCount();
+            item.wrap(items.getArray(), items.skip(length), length);
+            Reply.Failure defect = checkOperation(token);
+            if (defect != null) {
+                output.addError(connection, frame.firstOperationNumber + frame.nextItemIndex, defect);
+                continue;
+            }
+            // The caller decides about a wait for a lookup when that item is the first of a turn.
+            boolean mayAwaitLookup = mayWait || (frame.nextItemIndex > firstIndex && frame.awaitsLookup());
+            RetryFilter.Verdict verdict = retries.checkItem(connection, frame, operation, mayAwaitLookup, nowNanos);
+            if (verdict == RetryFilter.Verdict.ANSWERED) {
+                continue;
+            }
+            if (verdict == RetryFilter.Verdict.WAIT) {
+                items.wrap(items.getArray(), offset, remainingBytes);
+                retries.startLookups(connection, this::decodeValidItem);
+                break;
+            }
+            RefusalCause cause = admission.checkOperation(connection, operation, WaitProbes.isCleared(frame, nowNanos));
+            if (cause == null) {
+                admission.admitOperation(submission, operation, length);
+                addRecord(submission, frame.nextItemIndex, token);
+                admittedCount++;
+                continue;
+            }
+            boolean needsProbe = !cause.allowsWaiting() && cause.equals(admission.findProbeCause(operation));
+            boolean awaitsProbe = needsProbe && !WaitProbes.hasAnswer(frame, nowNanos);
+            // A fence lasts until RESUME, which is behind this item.
+            boolean isFenced = connection.fences != null && connection.fences.findCause(operation) != null;
+            if ((awaitsProbe || cause.allowsWaiting()) && mayWait && !isFenced) {
+                items.wrap(items.getArray(), offset, remainingBytes);
+                if (awaitsProbe) {
+                    probes.startProbes(connection, this::decodeValidItem, nowNanos);
+                } else if (admittedCount > 0 && admission.lacksOnlyCredit(operation)) {
+                    connection.creditExhaustedServiceNanos = admission.getServiceNanos();
+                }
+                break;
+            }
+            if (needsProbe && !isFenced && WaitProbes.predictsWait(frame, frame.nextItemIndex)) {
+                verdict = retries.checkUnclearedItem(connection, frame, operation, mayWait);
+                if (verdict == RetryFilter.Verdict.ANSWERED) {
+                    continue;
+                }
+                if (verdict == RetryFilter.Verdict.WAIT) {
+                    items.wrap(items.getArray(), offset, remainingBytes);
+                    retries.startUnclearedLookups(connection, this::decodeValidItem);
+                    break;
+                }
+            }
+            if (cause.allowsWaiting()) {
+                cause = admission.explainWait(cause);
+                overloadCause = cause;
+                overloadNanos = nowNanos;
+                hasOverflowed = true;
+            }
+            output.addRefusal(connection, frame.firstOperationNumber + frame.nextItemIndex, cause);
+        }
+        if (admittedCount > 0) {
+            connection.retryScore.addAdmissions(admittedCount);
+            arrivals.addLong(frame.arrivalNanos);
+            arrivals.addLong(admittedCount);
+        }
+        output.flushLargeResults(connection);
+        return hasOverflowed;
+    }
+
+    /** Refuses the remaining items of frame without decoding them. */
+    void refuseItems(ClientConnection connection, QueuedFrame frame, RefusalCause cause) {
+        overloadCause = cause;
+        overloadNanos = runtime.getNanoTime();
+        while (frame.getRemainingCount() > 0) {
+            output.addRefusal(connection, frame.firstOperationNumber + frame.nextItemIndex++, cause);
+        }
+        output.flushLargeResults(connection);
+    }
+
+    void refuseDiscardedItems(ClientConnection connection, QueuedFrame frame) {
+        for (int index = 0; index < frame.discardedCount; index++) {
+            output.addRefusal(connection, frame.firstOperationNumber + index, retries.getBacklogCause());
+        }
+        output.flushLargeResults(connection);
+    }
+
+    /** Returns the reason for which a queue overflowed in the last second, if one did. */
+    public List<String> describeProblems() {
+        return overloadCause != null && runtime.getNanoTime() - overloadNanos < OVERLOAD_STATUS_NANOS
+                ? List.of(overloadCause.failure.message())
+                : List.of();
+    }
+
+    public long doWork(long nowNanos) {
+        return tick.flushIfDue(!records.isEmpty(), nowNanos);
+    }
+
+    /** Refuses every admitted operation that no leader has been sent, so that none of them overtakes another. */
+    public void refuseUnsentOperations(RefusalCause refusal) {
+        if (!records.isEmpty()) {
+            appendChunk();
+        }
+        sequencer.discardUnsentChunks();
+        tracker.refuseUnsentChunks(sequencer.getLastSentSequenceNumber(), refusal);
+    }
+
+    private @Nullable Operation decodeValidItem(ByteReader encoded, Token token) {
+        item.wrap(encoded.getArray(), encoded.getOffset(), encoded.getRemaining());
+        return checkOperation(token) == null ? operation : null;
+    }
+
+    private Reply.@Nullable Failure checkOperation(Token token) {
+        Reply.Failure refusal = decodeOperation();
+        if (refusal == null) {
+            refusal = validator.findDefect(operation);
+        }
+        return refusal != null ? refusal : policy.checkOperation(token, operation);
+    }
+
+    private Reply.@Nullable Failure decodeOperation() {
+        try {
+            OperationCodec.decode(item, operation);
+        } catch (MalformedDataException e) {
+            return new Reply.Failure(ErrorCode.INVALID_TRANSFER, "malformed operation: " + e.getMessage());
+        }
+        return item.hasRemaining()
+                ? new Reply.Failure(ErrorCode.INVALID_TRANSFER, "operation has " + item.getRemaining() + " extra bytes")
+                : null;
+    }
+
+    /** Encodes the operation again, because the id check compares bytes and a client's need not be canonical. */
+    private void addRecord(Submission submission, int itemIndex, Token token) {
+        chunkTokens.addOperation(token.id());
+        int prefixOffset = SubmitFrame.startItem(records);
+        OperationCodec.encode(operation, records.writeVarint(token.principalNumber()));
+        SubmitFrame.finishItem(records, prefixOffset);
+        openChunk.addOperation(submission, itemIndex, operation);
+        if (records.getLength() > fullChunkBytes) {
+            appendChunk();
+        }
+    }
+
+    private void appendChunk() {
+        long sequenceNumber = sequencer.appendChunk(chunkTokens, records.getArray(), 0, records.getLength());
+        TrackedChunk chunk = openChunk.buildChunk(sequenceNumber);
+        chunk.heapCharges = admission.onChunkAppended();
+        tracker.addChunk(chunk);
+        records.clear();
+        long nowNanos = runtime.getNanoTime();
+        for (int index = 0; index < arrivals.size(); index += 2) {
+            gatewayDurations.recordDuration(nowNanos - arrivals.getLong(index), arrivals.getLong(index + 1));
+        }
+        arrivals.clear();
+    }
+}

@@ -1,0 +1,268 @@
+package com.hexmoor.server.gateway.submission;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.server.gateway.admission.AdmissionControl;
+import com.hexmoor.server.gateway.common.GatewaySettings;
+import com.hexmoor.server.gateway.common.RefusalCause;
+import com.hexmoor.server.gateway.connection.ClientConnection;
+import com.hexmoor.server.gateway.connection.ClientOutput;
+import com.hexmoor.server.gateway.connection.PrincipalUsage;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Holds each connection's SUBMIT frames until the admission window has room. The principal with the least cost in flight
+ * is served first, and its connections in turn. A queue absorbs a pause of the cluster for the grace period. Once it
+ * overflows, its principal's operations wait only for the target delay, until that principal slows down.
+ */
+public final class SubmissionQueues {
+    /** The operations of one connection's turn. */
+    private static final int TURN_OPERATIONS = 256;
+
+    /** Bounds how long a flood delays outcomes and other principals' frames. */
+    private static final int MAX_OPERATIONS_PER_CALL = 8192;
+
+    private static final long RETRY_INTERVAL_NANOS = 1_000_000;
+
+    private final NodeRuntime runtime;
+    private final GatewaySettings settings;
+    private final AdmissionControl admission;
+    private final SubmissionHandler handler;
+    private final ClientOutput output;
+    private final RefusalCause gatewayBacklogged;
+
+    /** The principals that have ready connections. */
+    private final List<PrincipalUsage> readyPrincipals = new ArrayList<>();
+
+    /** Filled only within {@link #doWork}, since outcomes change the key. */
+    private final PriorityQueue<PrincipalUsage> turns =
+            new PriorityQueue<>(Comparator.comparingLong(principal -> principal.costInFlight));
+
+    /** The connections whose next operation waits for the window, least recently served first. */
+    private final List<ClientConnection> blockedConnections = new ArrayList<>();
+
+    private int scheduledConnectionCount;
+    private long queuedBytes;
+    private long queuedOperationCount;
+    private long nextRetryNanos;
+
+    public SubmissionQueues(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            AdmissionControl admission,
+            SubmissionHandler handler,
+            ClientOutput output) {
+        this.runtime = runtime;
+        this.settings = settings;
+        this.admission = admission;
+        this.handler = handler;
+        this.output = output;
+        gatewayBacklogged = new RefusalCause(
+                runtime,
+                "gateway_cpu",
+                ErrorCode.OVERLOADED,
+                "the gateway receives more operations than it can check",
+                RefusalCause.ALL_LEDGERS);
+        runtime.registerMetric(
+                "hexmoor_gateway_queued_operations", "Operations that wait for admission", () -> queuedOperationCount);
+    }
+
+    public boolean isEmpty() {
+        return scheduledConnectionCount == 0;
+    }
+
+    /** Handles a SUBMIT frame after its type byte. A frame with broken framing has no effect. */
+    public void onSubmit(ClientConnection connection, ByteReader body) {
+        long nowNanos = runtime.getNanoTime();
+        var frame = new QueuedFrame(body, nowNanos, admission.getServiceNanos());
+        frame.arrivalBacklogNanos = getBacklogClockNanos(connection);
+        PrincipalUsage principal = connection.getUsage();
+        connection.queuedFrames.add(frame);
+        changeQueueSize(connection, frame.itemCount, frame.getMemoryBytes());
+        if (!connection.isSubmissionScheduled) {
+            connection.isSubmissionScheduled = true;
+            scheduledConnectionCount++;
+            markReady(connection);
+        }
+        // A principal may take half of the memory that the others leave. One frame may always wait: otherwise each
+        // retry
+        // of a large frame would fill the window once, and the window would stay idle and never grow.
+        while (principal.queuedBytes > settings.maxUnplacedBytes() - queuedBytes
+                && queuedBytes > frame.getMemoryBytes()
+                && !connection.queuedFrames.isEmpty()) {
+            if (tryDiscardFrame(connection, frame)) {
+                return;
+            }
+            serveFrame(connection, false, nowNanos);
+        }
+    }
+
+    /**
+     * Drops the newest frame if the oldest waits for a mandatory lookup. Refusing the oldest would fence the whole queue, and every
+     * resend in the same way. The frames that keep the turns take memory too, so this has a limit of its own.
+     */
+    private boolean tryDiscardFrame(ClientConnection connection, QueuedFrame newest) {
+        QueuedFrame oldest = connection.queuedFrames.getFirst();
+        if (oldest.equals(newest)
+                || !oldest.awaitsMandatoryLookup()
+                || queuedBytes - oldest.getMemoryBytes() - newest.getMemoryBytes() > settings.maxUnplacedBytes()) {
+            return false;
+        }
+        var placeholder = new QueuedFrame(connection.queuedFrames.removeLast());
+        connection.queuedFrames.add(placeholder);
+        changeQueueSize(connection, -newest.itemCount, placeholder.getMemoryBytes() - newest.getMemoryBytes());
+        return true;
+    }
+
+    /** Handles a RESUME frame once every earlier operation of connection is admitted or refused. */
+    public void onResume(ClientConnection connection) {
+        if (connection.queuedFrames.isEmpty()) {
+            resumeConnection(connection);
+        } else {
+            connection.queuedFrames.getLast().resumeCount++;
+        }
+    }
+
+    public long doWork(long nowNanos) {
+        if (!blockedConnections.isEmpty() && nowNanos >= nextRetryNanos) {
+            nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+            blockedConnections.forEach(this::markReady);
+            blockedConnections.clear();
+        }
+        if (!readyPrincipals.isEmpty()) {
+            servePrincipals(nowNanos);
+        }
+        if (!readyPrincipals.isEmpty()) {
+            return nowNanos;
+        }
+        return blockedConnections.isEmpty() ? Long.MAX_VALUE : nextRetryNanos;
+    }
+
+    private void servePrincipals(long nowNanos) {
+        turns.addAll(readyPrincipals);
+        readyPrincipals.clear();
+        for (int handledCount = 0; handledCount < MAX_OPERATIONS_PER_CALL && !turns.isEmpty(); ) {
+            PrincipalUsage principal = turns.remove();
+            ClientConnection connection = principal.readyConnections.removeFirst();
+            // The memory limit may have emptied the queue before its turn.
+            int turnCount = connection.queuedFrames.isEmpty()
+                    ? 0
+                    : serveFrame(connection, mayWait(connection, nowNanos), nowNanos);
+            handledCount += turnCount + 1;
+            if (connection.queuedFrames.isEmpty()) {
+                connection.isSubmissionScheduled = false;
+                scheduledConnectionCount--;
+            } else if (turnCount > 0) {
+                principal.readyConnections.add(connection);
+            } else {
+                blockedConnections.add(connection);
+            }
+            if (!principal.readyConnections.isEmpty()) {
+                turns.add(principal);
+            }
+        }
+        readyPrincipals.addAll(turns);
+        turns.clear();
+    }
+
+    /** Gives connection's oldest frame one turn, and returns the work done, which is 0 only if the frame must wait. */
+    private int serveFrame(ClientConnection connection, boolean mayWait, long nowNanos) {
+        QueuedFrame frame = connection.queuedFrames.getFirst();
+        int firstIndex = frame.nextItemIndex;
+        if (!connection.isOpen() || connection.isRevoked) {
+            frame.nextItemIndex = frame.itemCount;
+        } else if (frame.discardedCount > 0) {
+            handler.refuseDiscardedItems(connection, frame);
+        } else if (isQueueLong(connection)
+                && getBacklogClockNanos(connection) - frame.arrivalBacklogNanos > 2 * settings.overloadGraceNanos()) {
+            // Even refusing operations one by one does not keep up.
+            handler.refuseItems(connection, frame, gatewayBacklogged);
+        } else if (handler.handleItems(connection, frame, TURN_OPERATIONS, mayWait, nowNanos)) {
+            connection.getUsage().overloadEndNanos = nowNanos + settings.overloadGraceNanos();
+        }
+        updateLookupWait(connection, frame.awaitsLookup());
+        int handledCount = frame.nextItemIndex - firstIndex;
+        changeQueueSize(connection, -handledCount, 0);
+        if (frame.getRemainingCount() > 0) {
+            return handledCount;
+        }
+        connection.queuedFrames.removeFirst();
+        changeQueueSize(connection, 0, -frame.getMemoryBytes());
+        for (int count = 0; count < frame.resumeCount; count++) {
+            resumeConnection(connection);
+        }
+        return handledCount + frame.discardedCount + 1;
+    }
+
+    /** Returns whether the next operation of connection may wait for the window. */
+    private boolean mayWait(ClientConnection connection, long nowNanos) {
+        QueuedFrame frame = connection.queuedFrames.getFirst();
+        PrincipalUsage principal = connection.getUsage();
+        long waitNanos = getWaitNanos(frame);
+        if (2 * (nowNanos - frame.arrivalNanos) >= frame.timeoutMillis * GatewaySettings.NANOS_PER_MILLI) {
+            return false;
+        }
+        if (frame.awaitsLookup()) {
+            return true;
+        }
+        if (!isQueueLong(connection)) {
+            // A queue that advances with each heap credit is limited by round trips, not by overload.
+            long creditWaitNanos = admission.getServiceNanos() - connection.creditExhaustedServiceNanos;
+            return Math.min(waitNanos, creditWaitNanos) < 2 * settings.overloadGraceNanos();
+        }
+        if (nowNanos < principal.overloadEndNanos) {
+            return waitNanos < settings.targetDelayMillis() * GatewaySettings.NANOS_PER_MILLI;
+        }
+        return waitNanos < settings.overloadGraceNanos()
+                && principal.queuedOperationCount <= settings.graceOperations();
+    }
+
+    /** A shorter queue may be a closed loop's, which a refusal would only refill. */
+    private boolean isQueueLong(ClientConnection connection) {
+        return connection.queuedOperationCount * scheduledConnectionCount > settings.minOperationsInFlight();
+    }
+
+    private long getWaitNanos(QueuedFrame frame) {
+        return admission.getServiceNanos() - frame.arrivalServiceNanos;
+    }
+
+    /** Returns the service time without connection's waits for lookups, which do not indicate a lack of CPU time. */
+    private long getBacklogClockNanos(ClientConnection connection) {
+        return Math.min(admission.getServiceNanos(), connection.lookupWaitStartServiceNanos)
+                - connection.lookupWaitNanos;
+    }
+
+    private void updateLookupWait(ClientConnection connection, boolean awaitsLookup) {
+        long serviceNanos = admission.getServiceNanos();
+        connection.lookupWaitNanos = serviceNanos - getBacklogClockNanos(connection);
+        connection.lookupWaitStartServiceNanos = awaitsLookup ? serviceNanos : Long.MAX_VALUE;
+    }
+
+    private void markReady(ClientConnection connection) {
+        PrincipalUsage principal = connection.getUsage();
+        if (principal.readyConnections.isEmpty()) {
+            readyPrincipals.add(principal);
+        }
+        principal.readyConnections.add(connection);
+    }
+
+    private void changeQueueSize(ClientConnection connection, int operationChange, int byteChange) {
+        PrincipalUsage principal = connection.getUsage();
+        connection.queuedOperationCount += operationChange;
+        principal.queuedOperationCount += operationChange;
+        queuedOperationCount += operationChange;
+        principal.queuedBytes += byteChange;
+        queuedBytes += byteChange;
+    }
+
+    private void resumeConnection(ClientConnection connection) {
+        if (connection.fences != null) {
+            connection.fences.clearFences();
+        }
+        output.sendResumed(connection);
+    }
+}

@@ -1,7 +1,0 @@
-/**
- * The dependency graph. Legs that have passed their checks are summed by account in {@link
- * com.hexmoor.server.graph.PendingSums}; an account on which something waits also has a queue of entries. Undecided
- * operations are in a log, and one that needs more than the relay's merged read has a {@link
- * com.hexmoor.server.graph.Decision} that collects what its checks read.
- */
-package com.hexmoor.server.graph;

@@ -1,0 +1,292 @@
+package com.hexmoor.server.ledger;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.files.DiskReserve;
+import com.hexmoor.server.ledger.input.ParallelInputs;
+import com.hexmoor.server.ledger.lifecycle.CapacityWarnings;
+import com.hexmoor.server.ledger.lifecycle.NodeServices;
+import com.hexmoor.server.ledger.lifecycle.RelayConnection;
+import com.hexmoor.server.ledger.lifecycle.RelayConnections;
+import com.hexmoor.server.ledger.lifecycle.Replica;
+import com.hexmoor.server.ledger.lifecycle.ReplicaHost;
+import com.hexmoor.server.ledger.recovery.RetiredReplicas;
+import com.hexmoor.server.ledger.recovery.SiblingStatus;
+import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.sequencer.archive.LineageReport;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A ledger or standby node. It hosts replicas, and connects them to the relays, the sequencers and each other. */
+public final class LedgerNode implements Node {
+    private static final long HOUSEKEEPING_INTERVAL_NANOS = 1_000_000_000;
+    /** The budget allows 5% for the openings that stale reports let through. */
+    private static final double MAX_MOVE_ACCOUNT_RATIO = 1.05;
+
+    private final NodeRuntime runtime;
+    private final NodeServices services;
+    private final ParallelInputs parallelInputs;
+
+    private final List<ReplicaHost> hosts = new ArrayList<>();
+    private final @Nullable ReplicaHost[] hostsByLedger = new ReplicaHost[LedgerLists.MAX_LEDGER_COUNT];
+    /** The hosts that wait for the others to release their heap. */
+    private final List<ReplicaHost> unopenedHosts = new ArrayList<>();
+
+    private final List<NodeConfig> sequencers;
+
+    /** The sequencers that have answered since the start. Until two have, the layout may lack this node's ledgers. */
+    private final BitSet answeringSequencers = new BitSet();
+
+    private final RelayConnections relays;
+
+    private final CapacityWarnings warnings;
+    private final RetiredReplicas retiredReplicas;
+    private final long diskReserveBytes;
+    private long freeDiskBytes = Long.MAX_VALUE;
+    private long nextHousekeepingNanos;
+    private long nextSampleNanos;
+
+    public LedgerNode(NodeRuntime runtime) {
+        this.runtime = runtime;
+        services = NodeServices.create(runtime);
+        parallelInputs = new ParallelInputs(runtime);
+        sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
+        warnings = new CapacityWarnings(runtime.getArchive() != null);
+        runtime.registerMetric(
+                "hexmoor_account_heap_ratio",
+                "The share in use of the heap for accounts; openings are refused at 1.",
+                services.memory()::getAccountRatio);
+        diskReserveBytes = DiskReserve.getBytes(runtime);
+        openHosts();
+        relays = new RelayConnections(runtime);
+        retiredReplicas = new RetiredReplicas(runtime, services.peers(), services.fileQueue());
+    }
+
+    @Override
+    public void onMessage(Link link, ByteReader message) {
+        long nowNanos = runtime.getNanoTime();
+        int type = message.readByte();
+        if (type == MessageType.FEED) {
+            relays.onFeed(
+                    link,
+                    message,
+                    nowNanos,
+                    (relay, kind, ledger, body) -> getHost(ledger).onFeedSection(relay, kind, body, nowNanos));
+            return;
+        }
+        switch (type) {
+            case MessageType.LOG_END -> {
+                answeringSequencers.set(link.getPeer());
+                long requestNanos = message.readVarint();
+                long endPosition = message.readVarint();
+                if (services.archive() != null) {
+                    long logId = message.readLong();
+                    services.archive().updateLineage(link.getPeer(), LineageReport.decode(message));
+                    services.archive().setLogId(logId);
+                }
+                hosts.forEach(host -> host.onLogEnd(link.getPeer(), requestNanos, endPosition));
+            }
+            default -> { // The sender's configuration may be older, and still place the ledger here.
+                int ledger = message.readVarintAsInt();
+                ReplicaHost host = hostsByLedger[ledger];
+                if (host != null) {
+                    host.onMessage(link, type, message, nowNanos);
+                } else if (type == MessageType.POSITION) {
+                    retiredReplicas.onStatus(link.getPeer(), ledger, SiblingStatus.decode(message));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onClosed(Link link) {
+        // doWork, which follows, finds the closed links.
+    }
+
+    @Override
+    public void onClusterChanged(ClusterConfig previous) {
+        for (ReplicaHost host : List.copyOf(hosts)) {
+            if (!runtime.getSelf().ledgers().contains(host.ledger)) {
+                hosts.remove(host);
+                unopenedHosts.remove(host);
+                hostsByLedger[host.ledger] = null;
+                host.deleteReplica();
+            }
+        }
+        retiredReplicas.excludeHostedLedgers();
+        services.memory().updateShares();
+        hosts.forEach(ReplicaHost::applyHeapShare);
+        openHosts();
+        relays.updateConfiguration();
+        nextHousekeepingNanos = 0;
+    }
+
+    @Override
+    public long doWork(long nowNanos) {
+        long deadline = relays.doWork(nowNanos);
+        openReplicasIfHeapIsFree();
+        if (nowNanos >= nextHousekeepingNanos) {
+            nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
+            freeDiskBytes = runtime.getDisk().getFreeBytes();
+            sendDurablePositions();
+            for (ReplicaHost host : hosts) {
+                if (host.pollChecksumRequest()) {
+                    relays.requestInputChecksums(host.ledger);
+                }
+            }
+            if (isLayoutConfirmed() && !runtime.isLayoutDisputed()) {
+                retiredReplicas.pollVoters();
+            }
+            if (nowNanos >= nextSampleNanos) {
+                nextSampleNanos = nowNanos + CapacityWarnings.SAMPLE_INTERVAL_NANOS;
+                warnings.addSample(collectFigures());
+            }
+        }
+        // Between the two thresholds, gateways refuse new work while the sequenced work finishes.
+        boolean diskLow = freeDiskBytes < diskReserveBytes;
+        boolean diskFull = freeDiskBytes < diskReserveBytes / 4;
+        if (!diskFull) {
+            hosts.forEach(host -> host.addInput(parallelInputs));
+            parallelInputs.executeInputs(nowNanos);
+        }
+        for (int index = 0; index < hosts.size(); index++) {
+            RelayConnection preferredRelay = relays.chooseRelay(hosts.get(index).ledger, nowNanos);
+
+            deadline = Math.min(deadline, hosts.get(index).doWork(nowNanos, preferredRelay, diskLow, diskFull));
+        }
+        deadline = Math.min(deadline, services.transfers().doWork(nowNanos));
+        deadline = Math.min(deadline, addReports(runtime.getNanoTime()));
+        relays.flush(nowNanos);
+        return Math.min(deadline, nextHousekeepingNanos);
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        var problems = new ArrayList<String>();
+        long nowNanos = runtime.getNanoTime();
+        hosts.forEach(host -> host.addProblems(problems, nowNanos));
+        if (!isLayoutConfirmed()) {
+            problems.add("it waits for two sequencers to confirm which ledgers it hosts");
+        }
+        if (!relays.hasRelayForEveryLedger(nowNanos)) {
+            problems.add("it waits for a relay that follows the log");
+        }
+        if (freeDiskBytes < diskReserveBytes) {
+            problems.add("its disk is nearly full: free_bytes=" + freeDiskBytes + ", reserve=" + diskReserveBytes);
+        }
+        double diskDaysLeft = services.historyVolume().estimateDaysLeft();
+        return new NodeStatus(
+                freeDiskBytes >= diskReserveBytes
+                        && isLayoutConfirmed()
+                        && hosts.stream().allMatch(ReplicaHost::isReady),
+                false,
+                hosts.stream().mapToLong(ReplicaHost::getExecutedPosition).min().orElse(0),
+                hosts.stream().map(ReplicaHost::getStatus).toList(),
+                problems,
+                warnings.listWarnings(
+                        collectFigures(), diskDaysLeft, services.memory().getAccountRatio()),
+                runtime.getArchive() == null ? Math.round(10 * diskDaysLeft) / 10.0 : null);
+    }
+
+    private List<CapacityWarnings.LedgerFigures> collectFigures() {
+        return hosts.stream()
+                .flatMap(host -> Stream.ofNullable(host.collectFigures()))
+                .toList();
+    }
+
+    private void openHosts() {
+        for (int ledger : runtime.getSelf().ledgers()) {
+            if (hostsByLedger[ledger] == null) {
+                var host = new ReplicaHost(runtime, ledger, services);
+                hosts.add(host);
+                hostsByLedger[ledger] = host;
+                unopenedHosts.add(host);
+            }
+        }
+        openReplicasIfHeapIsFree();
+    }
+
+    private void openReplicasIfHeapIsFree() {
+        if (!unopenedHosts.isEmpty() && hosts.stream().noneMatch(ReplicaHost::isShrinking)) {
+            unopenedHosts.forEach(ReplicaHost::openReplica);
+            unopenedHosts.clear();
+        }
+    }
+
+    private long addReports(long nowNanos) {
+        long progress = 0;
+        for (int index = 0; index < hosts.size(); index++) {
+            progress += hosts.get(index).getExecutedPosition();
+        }
+        return relays.addReportsIfDue(
+                progress,
+                ledger -> getHost(ledger).createReport(freeDiskBytes >= diskReserveBytes),
+                ledger -> getHost(ledger)
+                        .findReplica()
+                        .map(replica -> replica.input.computeCredit())
+                        .orElse(HeapCredit.UNKNOWN),
+                nowNanos);
+    }
+
+    private ByteWriter encodeDurablePositions(List<ReplicaHost> reportedHosts) {
+        var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(reportedHosts.size());
+        reportedHosts.forEach(host -> message.writeVarint(host.ledger)
+                .writeVarint(host.findReplica().map(Replica::getDurablePosition).orElse(0L)));
+        // The source of a move must not retire for any of these.
+        reportedHosts.stream()
+                .filter(host -> !host.isReady()
+                        || freeDiskBytes < diskReserveBytes
+                        || services.memory().getAccountRatio() > MAX_MOVE_ACCOUNT_RATIO)
+                .forEach(host -> message.writeVarint(host.ledger));
+        return message;
+    }
+
+    private void sendDurablePositions() {
+        sendToSequencers(encodeDurablePositions(hosts));
+        // A new leader takes position 0 for a replica that is still loading, and waits for a report without one.
+        List<ReplicaHost> hostsWithData = hosts.stream()
+                .filter(host -> host.getExecutedPosition() > 0
+                        || host.findReplica().map(Replica::isRecovering).orElse(true))
+                .toList();
+        if (!hostsWithData.isEmpty() && hostsWithData.size() < hosts.size()) {
+            sendToSequencers(encodeDurablePositions(hostsWithData));
+        }
+        // The archive's fence needs the log's lineage, which changes whenever the sequencers restart together.
+        if (services.archive() != null
+                || !isLayoutConfirmed()
+                || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
+            sendToSequencers(
+                    new ByteWriter().writeByte(MessageType.FETCH_LOG_END).writeVarint(runtime.getNanoTime()));
+        }
+    }
+
+    private boolean isLayoutConfirmed() {
+        return answeringSequencers.cardinality() > sequencers.size() / 2;
+    }
+
+    private void sendToSequencers(ByteWriter message) {
+        sequencers.forEach(
+                sequencer -> services.peers().getLink(sequencer.index()).send(message));
+    }
+
+    private ReplicaHost getHost(int ledger) {
+        ReplicaHost host = ledger < hostsByLedger.length ? hostsByLedger[ledger] : null;
+        if (host == null) {
+            throw new IllegalStateException("a peer addressed ledger index=" + ledger
+                    + ", which this node's configuration does not place here");
+        }
+        return host;
+    }
+}

@@ -1,0 +1,68 @@
+package com.hexmoor.server.ledger.engine.plan;
+
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.ids.IdIndex;
+import com.hexmoor.server.ledger.ids.IdKey;
+import com.hexmoor.server.runtime.Padded;
+import java.util.Arrays;
+
+/** Claims the ids of plans. It uses only memory, and leaves what that cannot decide to a cold check. */
+final class IdChecker extends Padded {
+    private final IdIndex index;
+    private final History history;
+    private final HistoryRecord record = new HistoryRecord();
+    private final RecordMatcher matcher = new RecordMatcher();
+
+    private long[] prefetchHashes = {};
+
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
+    IdChecker(IdIndex index, History history) {
+        this.index = index;
+        this.history = history;
+    }
+
+    /** Claims plan's ids, and marks the operations that are repeats or pending. Plans must come in order. */
+    void claimIds(Plan plan) {
+        if (plan.operationCount > prefetchHashes.length) {
+            prefetchHashes = new long[plan.idHashes.length];
+        }
+        System.arraycopy(plan.idHashes, 0, prefetchHashes, 0, plan.operationCount);
+        prefetchSum += index.prefetchAll(prefetchHashes, plan.operationCount);
+        long[] fields = plan.idFields;
+        for (int operation = 0; operation < plan.operationCount; operation++) {
+            long hash = plan.idHashes[operation];
+            long space = fields[Plan.ID_FIELD_COUNT * operation];
+            long high = fields[Plan.ID_FIELD_COUNT * operation + 1];
+            long low = fields[Plan.ID_FIELD_COUNT * operation + 2];
+            long result = index.claim(hash, space, high, low, plan.getPosition(operation));
+            if (result != IdIndex.FRESH) {
+                resolveClaim(plan, operation, new IdKey(hash, space, high, low), result);
+            }
+        }
+    }
+
+    private void resolveClaim(Plan plan, int operation, IdKey key, long claimResult) {
+        if (claimResult < 0 && Outcome.isFirstUse(plan.getKnownOutcome(operation))) {
+            index.claimFresh(key, plan.getPosition(operation));
+            return;
+        }
+        PlanInput input = plan.input;
+        int offset = input.payloadOffsets[plan.firstIndex + operation];
+        int length = input.payloadLengths[plan.firstIndex + operation];
+        if (claimResult > 0 && history.isInMemory(claimResult)) {
+            history.read(claimResult, record);
+            plan.originalPositions[operation] = claimResult;
+            plan.hasSameContent[operation] = matcher.hasSameContent(record, input.bytes, offset, length);
+            plan.isRepeat[operation] = true;
+        } else {
+            byte[] payload = Arrays.copyOfRange(input.bytes, offset, offset + length);
+            index.startCheck(key, plan.getPosition(operation), claimResult, payload);
+            plan.isPending[operation] = true;
+        }
+        plan.routes[operation] = Plan.GENERAL;
+    }
+}

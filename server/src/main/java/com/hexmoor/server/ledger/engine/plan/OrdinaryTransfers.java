@@ -1,0 +1,110 @@
+package com.hexmoor.server.ledger.engine.plan;
+
+import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Varints;
+import com.hexmoor.server.ledger.engine.state.PlanChecks;
+import com.hexmoor.server.scheduling.Decision;
+import com.hexmoor.server.scheduling.PendingSums;
+import com.hexmoor.server.scheduling.Rank;
+
+/**
+ * Decodes <i>ordinary</i> transfers straight into a plan, and skips their legs on other ledgers. They have no conditions and at
+ * most five ledgers, and their legs on this one have distinct accounts and amounts that {@link PendingSums} can hold.
+ */
+final class OrdinaryTransfers {
+    private static final int ID_BYTES = 2 * Long.BYTES;
+    private static final int PAIR_SHAPE = OperationCodec.packShape(1, 2, 0);
+
+    private OrdinaryTransfers() {}
+
+    /** Returns false if the operation is not ordinary, and must be decoded again. */
+    static boolean tryDecode(Plan plan, int operation) {
+        byte[] bytes = plan.input.bytes;
+        int offset = plan.input.payloadOffsets[plan.firstIndex + operation];
+        long principal = Varints.decodeShort(bytes, offset);
+        offset = Varints.findShortEnd(bytes, offset);
+        return bytes[offset] == OperationCodec.TAG_PAIR
+                ? tryDecodePair(plan, operation, principal, bytes, Varints.findShortEnd(bytes, offset + 1))
+                : bytes[offset] == OperationCodec.TAG_TRANSFER
+                        && tryDecodeTransfer(plan, operation, principal, bytes, offset + 1);
+    }
+
+    private static boolean tryDecodePair(Plan plan, int operation, long principal, byte[] bytes, int idOffset) {
+        int secondOffset = Varints.findEnd(bytes, idOffset + ID_BYTES);
+        long firstAccount = Varints.decode(bytes, idOffset + ID_BYTES);
+        long secondAccount = Varints.decode(bytes, secondOffset);
+        long amount = Varints.decodeSigned(bytes, Varints.findEnd(bytes, secondOffset));
+        if (firstAccount == secondAccount || !PendingSums.isSummable(amount)) {
+            return false;
+        }
+        decodeId(plan, operation, principal, bytes, idOffset);
+        int check = plan.getCheckStart(operation);
+        plan.reserveChecks(check + 2);
+        plan.checks.setCheck(check, PlanChecks.LEG, Rank.FIRST_LEG, firstAccount, amount);
+        plan.checks.setCheck(check + 1, PlanChecks.LEG, Rank.FIRST_LEG + 1, secondAccount, -amount);
+        plan.describeOperation(operation, PAIR_SHAPE, 0, Plan.ORDINARY_FLAG, Plan.DIRECT, check + 2);
+        return true;
+    }
+
+    private static boolean tryDecodeTransfer(Plan plan, int operation, long principal, byte[] bytes, int startOffset) {
+        int participantCount = bytes[startOffset];
+        int offset = startOffset + 1;
+        long packedParticipants = 0;
+        int idRank = 0;
+        for (int index = 0; index < participantCount; index++) {
+            long ledger = Varints.decodeShort(bytes, offset);
+            offset = Varints.findShortEnd(bytes, offset);
+            packedParticipants |= ledger << (index * Decision.PACKED_LEDGER_BITS);
+            idRank |= index & (int) (((ledger ^ plan.ledger) - 1) >> 63);
+        }
+        int legCount = bytes[offset + ID_BYTES];
+        int encodedFlags = bytes[offset + ID_BYTES + 1];
+        if (participantCount > Decision.MAX_PACKED_PARTICIPANTS
+                || (encodedFlags & OperationCodec.CONDITION_COUNT_MASK) != 0) {
+            return false;
+        }
+        decodeId(plan, operation, principal, bytes, offset);
+        offset += ID_BYTES + 2;
+
+        int firstCheck = plan.getCheckStart(operation);
+        int check = firstCheck;
+        plan.reserveChecks(check + legCount);
+        int amountOffset = 0;
+        int sign = 0;
+        for (int leg = 0; leg < legCount; leg++) {
+            int header = bytes[offset] & 0xFF;
+            int accountOffset = offset + 1;
+            offset = Varints.findEnd(bytes, accountOffset);
+            sign = -sign;
+            if ((header & OperationCodec.NEGATES_PREVIOUS) == 0) {
+                sign = 1;
+                amountOffset = offset;
+                offset = Varints.findEnd(bytes, offset);
+            }
+            if ((header & ~OperationCodec.NEGATES_PREVIOUS) == idRank) {
+                long account = Varints.decode(bytes, accountOffset);
+                long amount = sign * Varints.decodeSigned(bytes, amountOffset);
+                if (!PendingSums.isSummable(amount) || plan.checks.findAccount(account, firstCheck, check) >= 0) {
+                    return false;
+                }
+                plan.checks.setCheck(check++, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, amount);
+            }
+        }
+
+        boolean hasExpiry = (encodedFlags & OperationCodec.HAS_EXPIRY) != 0;
+        plan.packedParticipants[operation] = packedParticipants;
+        plan.describeOperation(
+                operation,
+                OperationCodec.packShape(participantCount, legCount, 0),
+                idRank,
+                Plan.ORDINARY_FLAG | (hasExpiry ? plan.getExpiryFlag(operation, Bytes.getLong(bytes, offset)) : 0),
+                participantCount > 1 ? Plan.REMOTE : Plan.DIRECT,
+                check);
+        return true;
+    }
+
+    private static void decodeId(Plan plan, int operation, long principal, byte[] bytes, int offset) {
+        plan.setId(operation, principal, Bytes.getLong(bytes, offset), Bytes.getLong(bytes, offset + Long.BYTES));
+    }
+}

@@ -1,0 +1,122 @@
+package com.hexmoor.server.ledger.engine.plan;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.engine.state.Accounts;
+import com.hexmoor.server.ledger.engine.state.OutcomeHash;
+import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.scheduling.Decision;
+import com.hexmoor.server.scheduling.DependencyGraph;
+import java.util.Arrays;
+
+/** Takes every outcome to the history, the outcome hash and the publication. */
+public final class OutcomeRecorder implements DependencyGraph.Listener {
+    public final OutcomeHash outcomeHash;
+    /** The outcomes, reads and chains that are not yet published. */
+    public final ResultStream results = new ResultStream();
+
+    private final int ledger;
+    private final ByteWriter ownReads = new ByteWriter();
+    private final History history;
+    private final Accounts accounts;
+    private long decidedCount;
+    /** What {@link #storeDeferredOutcomes} has yet to store: pairs of a position above its outcome, and a slot. */
+    private long[] deferredOutcomes = new long[256];
+
+    private int deferredCount;
+
+    public OutcomeRecorder(int ledger, History history, Accounts accounts, OutcomeHash outcomeHash) {
+        this.ledger = ledger;
+        this.history = history;
+        this.accounts = accounts;
+        this.outcomeHash = outcomeHash;
+    }
+
+    public long getDecidedCount() {
+        return decidedCount;
+    }
+
+    @Override
+    public void onDecided(Decision decision, int outcome) {
+        if (decision.getParticipantCount() > 0 && !decision.hasKnownOutcome()) {
+            // A relay decides from reads alone, and a publication otherwise omits those of a decided operation.
+            decision.writeOwnReads(ownReads.clear());
+            results.addReads(decision.position, ledger, ownReads.getArray(), 0, ownReads.getLength());
+        }
+        // A repeat was recorded when its id check completed, and passed through the graph only to release its amounts.
+        if (outcome != Outcome.REPEAT) {
+            recordOutcome(decision.position, outcome);
+        }
+    }
+
+    /** Leaves the history to {@link #storeDeferredOutcomes}. */
+    @Override
+    public void onPassedDecided(long position, long historySlot, int outcome, boolean hadEntries) {
+        int offset = 2 * deferredCount++;
+        if (offset == deferredOutcomes.length) {
+            deferredOutcomes = Arrays.copyOf(deferredOutcomes, 2 * offset);
+        }
+        deferredOutcomes[offset] = position << Outcome.TOTAL_BITS | outcome;
+        deferredOutcomes[offset + 1] = historySlot;
+        countOutcomes(position, OutcomeHash.hashOutcome(position, outcome), 1);
+        // The relays know this outcome, unless a chain has kept the operation beyond their windows.
+        if (hadEntries) {
+            results.addOutcome(position, outcome, 0, 0);
+        }
+    }
+
+    @Override
+    public void onUpdateCommitted(long position, long account) {
+        history.setPreviousTermsAt(position, accounts.getTerms(account).encode());
+    }
+
+    @Override
+    public void onChainEnd(long account) {
+        results.addChainEnd(account);
+    }
+
+    /** A loop of its own overlaps the stores' cache misses. Other threads may only write new records meanwhile. */
+    public void storeDeferredOutcomes() {
+        for (int item = 0; item < deferredCount; item++) {
+            long packed = deferredOutcomes[2 * item];
+            history.setOutcomeAt(
+                    packed >>> Outcome.TOTAL_BITS,
+                    deferredOutcomes[2 * item + 1],
+                    (int) packed & ((1 << Outcome.TOTAL_BITS) - 1));
+        }
+        deferredCount = 0;
+    }
+
+    void recordOutcome(long position, int outcome) {
+        history.setOutcomeAt(position, outcome);
+        recordStoredOutcome(position, outcome);
+    }
+
+    /** Like {@link #recordOutcome}, for an outcome that is already in the history. */
+    void recordStoredOutcome(long position, int outcome) {
+        countOutcomes(position, OutcomeHash.hashOutcome(position, outcome), 1);
+        results.addOutcome(position, outcome, 0, 0);
+    }
+
+    /**
+     * Records an operation that equals an earlier one. Its record is final whatever the original's outcome will be, so
+     * nothing waits for that here; the relay or the gateway does.
+     */
+    void recordRepeat(long position, long originalPosition, long originalTimeMillis, int originalOutcome) {
+        history.setOriginalAt(position, originalPosition, originalTimeMillis);
+        history.setOutcomeAt(position, Outcome.REPEAT);
+        countOutcomes(position, OutcomeHash.hashOutcome(position, Outcome.REPEAT), 1);
+        if (originalOutcome == Outcome.UNDECIDED) {
+            results.addRepeat(position, originalPosition, originalTimeMillis);
+        } else {
+            results.addOutcome(position, Outcome.resolveRepeat(originalOutcome), originalPosition, originalTimeMillis);
+        }
+    }
+
+    /** Counts stored and published outcomes that lie in the hash range of position, given the sum of their hashes. */
+    void countOutcomes(long position, long hashSum, int outcomeCount) {
+        outcomeHash.addHash(position, hashSum);
+        decidedCount += outcomeCount;
+    }
+}

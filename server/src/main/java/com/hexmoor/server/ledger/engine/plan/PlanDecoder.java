@@ -1,0 +1,107 @@
+package com.hexmoor.server.ledger.engine.plan;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.server.ledger.engine.state.PlanChecks;
+import com.hexmoor.server.scheduling.Decision;
+import com.hexmoor.server.scheduling.Rank;
+import com.hexmoor.server.scheduling.rules.IdKeys;
+import java.nio.charset.StandardCharsets;
+
+/** Fills a plan with the ids and checks of its operations. {@link OrdinaryTransfers} takes nearly all of them. */
+final class PlanDecoder {
+    private final Plan plan;
+    private final String ledgerCode;
+    private final Operation decoded = new Operation();
+
+    PlanDecoder(Plan plan, String ledgerCode) {
+        this.plan = plan;
+        this.ledgerCode = ledgerCode;
+    }
+
+    void decodeOperations() {
+        for (int operation = 0; operation < plan.operationCount; operation++) {
+            if (!OrdinaryTransfers.tryDecode(plan, operation)) {
+                decodeOperation(operation);
+            }
+        }
+    }
+
+    /** Decodes an operation of any kind. */
+    void decodeOperation(int operation) {
+        ByteReader reader = plan.wrapPayload(operation, new ByteReader(plan.input.bytes));
+        long principal = reader.readShortVarint();
+        OperationCodec.decode(reader, decoded);
+        plan.setId(operation, IdKeys.getSpace(principal, decoded), decoded.idHigh, IdKeys.getLow(decoded));
+        int firstCheck = plan.getCheckStart(operation);
+        plan.reserveChecks(firstCheck + Math.max(1, decoded.legCount + decoded.conditionCount));
+        int checkLimit = switch (decoded.type) {
+            case TRANSFER -> planTransfer(firstCheck);
+            case OPEN_ACCOUNT -> planAccountCheck(firstCheck, PlanChecks.OPEN, decoded.openingBalance);
+            case UPDATE_ACCOUNT -> planAccountCheck(firstCheck, PlanChecks.UPDATE, 0);
+            case CREATE_LEDGER -> planCreation(firstCheck);
+        };
+        byte route = Plan.DIRECT;
+        int idRank = 0;
+        if (decoded.participantCount > 1) {
+            long packed = Decision.packParticipants(decoded.participants, decoded.participantCount);
+            plan.packedParticipants[operation] = packed;
+            route = packed == Decision.NOT_PACKED ? Plan.GENERAL : Plan.REMOTE;
+            idRank = decoded.findParticipant(plan.ledger);
+        }
+        int flags = plan.getExpiryFlag(operation, decoded.expiresAtMicros)
+                | (decoded.type == Operation.OPEN_ACCOUNT ? Plan.OPEN_FLAG : 0);
+        plan.describeOperation(operation, OperationCodec.getShape(decoded), idRank, flags, route, checkLimit);
+    }
+
+    /** Adds the checks from checkIndex on, and returns the index after them. */
+    private int planTransfer(int checkIndex) {
+        int next = checkIndex;
+        // Conditions come first in an account's queue, because they see the balance before the transfer.
+        for (int condition = 0; condition < decoded.conditionCount; condition++) {
+            if (decoded.conditionLedgers[condition] == plan.ledger) {
+                int rank = Rank.FIRST_CONDITION + condition;
+                plan.checks.setCheck(next, PlanChecks.CONDITION, rank, decoded.conditionAccounts[condition], 0);
+                plan.checks.setParameters(
+                        next++, decoded.conditionMinimums[condition], decoded.conditionMaximums[condition]);
+            }
+        }
+        for (int leg = 0, firstLegIndex = next; leg < decoded.legCount; leg++) {
+            if (decoded.legLedgers[leg] == plan.ledger) {
+                planLeg(leg, firstLegIndex, next++);
+            }
+        }
+        return next;
+    }
+
+    private void planLeg(int leg, int firstLegIndex, int checkIndex) {
+        PlanChecks checks = plan.checks;
+        long account = decoded.legAccounts[leg];
+        int earlier = checks.findAccount(account, firstLegIndex, checkIndex);
+        if (earlier < 0) {
+            checks.setCheck(checkIndex, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
+        } else {
+            // Validation guarantees that the final net fits, so a wrapped partial sum is harmless.
+            checks.amounts[earlier] += decoded.legAmounts[leg];
+            checks.setCheck(checkIndex, PlanChecks.NETTED_LEG, Rank.FIRST_LEG + leg, account, 0);
+        }
+    }
+
+    private int planAccountCheck(int checkIndex, int kind, long amount) {
+        plan.hasOnlyTransfers = false;
+        plan.checks.setCheck(checkIndex, kind, Rank.ACCOUNT, decoded.account, amount);
+        plan.checks.setParameters(checkIndex, decoded.overdraftLimit, decoded.state);
+        return checkIndex + 1;
+    }
+
+    private int planCreation(int checkIndex) {
+        plan.hasOnlyTransfers = false;
+        var createdCode = new String(decoded.text, 0, decoded.textLength, StandardCharsets.UTF_8);
+        if (!createdCode.equals(ledgerCode)) {
+            throw new IllegalStateException("the log created ledger index=%d as %s, but the configuration names it %s"
+                    .formatted(plan.ledger, createdCode, ledgerCode));
+        }
+        return checkIndex;
+    }
+}

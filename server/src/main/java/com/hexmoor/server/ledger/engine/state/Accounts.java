@@ -1,0 +1,379 @@
+package com.hexmoor.server.ledger.engine.state;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.files.SipHash;
+import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.Padded;
+import com.hexmoor.server.scheduling.AccountQueue;
+import com.hexmoor.server.scheduling.BalanceObserver;
+import com.hexmoor.server.scheduling.Entry;
+import com.hexmoor.server.scheduling.LegRead;
+import com.hexmoor.server.scheduling.PendingSums;
+import com.hexmoor.server.scheduling.QueuePool;
+import com.hexmoor.server.scheduling.Scheduling;
+import com.hexmoor.server.scheduling.TermsStore;
+import com.hexmoor.server.scheduling.rules.AccountTerms;
+import com.hexmoor.server.scheduling.rules.BalanceCheck;
+import java.math.BigInteger;
+
+/**
+ * A ledger's accounts. It evaluates checks on them, and applies the effects.
+ *
+ * <p>An account's tag in the table names its {@link PendingSums}, which says what its balance in the table means. Its limit
+ * and state stay in the table, as {@link TermsStore} describes.
+ */
+public final class Accounts extends Padded implements QueuePool.Owner, PendingSums.Store, TermsStore {
+    public final AccountTable table;
+    public final QueuePool queues;
+    final PendingSums sums;
+    public final Scheduling scheduling;
+
+    private final BalanceCheck rule = new BalanceCheck();
+
+    private BigInteger restoredIssued = BigInteger.ZERO;
+
+    // The opening balances since start, as sums of their upper and lower halves, which cannot wrap.
+    private long issuedUpper;
+    private long issuedLower;
+
+    public Accounts(NodeRuntime runtime) {
+        scheduling = Scheduling.readSetting(runtime.getCluster().settings());
+        table = new AccountTable(SipHash.create(runtime.getCluster()));
+        queues = new QueuePool(scheduling, this);
+        queues.setTermsStore(this);
+        sums = new PendingSums(queues, this);
+    }
+
+    /** Returns the sum of all opening balances. */
+    public BigInteger getIssued() {
+        return BigInteger.valueOf(issuedUpper)
+                .shiftLeft(32)
+                .add(BigInteger.valueOf(issuedLower))
+                .add(restoredIssued);
+    }
+
+    /**
+     * Returns the sum of the balances and the undecided amounts, less the opening balances, modulo 2^64. It is 0 whenever the
+     * graph is drained, because a transfer's legs on a ledger add up to 0.
+     */
+    public long getImbalance() {
+        return table.getBalanceSum()
+                + queues.getUnstoredSum()
+                - ((issuedUpper << 32) + issuedLower + restoredIssued.longValue());
+    }
+
+    public long getCount() {
+        return table.getAccountCount();
+    }
+
+    /** Returns the hash of the table, which is the hash of the accounts when no operation is undecided. */
+    public long getHash() {
+        return table.getHash();
+    }
+
+    /** Sizes the empty table for accountCount accounts. */
+    public void reserveCapacity(int accountCount) {
+        table.reserveCapacity(accountCount);
+    }
+
+    public void restoreAccount(long account, long balance, long overdraftLimit, int state) {
+        table.put(account, balance, overdraftLimit, state);
+    }
+
+    public void restoreIssued(BigInteger issued) {
+        restoredIssued = issued;
+    }
+
+    /** Declares that the restored accounts equal the last checkpoint. */
+    public void markCheckpointed() {
+        table.markCheckpointed();
+    }
+
+    /** Sets the slots of the first count checks, loads their accounts into the cache, and prepares those for writes. */
+    public void prepareChecks(PlanChecks checks, int count) {
+        findSlots(checks.accounts, checks.slots, count);
+        table.preserveForSnapshots(checks.slots, count);
+    }
+
+    /**
+     * The shortcut for nearly all transfers. Adds the ordinary legs from start on to their accounts, as long as each clearly
+     * passes on an account without a queue, and returns the index after them. {@link #completeLegs} must follow.
+     */
+    public int addOrdinaryLegs(PlanChecks checks, int start, int limit) {
+        for (int check = start; check < limit; check++) {
+            long slot = checks.slots[check];
+            if (slot < 0 || table.getState(slot) != Operation.STATE_OPEN) {
+                return check;
+            }
+            int tag = getTag(checks.accounts[check], slot);
+            long amount = checks.amounts[check];
+            long lowestBalance = sums.getLowestBalance(tag, table.getBalance(slot));
+            long overdraftLimit = table.getOverdraftLimit(slot);
+            if (!sums.acceptsUnorderedLeg(tag) || !BalanceCheck.passesClearly(lowestBalance, overdraftLimit, amount)) {
+                return check;
+            }
+            if (checks.awaitsOtherLedgers[check]) {
+                checks.reads[check] = BalanceCheck.encodePassingRead(lowestBalance, overdraftLimit, amount);
+                tag = tag == 0 ? sums.createTag(checks.accounts[check]) : tag;
+                checks.handles[check] = sums.addUnorderedLeg(tag, amount);
+            }
+            table.addUnhashed(slot, amount, tag);
+        }
+        return limit;
+    }
+
+    /** Keeps the legs in [start, keptLimit) that {@link #addOrdinaryLegs} has added, and removes those up to addedLimit. */
+    public void completeLegs(PlanChecks checks, int start, int keptLimit, int addedLimit) {
+        table.hashAmounts(checks.accounts, checks.amounts, start, addedLimit);
+        for (int check = keptLimit; check < addedLimit; check++) {
+            table.addToBalance(checks.slots[check], -checks.amounts[check]);
+            if (checks.awaitsOtherLedgers[check]) {
+                sums.removeUnorderedLeg(checks.handles[check], checks.amounts[check]);
+            }
+        }
+    }
+
+    /** Sets and returns check's read as of the last executed operation. Changes no account. */
+    public long evaluate(PlanChecks checks, int check) {
+        long slot = checks.slots[check];
+        int kind = checks.getKind(check);
+        long read;
+        if (kind == PlanChecks.LEG && slot >= 0 && table.getState(slot) == Operation.STATE_OPEN) {
+            rule.setForLegOnOpenAccount(table.getOverdraftLimit(slot), checks.amounts[check]);
+            read = evaluateRule(checks.accounts[check], slot);
+        } else {
+            read = evaluateUncommon(checks, check);
+        }
+        checks.reads[check] = read;
+        return read;
+    }
+
+    /** Applies the effect of an evaluated check whose operation is committed. */
+    public void apply(PlanChecks checks, int check) {
+        if (checks.getKind(check) != PlanChecks.LEG) {
+            applyAdministration(checks, check);
+            return;
+        }
+        long slot = checks.slots[check];
+        int tag = getTag(checks.accounts[check], slot);
+        AccountQueue queue = sums.findQueue(tag);
+        if (queue == null) {
+            // Dropping a stale tag spares the account's next check a cache miss.
+            table.addToBalanceAndSetTag(slot, checks.amounts[check], tag);
+        } else {
+            queue.addCommitted(checks.amounts[check]);
+        }
+    }
+
+    /** Adds the amount of a passed check whose operation is undecided, and sets its handle. */
+    public void addPassedCheck(PlanChecks checks, int check, long position) {
+        long slot = checks.slots[check];
+        long amount = checks.amounts[check];
+        if (amount == 0) {
+            checks.handles[check] = PlanChecks.NO_HANDLE;
+            return;
+        }
+        int tag = getOrCreateTag(checks.accounts[check], slot);
+        checks.handles[check] = sums.addPassedLeg(tag, table.getBalance(slot), position, checks.getRank(check), amount);
+        table.addToBalanceAndSetTag(slot, amount, tag);
+        AccountQueue queue = sums.findQueue(tag);
+        if (queue != null) {
+            queue.addUnstoredAmount(-amount);
+        }
+    }
+
+    /**
+     * Queues an evaluated check whose operation is undecided, unless nothing can depend on it, and sets its handle.
+     *
+     * @param rejected whether the operation is certain to be rejected, so that its amount need not widen any bounds
+     */
+    public void enqueue(PlanChecks checks, int check, long position, boolean rejected) {
+        if (checks.reads[check] == LegRead.UNSETTLED) {
+            appendUnsettled(checks, check, position, rejected ? 0 : checks.amounts[check]);
+        } else if (rejected || LegRead.isFailure(checks.reads[check])) {
+            checks.handles[check] = PlanChecks.NO_HANDLE;
+        } else if (checks.getKind(check) == PlanChecks.UPDATE) {
+            appendUpdate(checks, check, position, Entry.SETTLED);
+        } else {
+            addPassedCheck(checks, check, position);
+        }
+    }
+
+    /** Returns the terms of an existing account, before its undecided updates. */
+    public AccountTerms getTerms(long account) {
+        long slot = table.find(account);
+        return new AccountTerms(table.getOverdraftLimit(slot), table.getState(slot));
+    }
+
+    /** Reports the account as of the last executed operation, now or once the operations on it are decided. Returns the handle of a read that waits, or else 0. */
+    public int observe(long account, BalanceObserver observer, long itemId) {
+        long slot = table.find(account);
+        if (slot < 0) {
+            observer.onBalance(itemId, account, 0, 0, ResultStream.STATE_NOT_FOUND);
+        } else if (getTag(account, slot) == 0) {
+            observer.onBalance(
+                    itemId, account, table.getBalance(slot), table.getOverdraftLimit(slot), table.getState(slot));
+        } else {
+            return getOrCreateQueue(account, slot)
+                    .observe(observer, itemId, table.getOverdraftLimit(slot), table.getState(slot));
+        }
+        return 0;
+    }
+
+    public int countWaitingReads(long account) {
+        long slot = table.find(account);
+        AccountQueue queue = slot < 0 ? null : sums.findQueue(getTag(account, slot));
+        return queue == null ? 0 : queue.getObserverCount();
+    }
+
+    /** Gives a restored account a queue with balance 0, for the checkpoint to fill. */
+    public AccountQueue restoreQueue(long account) {
+        long slot = table.find(account);
+        AccountQueue queue = getOrCreateQueue(account, slot, 0);
+        queue.addUnstoredAmount(-table.getBalance(slot));
+        return queue;
+    }
+
+    @Override
+    public long getBalance(long account) {
+        return table.getBalance(table.find(account));
+    }
+
+    @Override
+    public void findSlots(long[] accounts, long[] slots, int count) {
+        table.findAll(accounts, slots, 0, count);
+    }
+
+    @Override
+    public void addToBalance(long slot, long amount) {
+        table.addToBalance(slot, amount);
+    }
+
+    @Override
+    public void onEmpty(AccountQueue queue) {
+        table.setBalance(table.find(queue.getAccount()), sums.releaseQueue(queue));
+    }
+
+    @Override
+    public long getOverdraftLimit(long account) {
+        return getTerms(account).overdraftLimit();
+    }
+
+    @Override
+    public int getState(long account) {
+        return getTerms(account).state();
+    }
+
+    @Override
+    public void applyUpdate(long account, long overdraftLimit, int state) {
+        AccountTerms terms = getTerms(account).applyUpdate(overdraftLimit, state);
+        table.setTerms(table.find(account), terms.overdraftLimit(), terms.state());
+    }
+
+    @Override
+    public void bindLeg(long account, long amount, Entry entry) {
+        rule.setForLeg(getOverdraftLimit(account), getState(account), amount);
+        entry.setCheck(rule.code, rule.minimum, rule.maximum);
+    }
+
+    @Override
+    public void bindUpdate(long account, int newState, Entry entry) {
+        rule.setForUpdate(getState(account), newState);
+        entry.setCheck(rule.code, rule.minimum, rule.maximum);
+    }
+
+    private long evaluateUncommon(PlanChecks checks, int check) {
+        long slot = checks.slots[check];
+        int kind = checks.getKind(check);
+        if (kind == PlanChecks.OPEN || kind == PlanChecks.NETTED_LEG) {
+            // The id check has already rejected a second open.
+            return LegRead.PASSED;
+        }
+        if (slot < 0) {
+            return LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
+        }
+        loadRule(checks, check);
+        return evaluateRule(checks.accounts[check], slot);
+    }
+
+    private long evaluateRule(long account, long slot) {
+        return sums.evaluate(getTag(account, slot), table.getBalance(slot), rule.minimum, rule.maximum, rule.code);
+    }
+
+    private void appendUnsettled(PlanChecks checks, int check, long position, long amount) {
+        AccountQueue queue = getOrCreateQueue(checks.accounts[check], checks.slots[check]);
+        loadRule(checks, check);
+        int rank = checks.getRank(check);
+        if (checks.getKind(check) == PlanChecks.UPDATE) {
+            appendUpdate(checks, check, position, queue.hasUndecidedUpdate() ? Entry.UNBOUND : rule.code);
+        } else if (checks.getKind(check) == PlanChecks.LEG && queue.hasUndecidedUpdate()) {
+            checks.handles[check] = queue.appendUnboundLeg(position, amount, rank, checks.amounts[check]);
+        } else {
+            checks.handles[check] = queue.append(position, amount, rank, rule.code, rule.minimum, rule.maximum);
+        }
+    }
+
+    private void appendUpdate(PlanChecks checks, int check, long position, int code) {
+        checks.handles[check] = getOrCreateQueue(checks.accounts[check], checks.slots[check])
+                .appendUpdate(
+                        position,
+                        code,
+                        rule.minimum,
+                        rule.maximum,
+                        checks.getOverdraftLimit(check),
+                        checks.getState(check));
+    }
+
+    private void applyAdministration(PlanChecks checks, int check) {
+        if (checks.getKind(check) == PlanChecks.OPEN) {
+            long balance = checks.amounts[check];
+            table.insert(checks.accounts[check], balance, checks.getOverdraftLimit(check), checks.getState(check));
+            issuedUpper += balance >> 32;
+            issuedLower += balance & 0xFFFF_FFFFL;
+        } else if (checks.getKind(check) == PlanChecks.UPDATE) {
+            applyUpdate(checks.accounts[check], checks.getOverdraftLimit(check), checks.getState(check));
+        }
+    }
+
+    /** Returns the balance of an account that has a tag, without the amounts of its undecided operations. */
+    long computeDecidedBalance(long account) {
+        int tag = getTag(account, table.find(account));
+        AccountQueue queue = sums.findQueue(tag);
+        return queue == null ? sums.getDecidedBalance(tag) : queue.sumCommittedAmounts();
+    }
+
+    int getTag(long account, long slot) {
+        return sums.resolveTag(table.getTag(slot), account);
+    }
+
+    /** The caller stores the tag. */
+    private int getOrCreateTag(long account, long slot) {
+        int tag = getTag(account, slot);
+        return tag == 0 ? sums.createTag(account) : tag;
+    }
+
+    private AccountQueue getOrCreateQueue(long account, long slot) {
+        return getOrCreateQueue(account, slot, table.getBalance(slot));
+    }
+
+    private AccountQueue getOrCreateQueue(long account, long slot, long balance) {
+        int tag = getOrCreateTag(account, slot);
+        table.setTag(slot, tag);
+        return sums.getOrCreateQueue(tag, balance);
+    }
+
+    /** Sets rule to a check of an existing account. */
+    private void loadRule(PlanChecks checks, int check) {
+        long slot = checks.slots[check];
+        switch (checks.getKind(check)) {
+            case PlanChecks.LEG ->
+                rule.setForLeg(table.getOverdraftLimit(slot), table.getState(slot), checks.amounts[check]);
+            case PlanChecks.CONDITION -> rule.setForCondition(checks.getMinimum(check), checks.getMaximum(check));
+            case PlanChecks.UPDATE -> rule.setForUpdate(table.getState(slot), checks.getState(check));
+            default -> throw new IllegalStateException("check kind=" + checks.getKind(check) + " reads no account");
+        }
+    }
+}

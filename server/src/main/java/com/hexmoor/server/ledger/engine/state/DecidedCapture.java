@@ -1,0 +1,36 @@
+package com.hexmoor.server.ledger.engine.state;
+
+import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.ledger.accounts.AccountVisitor;
+import com.hexmoor.server.scheduling.DependencyGraph;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** One snapshot of all accounts that omits the effects of the undecided operations, and so waits for no outcome. */
+final class DecidedCapture {
+    private final Consumer<long[]> onCaptured;
+    private final long[] undecidedPositions;
+    private final AccountTable.Snapshot scan;
+
+    DecidedCapture(Accounts accounts, DependencyGraph graph, AccountVisitor visitor, Consumer<long[]> onCaptured) {
+        this.onCaptured = onCaptured;
+        graph.resolveDecidedChecks();
+        undecidedPositions = graph.listUndecidedPositions();
+        long[] numbers = accounts.sums.listAllAccounts();
+        long[] balances =
+                Arrays.stream(numbers).map(accounts::computeDecidedBalance).toArray();
+        scan = accounts.table.startSnapshot(false, false, (number, balance, overdraftLimit, state) -> {
+            int index = Arrays.binarySearch(numbers, number);
+            visitor.visitAccount(number, index >= 0 ? balances[index] : balance, overdraftLimit, state);
+        });
+    }
+
+    /** Returns whether the capture has completed. */
+    boolean advanceScan() {
+        boolean isComplete = scan.advance(AccountCapture.STEP_SLOTS);
+        if (isComplete) {
+            onCaptured.accept(undecidedPositions);
+        }
+        return isComplete;
+    }
+}

@@ -1,0 +1,253 @@
+package com.hexmoor.server.ledger.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The background jobs of one replica's history: scrub, comparison and repair, and with an archive, upload, deletion and backfill. */
+public final class HistoryMaintenance {
+    /** Writes the statement summary of a sealed segment, on a background thread. */
+    @FunctionalInterface
+    public interface SummaryBuilder {
+        void buildSummary(HistoryScanner scanner, SegmentRange range, HistorySummaryFile file);
+    }
+
+    private record ArchiveJobs(
+            SegmentUploader segments, TailUploader tail, SegmentDeleter deleter, ArchiveScrubber scrubber) {}
+
+    private final NodeRuntime runtime;
+    private final String ledgerCode;
+    private final History history;
+    private final HistoryVolume volume;
+    private final HistoryScrubber scrubber;
+    private final SealedFileServer server;
+    private final SealedFileFetcher fetcher;
+    private final SegmentRepair repair;
+    private final CopiedSegments copies;
+    private final SegmentVoteExchange exchange;
+    private final SegmentComparer comparer;
+    private final @Nullable ArchiveJobs archiveJobs;
+    private final @Nullable Backfill backfill;
+    private final @Nullable PreviousStoreCopier copier;
+
+    /** idFiles is null without an archive. */
+    public HistoryMaintenance(
+            NodeRuntime runtime,
+            int ledger,
+            History history,
+            @Nullable ArchivedIdFiles idFiles,
+            HistoryVolume volume,
+            PeerLinks peers,
+            SummaryBuilder summaryBuilder) {
+        this.runtime = runtime;
+        this.history = history;
+        this.volume = volume;
+        ledgerCode = runtime.getCluster().ledgers().get(ledger);
+        scrubber = new HistoryScrubber(runtime, history);
+        server = new SealedFileServer(runtime, ledger, history, idFiles);
+        fetcher = new SealedFileFetcher(runtime, ledger, history, volume, peers);
+        copies = new CopiedSegments(history.store, history.getEndPosition());
+        exchange = new SegmentVoteExchange(runtime, ledger, history, copies, peers);
+        comparer = new SegmentComparer(runtime, ledgerCode, history, copies, exchange);
+        repair = new SegmentRepair(runtime, ledgerCode, history.store, fetcher, copies);
+        volume.histories.add(history);
+        ArchivedHistory archive = history.store.archive;
+        if (archive == null) {
+            archiveJobs = null;
+            backfill = null;
+            copier = null;
+        } else {
+            var context = new ArchiveContext(runtime, ledger, history, archive);
+            archiveJobs = startArchiveJobs(context, ledger, summaryBuilder);
+            backfill = idFiles == null ? null : new Backfill(context, volume, archiveJobs.deleter, fetcher, idFiles);
+            copier = idFiles == null ? null : new PreviousStoreCopier(context, idFiles, volume.scrubQueue);
+        }
+        if (idFiles != null) {
+            idFiles.setPendingCopyFilter(key -> history.store.isCopyPending.test(key));
+        }
+        if (backfill != null) {
+            registerMetric(
+                    "backfilled_files_total", "Archived files fetched after a snapshot.", backfill::getFetchedCount);
+        }
+        registerMetric("history_bytes", "The size of the history, on disk or in the archive.", history::getByteCount);
+        registerMetric("history_local_bytes", "The size of the history on disk.", history::getLocalByteCount);
+        registerMetric("scrubs_total", "Complete verifications of the local history.", scrubber::getCompletedPassCount);
+        registerMetric(
+                "damaged_segments", "Local segments that wait for a repair.", history.store.damagedNumbers::size);
+        registerMetric("segment_repairs_total", "Damaged segments replaced by another copy.", repair::getRepairedCount);
+    }
+
+    /** Returns when to call again. It must also be called while the disk is full, because it frees space. */
+    public long doWork(long nowNanos, long decidedPosition) {
+        volume.sampleIfDue(nowNanos);
+        long deadline = Math.min(scrubber.doWork(nowNanos, decidedPosition), comparer.doWork(nowNanos));
+        deadline = Math.min(deadline, repair.doWork(nowNanos));
+        if (archiveJobs != null) {
+            deadline = Math.min(deadline, archiveJobs.segments.doWork(nowNanos));
+            deadline = Math.min(deadline, archiveJobs.tail.doWork(nowNanos, decidedPosition));
+            deadline = Math.min(deadline, archiveJobs.deleter.doWork(nowNanos));
+            deadline = Math.min(deadline, archiveJobs.scrubber.doWork(nowNanos));
+        }
+        if (backfill != null) {
+            deadline = Math.min(deadline, backfill.doWork(nowNanos));
+        }
+        if (copier != null) {
+            deadline = Math.min(deadline, copier.doWork(nowNanos));
+        }
+        return Math.min(deadline, fetcher.doWork(nowNanos));
+    }
+
+    /** Sets whether this replica's state is independent of its siblings', so that its segments can have a vote. */
+    public void setHasVote(boolean hasVote) {
+        copies.isReplicaConfirmed = hasVote;
+    }
+
+    /** Records durably that the whole history may be a sibling's snapshot. */
+    public void markSnapshotCopied() {
+        copies.addRange(0, history.getEndPosition());
+    }
+
+    /** Records durably that the next records, through endPosition, may be from a sibling's history. */
+    public void markRecordsCopied(long endPosition) {
+        copies.addRange(history.tail.getWritten().fullCount(), endPosition);
+    }
+
+    /** Returns whether the siblings have yet to be asked about a sealed segment that was copied from one of them. */
+    public boolean hasUncomparedCopy() {
+        return !copies.uncomparedNumbers.isEmpty();
+    }
+
+    /** See {@link SegmentComparer#hasTiedCopy}. */
+    public boolean hasTiedCopy() {
+        return comparer.hasTiedCopy();
+    }
+
+    /** Adds the problems that do not keep the replica from serving. */
+    public void addProblems(List<String> problems, long nowNanos) {
+        Stream.of(
+                        history.tail.syncTimer.getProblem(nowNanos),
+                        copier == null ? null : copier.getProblem(),
+                        comparer.getProblem())
+                .filter(Objects::nonNull)
+                .forEach(problem -> problems.add(ledgerCode + " " + problem));
+    }
+
+    /** Returns whether the replica lacks archived files that its siblings had on disk at its last snapshot. */
+    public boolean isBackfilling() {
+        return backfill != null && !backfill.isComplete();
+    }
+
+    /** Returns the number of sealed segments that wait for a repair. */
+    public int getDamagedSegmentCount() {
+        return history.store.damagedNumbers.size();
+    }
+
+    public String describeBackfill() {
+        return backfill == null ? "" : backfill.describeProgress();
+    }
+
+    /** Returns what a sibling that copies a snapshot must backfill to have this replica's archived files. */
+    public BackfillRange getLocalRange() {
+        return backfill == null ? BackfillRange.EMPTY : backfill.getLocalRange();
+    }
+
+    /**
+     * Returns a blocking task that makes the snapshot in the two directories backfill siblingRange, and links this
+     * replica's archived files into them. It must run after this replica has closed, and before the snapshot is opened.
+     * It throws CorruptDataException if the snapshot is damaged.
+     */
+    public Runnable createBackfillTask(BackfillRange siblingRange, String historyDirectory, String idDirectory) {
+        return backfill == null || siblingRange.equals(BackfillRange.EMPTY)
+                ? () -> {}
+                : backfill.createPreparationTask(siblingRange, historyDirectory, idDirectory);
+    }
+
+    public long getArchiveLagNanos() {
+        return archiveJobs == null
+                ? 0
+                : Math.max(
+                        archiveJobs.tail.getLagNanos(runtime.getNanoTime()),
+                        archiveJobs.segments.getStallNanos(runtime.getNanoTime()));
+    }
+
+    /** See {@link SegmentUploader#getConfirmationWaitNanos}. */
+    public long getConfirmationWaitNanos() {
+        return archiveJobs == null ? 0 : archiveJobs.segments.getConfirmationWaitNanos();
+    }
+
+    public long getDamagedObjectCount() {
+        return archiveJobs == null ? 0 : archiveJobs.scrubber.getDamagedCount();
+    }
+
+    public void onFetchSegment(Link link, ByteReader message) {
+        long requestId = message.readVarint();
+        if (requestId == SegmentVoteExchange.REQUEST_ID) {
+            exchange.onRequest(link, message);
+        } else {
+            server.onRequest(link, requestId, message);
+        }
+    }
+
+    public void onSegment(Link link, ByteReader message) {
+        long requestId = message.readVarint();
+        if (requestId == SegmentVoteExchange.REQUEST_ID) {
+            exchange.onReply(link, message);
+        } else {
+            fetcher.onReply(link, requestId, message);
+        }
+    }
+
+    /** Closing the history abandons the background tasks. */
+    public void close() {
+        volume.histories.remove(history);
+        exchange.close();
+        if (backfill != null) {
+            backfill.releasePermit();
+        }
+        if (archiveJobs != null) {
+            volume.deleters.remove(archiveJobs.deleter);
+        }
+    }
+
+    private ArchiveJobs startArchiveJobs(ArchiveContext context, int ledger, SummaryBuilder summaryBuilder) {
+        var segments = new SegmentUploader(context, summaryBuilder, volume.getSegmentQueue(ledger), copies);
+        var jobs = new ArchiveJobs(
+                segments,
+                new TailUploader(context, segments, volume.getTailQueue(ledger), volume.getTailBuffer(ledger)),
+                new SegmentDeleter(context, volume, volume.deleteQueue),
+                new ArchiveScrubber(context, volume.scrubQueue));
+        volume.deleters.add(jobs.deleter);
+        registerMetric(
+                "archive_lag_seconds",
+                "An upper bound on the age of the oldest record that the archive lacks.",
+                () -> jobs.tail.getLagNanos(runtime.getNanoTime()) / 1e9);
+        registerMetric(
+                "archive_confirmation_wait_seconds",
+                "The time for which uploaded segments have waited for a second replica's confirmation.",
+                () -> jobs.segments.getConfirmationWaitNanos() / 1e9);
+        registerMetric(
+                "archived_position",
+                "The end of the segments that are confirmed in the archive.",
+                history::getArchivedPosition);
+        registerMetric(
+                "archive_failures_total",
+                "Failed uploads and verifications of the history.",
+                () -> context.failureCount);
+        registerMetric(
+                "archive_damaged_objects_total",
+                "Damaged or missing segments that the scrub found in the archive and could not replace.",
+                jobs.scrubber::getDamagedCount);
+        return jobs;
+    }
+
+    private void registerMetric(String name, String help, DoubleSupplier value) {
+        runtime.registerMetric("hexmoor_replica_" + name, help, value, "ledger", ledgerCode);
+    }
+}

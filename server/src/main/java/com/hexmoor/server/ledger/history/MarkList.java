@@ -1,0 +1,52 @@
+package com.hexmoor.server.ledger.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.LogCursor;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Log cursors by position, at which a sibling's catch-up can stop and continue from the log. Each is valid on every
+ * replica, but replicas see different ones, so they are stored outside the segments. Thread-safe.
+ */
+final class MarkList {
+    private final TreeMap<Long, LogCursor> marksByPosition = new TreeMap<>();
+
+    synchronized int getCount() {
+        return marksByPosition.size();
+    }
+
+    synchronized void add(LogCursor mark) {
+        marksByPosition.put(mark.position(), mark);
+    }
+
+    /** No other thread may be using other. */
+    synchronized void addAll(MarkList other) {
+        marksByPosition.putAll(other.marksByPosition);
+    }
+
+    synchronized @Nullable LogCursor findAtOrAfter(long position) {
+        var entry = marksByPosition.ceilingEntry(position);
+        return entry == null ? null : entry.getValue();
+    }
+
+    synchronized void removeThrough(long position) {
+        marksByPosition.headMap(position, true).clear();
+    }
+
+    /** Encodes the marks in [fromPosition, throughPosition]. */
+    synchronized void encode(long fromPosition, long throughPosition, ByteWriter out) {
+        var marks = marksByPosition
+                .subMap(fromPosition, true, throughPosition, true)
+                .values();
+        out.writeVarint(marks.size());
+        marks.forEach(mark -> mark.encode(out));
+    }
+
+    void addEncoded(ByteReader in) {
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            add(LogCursor.decode(in));
+        }
+    }
+}

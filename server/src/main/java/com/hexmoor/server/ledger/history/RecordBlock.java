@@ -1,0 +1,312 @@
+package com.hexmoor.server.ledger.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.protocol.codec.Outcome;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Up to 256 consecutive records in columns: the unit of writing, checksumming and reading. Equal decided records give
+ * equal encodings.
+ *
+ * <pre>
+ * varint record count
+ * for each record:            varint position delta (from 0 for the first), varint payload length
+ * for each run of one time:   varint record count, signed varint time delta
+ * for each record that has details, or is not COMMITTED:
+ *                             varint index delta (from -1), varint (outcome * 2, plus 1 if details follow), details
+ * 0
+ * the payloads
+ * </pre>
+ */
+final class RecordBlock {
+    static final int INDEX_BITS = 8;
+    static final int MAX_RECORDS = 1 << INDEX_BITS;
+    private static final int TYPICAL_HEADER_BYTES = 3 * MAX_RECORDS;
+
+    /** An immutable encoding, which any thread may read. */
+    record Encoded(byte[] bytes, long lastPosition, long lastTimeMillis, int payloadBytes, boolean isDecided) {}
+
+    private final long[] positions = new long[MAX_RECORDS];
+    private final long[] timesMillis = new long[MAX_RECORDS];
+    private final short[] outcomes = new short[MAX_RECORDS];
+    private final @Nullable RecordDetails[] details = new RecordDetails[MAX_RECORDS];
+
+    /** The payload of a record ends where the next one starts. */
+    private final int[] payloadOffsets = new int[MAX_RECORDS + 1];
+
+    private byte[] payloads;
+    private int count;
+
+    /** The records before this index are known to be decided. */
+    private int decidedCount;
+
+    private @Nullable Encoded encoded;
+
+    /** A block that is only decoded needs no payload capacity. */
+    RecordBlock(int payloadCapacity) {
+        payloads = new byte[payloadCapacity];
+    }
+
+    void clear() {
+        Arrays.fill(outcomes, (short) Outcome.UNDECIDED);
+        Arrays.fill(details, null);
+        count = 0;
+        decidedCount = 0;
+        encoded = null;
+    }
+
+    int getCount() {
+        return count;
+    }
+
+    long getPosition(int index) {
+        return positions[index];
+    }
+
+    long getLastPosition() {
+        return positions[count - 1];
+    }
+
+    int getOutcome(int index) {
+        return outcomes[index];
+    }
+
+    /** The cut depends only on the operations, so it is the same on every replica. */
+    boolean isFull(int blockBytes) {
+        return count == MAX_RECORDS || payloadOffsets[count] >= blockBytes;
+    }
+
+    boolean isDecided() {
+        while (decidedCount < count && outcomes[decidedCount] != Outcome.UNDECIDED) {
+            decidedCount++;
+        }
+        return decidedCount == count;
+    }
+
+    /** Returns the index of the first record at or after position, or the count if there is none. */
+    int findIndex(long position) {
+        int base = 0;
+        for (int length = count; length > 1; ) {
+            int half = length >>> 1;
+            // The sign bit replaces a branch that would be mispredicted half of the time.
+            base += half & (int) ((positions[base + half - 1] - position) >> 63);
+            length -= half;
+        }
+        return count > 0 && positions[base] < position ? base + 1 : base;
+    }
+
+    /** Adds an undecided record whose payload is yet to be written, and returns its index. */
+    int reserve(long position, long timeMillis, int payloadLength) {
+        int index = count++;
+        positions[index] = position;
+        timesMillis[index] = timeMillis;
+        payloadOffsets[index + 1] = payloadOffsets[index] + payloadLength;
+        return index;
+    }
+
+    /** Reserves elements from start on, stops before an oversized payload, and returns the index after them. */
+    int reserveUntilFull(
+            long[] newPositions, long[] newTimesMillis, int[] lengths, int start, int limit, int blockBytes) {
+        int maxEnd = Math.min(limit, start + MAX_RECORDS - count);
+        int offset = payloadOffsets[count];
+        int end = start;
+        for (; end < maxEnd && offset < blockBytes && lengths[end] <= HistoryRecord.MAX_PAYLOAD_BYTES; end++) {
+            offset += lengths[end];
+            payloadOffsets[count + 1 + end - start] = offset;
+        }
+        System.arraycopy(newPositions, start, positions, count, end - start);
+        System.arraycopy(newTimesMillis, start, timesMillis, count, end - start);
+        count += end - start;
+        return end;
+    }
+
+    void writePayload(int index, byte[] source, int offset) {
+        int start = payloadOffsets[index];
+        System.arraycopy(source, offset, payloads, start, payloadOffsets[index + 1] - start);
+    }
+
+    /** Sets the outcome of a record that no encoding includes yet. Threads may call it for different records. */
+    void initializeOutcome(int index, int outcome) {
+        outcomes[index] = (short) outcome;
+    }
+
+    /** Like {@link #initializeOutcome} for as many elements of [start, limit) as there are records; returns that number. */
+    int initializeOutcomes(int firstIndex, short[] newOutcomes, int start, int limit) {
+        int copiedCount = Math.min(limit - start, count - firstIndex);
+        System.arraycopy(newOutcomes, start, outcomes, firstIndex, copiedCount);
+        return copiedCount;
+    }
+
+    /** Sets the outcome unless it is UNDECIDED, and the fields that are set in addedDetails. */
+    void update(int index, int outcome, RecordDetails addedDetails) {
+        encoded = null;
+        if (outcome != Outcome.UNDECIDED) {
+            outcomes[index] = (short) outcome;
+        }
+        if (!addedDetails.isEmpty()) {
+            RecordDetails earlier = details[index];
+            details[index] = earlier == null ? addedDetails : earlier.merge(addedDetails);
+        }
+    }
+
+    /** The record refers to this block's payloads, and is valid until the block is reused. */
+    void loadRecord(int index, HistoryRecord into) {
+        into.position = positions[index];
+        into.timeMillis = timesMillis[index];
+        into.outcome = outcomes[index];
+        into.bytes = payloads;
+        into.payloadOffset = payloadOffsets[index];
+        into.payloadLength = payloadOffsets[index + 1] - into.payloadOffset;
+        into.loadDetails(getDetails(index));
+    }
+
+    /** Encodes the records through throughPosition, of which there must be one. The result is cached until they change. */
+    Encoded encode(long throughPosition, ByteWriter buffer) {
+        int limit = throughPosition >= getLastPosition() ? count : findIndex(throughPosition + 1);
+        if (encoded == null || encoded.lastPosition != positions[limit - 1]) {
+            encoded = encodeRecords(limit, buffer);
+        }
+        return encoded;
+    }
+
+    /** Encodes a full and decided block, which no longer changes. Any thread may call it. */
+    Encoded encodeDecided() {
+        return encodeRecords(count, new ByteWriter(TYPICAL_HEADER_BYTES));
+    }
+
+    private Encoded encodeRecords(int limit, ByteWriter buffer) {
+        buffer.clear().writeVarint(limit);
+        encodePositionsAndLengths(limit, buffer);
+        encodeTimes(limit, buffer);
+        boolean isDecided = encodeOutcomes(limit, buffer);
+        int payloadBytes = payloadOffsets[limit] - payloadOffsets[0];
+        var bytes = new byte[buffer.getLength() + payloadBytes];
+        System.arraycopy(payloads, payloadOffsets[0], bytes, buffer.getLength(), payloadBytes);
+        System.arraycopy(buffer.getArray(), 0, bytes, 0, buffer.getLength());
+        return new Encoded(bytes, positions[limit - 1], timesMillis[limit - 1], payloadBytes, isDecided);
+    }
+
+    /** Drops the cached encoding. */
+    void releaseEncoding() {
+        encoded = null;
+    }
+
+    static long decodeFirstPosition(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        in.readVarint();
+        return in.readVarint();
+    }
+
+    /** Returns whether the records of an encoding follow afterPosition and end at lastPosition. */
+    static boolean hasPositions(ByteReader in, long afterPosition, long lastPosition) {
+        int recordCount = in.readVarintAsInt();
+        long firstPosition = in.readVarint();
+        long position = firstPosition;
+        for (int index = 1; index < recordCount; index++) {
+            readShortVarint(in);
+            position += readShortVarint(in);
+        }
+        return firstPosition > afterPosition && position == lastPosition;
+    }
+
+    /** Replaces the content with a checksummed encoding, whose bytes the block then refers to. */
+    void decode(ByteReader in) {
+        clear();
+        count = in.readVarintAsInt();
+        long position = 0;
+        int payloadBytes = 0;
+        for (int index = 0; index < count; index++) {
+            position += readShortVarint(in);
+            positions[index] = position;
+            payloadOffsets[index] = payloadBytes;
+            payloadBytes += (int) readShortVarint(in);
+        }
+        payloadOffsets[count] = payloadBytes;
+        long timeMillis = 0;
+        for (int start = 0, end; start < count; start = end) {
+            end = start + in.readVarintAsInt();
+            timeMillis += in.readSignedVarint();
+            Arrays.fill(timesMillis, start, end, timeMillis);
+        }
+        Arrays.fill(outcomes, 0, count, (short) Outcome.COMMITTED);
+        for (int index = -1, delta = in.readVarintAsInt(); delta != 0; delta = in.readVarintAsInt()) {
+            index += delta;
+            int word = in.readVarintAsInt();
+            outcomes[index] = (short) (word >>> 1);
+            details[index] = (word & 1) == 0 ? null : RecordDetails.decode(in);
+        }
+        payloads = in.getArray();
+        int payloadStart = in.skip(payloadBytes);
+        for (int index = 0; index <= count; index++) {
+            payloadOffsets[index] += payloadStart;
+        }
+    }
+
+    /** The terms that a rejected update saw may depend on when earlier operations were decided, so they are dropped. */
+    private RecordDetails getDetails(int index) {
+        RecordDetails stored = details[index];
+        if (stored == null) {
+            return RecordDetails.NONE;
+        }
+        boolean mayBeApplied = outcomes[index] == Outcome.COMMITTED || outcomes[index] == Outcome.UNDECIDED;
+        return mayBeApplied || stored.previousTerms() == 0
+                ? stored
+                : new RecordDetails(0, stored.originalPosition(), stored.originalTimeMillis());
+    }
+
+    private void encodePositionsAndLengths(int limit, ByteWriter out) {
+        long previousPosition = 0;
+        for (int index = 0; index < limit; index++) {
+            long delta = positions[index] - previousPosition;
+            int length = payloadOffsets[index + 1] - payloadOffsets[index];
+            if ((delta | length) < 0x80) {
+                int offset = out.reserve(2);
+                Bytes.putShort(out.getArray(), offset, (int) delta | length << Byte.SIZE);
+            } else {
+                out.writeVarint(delta).writeVarint(length);
+            }
+            previousPosition = positions[index];
+        }
+    }
+
+    private void encodeTimes(int limit, ByteWriter out) {
+        long previousTimeMillis = 0;
+        for (int start = 0, end = 0; start < limit; start = end) {
+            while (end < limit && timesMillis[end] == timesMillis[start]) {
+                end++;
+            }
+            out.writeVarint(end - start).writeSignedVarint(timesMillis[start] - previousTimeMillis);
+            previousTimeMillis = timesMillis[start];
+        }
+    }
+
+    /** Returns whether every encoded record is decided. */
+    private boolean encodeOutcomes(int limit, ByteWriter out) {
+        boolean isDecided = true;
+        for (int index = 0, previousIndex = -1; index < limit; index++) {
+            if (outcomes[index] == Outcome.COMMITTED && details[index] == null) {
+                continue;
+            }
+            RecordDetails stored = getDetails(index);
+            if (outcomes[index] != Outcome.COMMITTED || !stored.isEmpty()) {
+                out.writeVarint(index - previousIndex).writeVarint(outcomes[index] << 1 | (stored.isEmpty() ? 0 : 1));
+                if (!stored.isEmpty()) {
+                    stored.encode(out);
+                }
+                isDecided &= outcomes[index] != Outcome.UNDECIDED;
+                previousIndex = index;
+            }
+        }
+        out.writeByte(0);
+        return isDecided;
+    }
+
+    /** Nearly all of these values have one byte, so a predicted branch is faster than the reader's arithmetic. */
+    private static long readShortVarint(ByteReader in) {
+        int first = in.readByte();
+        return first < 0x80 ? first : in.readVarint() << 7 | (first & 0x7F);
+    }
+}

@@ -1,0 +1,46 @@
+package com.hexmoor.server.ledger.history;
+
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.runtime.NodeRuntime;
+
+/** Spaces the steps of one replica's scrub by its share of the node's rate, and pauses between passes. */
+final class ScrubSchedule {
+    private static final long MAX_FIRST_PAUSE_NANOS = 600_000_000_000L;
+    private static final long RETRY_INTERVAL_NANOS = 5_000_000_000L;
+
+    private final NodeRuntime runtime;
+    private final double nanosPerByte;
+    private final long pauseNanos;
+
+    /** Long.MAX_VALUE while a step runs, or if scrubbing is off. */
+    private long nextStepNanos;
+
+    ScrubSchedule(NodeRuntime runtime) {
+        this.runtime = runtime;
+        Settings settings = runtime.getCluster().settings();
+        long nodeBytesPerSecond = settings.getLong("history_scrub_bytes_per_second", 4 << 20);
+        nanosPerByte = 1e9 * Math.max(1, runtime.getSelf().ledgers().size()) / nodeBytesPerSecond;
+        pauseNanos = settings.getLong("history_scrub_pause_millis", 6 * 3_600_000) * 1_000_000;
+        nextStepNanos = nodeBytesPerSecond == 0
+                ? Long.MAX_VALUE
+                : runtime.getNanoTime() + Math.min(pauseNanos, MAX_FIRST_PAUSE_NANOS);
+    }
+
+    long getDeadlineNanos() {
+        return nextStepNanos;
+    }
+
+    boolean startStepIfDue(long nowNanos) {
+        boolean isDue = nowNanos >= nextStepNanos;
+        nextStepNanos = isDue ? Long.MAX_VALUE : nextStepNanos;
+        return isDue;
+    }
+
+    void finishStep(long byteCount, boolean endsPass) {
+        nextStepNanos = runtime.getNanoTime() + (long) (byteCount * nanosPerByte) + (endsPass ? pauseNanos : 0);
+    }
+
+    void retryStep() {
+        nextStepNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
+    }
+}

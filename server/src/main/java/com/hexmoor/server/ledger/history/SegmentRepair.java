@@ -1,0 +1,165 @@
+package com.hexmoor.server.ledger.history;
+
+import com.hexmoor.server.ledger.history.SealedFileFetcher.Result;
+import com.hexmoor.server.ledger.history.SealedFileServer.FileKind;
+import com.hexmoor.server.objects.ArchiveReceipts;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.lang.System.Logger.Level;
+import java.util.function.Predicate;
+
+/**
+ * Replaces a damaged sealed segment with the archive's copy or a sibling's, while the replica keeps running. It installs a
+ * copy only if its checksums are valid and its range is the expected one. An outvoted segment needs the agreed hash.
+ */
+final class SegmentRepair {
+    private static final long RETRY_INTERVAL_NANOS = 500_000_000;
+
+    private final NodeRuntime runtime;
+    private final String ledgerCode;
+    private final SegmentStore store;
+    private final SealedFileFetcher fetcher;
+    private final CopiedSegments copies;
+    private long lastNumber = -1;
+    private long nextAttemptNanos;
+    private long repairedCount;
+
+    SegmentRepair(
+            NodeRuntime runtime,
+            String ledgerCode,
+            SegmentStore store,
+            SealedFileFetcher fetcher,
+            CopiedSegments copies) {
+        this.copies = copies;
+        this.runtime = runtime;
+        this.ledgerCode = ledgerCode;
+        this.store = store;
+        this.fetcher = fetcher;
+    }
+
+    long getRepairedCount() {
+        return repairedCount;
+    }
+
+    long doWork(long nowNanos) {
+        if (store.damagedNumbers.isEmpty() || fetcher.isBusy()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos < nextAttemptNanos) {
+            return nextAttemptNanos;
+        }
+        store.damagedNumbers.headSet(store.deleted.segmentCount()).clear();
+        // The damaged segments take turns, so that none blocks the others.
+        Long next = store.damagedNumbers.higher(lastNumber);
+        Long number = next != null ? next : store.damagedNumbers.ceiling(0L);
+        if (number != null) {
+            startAttempt(number);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Makes copy the file of its segment, and returns false instead if it is damaged or not the expected one. It blocks. */
+    static boolean installCopy(
+            SegmentStore store, SharedFile copy, boolean isFromArchive, Predicate<SegmentRange> isExpected) {
+        SegmentFooter footer;
+        try {
+            footer = Segment.verifyCopy(copy.file, copy.path);
+        } catch (CorruptDataException damagedCopy) {
+            return false;
+        }
+        if (!footer.isDecided()
+                || (isFromArchive && mayBeOfAnotherLog(store, footer.range()))
+                || !isExpected.test(footer.range())) {
+            return false;
+        }
+        long number = footer.range().number();
+        store.directory.replace(copy, HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX));
+        store.evictSegment(number);
+        return true;
+    }
+
+    /**
+     * The store of an abandoned log has the same log id and keys, and its segments can end at the same positions. So only a
+     * sibling's copy may correct a catalog entry with that end.
+     */
+    private static boolean mayBeOfAnotherLog(SegmentStore store, SegmentRange copied) {
+        SegmentRange entry = store.catalog.findRange(copied.number());
+        return entry != null && entry.lastPosition() == copied.lastPosition() && !entry.equals(copied);
+    }
+
+    private void startAttempt(long number) {
+        lastNumber = number;
+        copies.addSegment(number);
+        var request = new SealedFileFetcher.Request(
+                FileKind.SEALED_SEGMENT,
+                HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX),
+                store.archive == null ? null : store.archive.getKey(number, HistoryFormat.SEGMENT_SUFFIX),
+                (copy, isFromArchive) -> replaceSegment(number, copy, isFromArchive));
+        fetcher.startFetch(request, (result, _) -> {
+            if (result == Result.FROM_ARCHIVE || result == Result.FROM_SIBLING) {
+                repairedCount++;
+                store.damagedNumbers.remove(number);
+                store.suspectNumbers.add(number);
+                runtime.log(Level.WARNING, "segment_repaired", "ledger", ledgerCode, "segment", number);
+            } else {
+                nextAttemptNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
+            }
+        });
+    }
+
+    private boolean replaceSegment(long number, SharedFile copy, boolean isFromArchive) {
+        ArchiveReceipts.Hash agreedHash = store.agreedHashes.get(number);
+        if (agreedHash != null && !agreedHash.equals(ArchiveReceipts.hashFile(copy.path, copy.file))) {
+            return false;
+        }
+        // The summary may have been built from wrong records.
+        store.directory.delete(HistoryFormat.getFileName(number, HistoryFormat.SUMMARY_SUFFIX));
+        boolean isInstalled = installCopy(store, copy, isFromArchive, range -> acceptRange(number, range));
+        if (isInstalled) {
+            store.agreedHashes.remove(number);
+        }
+        return isInstalled;
+    }
+
+    /** Corrects the catalog if it is the wrong one: it may be another history's, or have an entry from the damaged file. */
+    private boolean acceptRange(long number, SegmentRange copied) {
+        if (copied.number() != number) {
+            return false;
+        }
+        if (copied.equals(store.catalog.findHint(number)) || joinsAdjacentSegments(copied)) {
+            store.catalog.addRange(copied);
+            return true;
+        }
+        if (copied.equals(readExpectedRange(number))) {
+            return true;
+        }
+        if (!store.hasLocalFooter(copied)) {
+            return false;
+        }
+        store.catalog.truncate(0);
+        return true;
+    }
+
+    private boolean joinsAdjacentSegments(SegmentRange range) {
+        SegmentPrefix sealed = store.sealed;
+        long number = range.number();
+        try {
+            long afterPosition =
+                    number == 0 ? 0 : store.catalog.readRange(number - 1).lastPosition();
+            long lastPosition = number + 1 == sealed.segmentCount()
+                    ? sealed.lastPosition()
+                    : store.catalog.readRange(number + 1).afterPosition();
+            return range.afterPosition() == afterPosition && range.lastPosition() == lastPosition;
+        } catch (HistoryUnavailableException unknown) {
+            return false;
+        }
+    }
+
+    private SegmentRange readExpectedRange(long number) {
+        try {
+            return store.catalog.readRange(number);
+        } catch (HistoryUnavailableException cause) {
+            throw new CorruptDataException("the catalog lacks damaged segment=" + number + ": " + cause.getMessage());
+        }
+    }
+}

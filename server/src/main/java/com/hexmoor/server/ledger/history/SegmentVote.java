@@ -1,0 +1,97 @@
+package com.hexmoor.server.ledger.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.objects.ArchiveReceipts;
+import com.hexmoor.server.objects.ArchiveReceipts.Hash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one replica has as a sealed segment, or as a prefix of the requester's active segment.
+ *
+ * @param number the segment's, or for a prefix, {@link #PREFIX_NUMBER_BASE} plus its end position
+ * @param hash null if the replica has deleted the file, and so relies on the archive's receipt
+ * @param isCopied whether the file may repeat a sibling's error; see {@link CopiedSegments#hasVote}
+ */
+record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
+    /** Exceeds every segment's number, so a build that compares only sealed segments omits the vote. */
+    static final long PREFIX_NUMBER_BASE = 1L << 62;
+
+    /** Hashes every stored field of the records in (afterPosition, endPosition], which must be decided. It blocks. */
+    static SegmentVote readPrefixVote(
+            HistoryScanner scanner, CopiedSegments copies, long afterPosition, long endPosition) {
+        var hasher = new ArchiveReceipts.Hasher();
+        var out = new ByteWriter();
+        HistoryRecord record = scanner.record;
+        boolean isFound = scanner.seekPosition(afterPosition + 1);
+        for (; isFound && record.position <= endPosition; isFound = scanner.next()) {
+            out.clear();
+            record.encode(out);
+            out.writeLong(record.previousTerms)
+                    .writeLong(record.originalPosition)
+                    .writeLong(record.originalTimeMillis);
+            hasher.acceptPiece(0, out.getArray(), out.getLength());
+        }
+        boolean hasVote = copies.hasVotesFrom(scanner.store.findSegment(afterPosition + 1));
+        return new SegmentVote(PREFIX_NUMBER_BASE + endPosition, hasher.getHash(), !hasVote);
+    }
+
+    /** Reads the files, and omits the segments that are unsealed or damaged. It blocks. */
+    static List<SegmentVote> readVotes(SegmentStore store, CopiedSegments copies, List<Long> numbers) {
+        return numbers.stream()
+                .flatMap(number -> Stream.ofNullable(readVote(store, copies, number)))
+                .toList();
+    }
+
+    private static @Nullable SegmentVote readVote(SegmentStore store, CopiedSegments copies, long number) {
+        if (number < store.deleted.segmentCount()) {
+            return new SegmentVote(number, null, false);
+        }
+        if (number >= store.sealed.segmentCount()) {
+            return null;
+        }
+        // A cached handle may be of a file that has been replaced.
+        store.evictSegment(number);
+        try {
+            return store.readSegment(number, segment -> {
+                segment.verifyBlocks();
+                Hash hash = ArchiveReceipts.hashFile(segment.shared().path, segment.shared().file);
+                return new SegmentVote(number, hash, !copies.hasVote(number));
+            });
+        } catch (HistoryUnavailableException damaged) {
+            return null;
+        }
+    }
+
+    boolean isPrefix() {
+        return number >= PREFIX_NUMBER_BASE;
+    }
+
+    /** Returns whether both replicas have the file, with different content. */
+    boolean contradicts(SegmentVote other) {
+        return number == other.number && hash != null && other.hash != null && !hash.equals(other.hash);
+    }
+
+    static ByteWriter encodeVotes(List<SegmentVote> votes, ByteWriter out) {
+        for (SegmentVote vote : votes) {
+            out.writeVarint(vote.number).writeBoolean(vote.isCopied).writeBoolean(vote.hash != null);
+            if (vote.hash != null) {
+                vote.hash.encode(out);
+            }
+        }
+        return out;
+    }
+
+    static List<SegmentVote> decodeVotes(ByteReader in) {
+        var votes = new ArrayList<SegmentVote>();
+        while (in.hasRemaining()) {
+            long number = in.readVarint();
+            boolean isCopied = in.readBoolean();
+            votes.add(new SegmentVote(number, in.readBoolean() ? Hash.decode(in) : null, isCopied));
+        }
+        return votes;
+    }
+}

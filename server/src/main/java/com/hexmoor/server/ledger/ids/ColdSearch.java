@@ -1,0 +1,296 @@
+package com.hexmoor.server.ledger.ids;
+
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the candidates for a batch of cold checks, on one background thread. */
+final class ColdSearch {
+    /** The reads of runs and partitions in the last batch. */
+    int readCount;
+    /** The last batch's reads of each sealed file. */
+    final Map<SealedName, Integer> sealedReadCounts = new TreeMap<>();
+
+    private final IdDirectory directory;
+    private final SealedFiles sealedFiles;
+    private final LruCache<IdSummary> summaries;
+    private final Version2Caches version2Caches;
+    private final @Nullable IdArchive archive;
+
+    /** The most pages that one request to the archive reads. */
+    private final int maxRangePageCount;
+
+    private final IdEntries entries = new IdEntries();
+    private boolean prefetches;
+    /** Holds the collisions that the current batch has found. */
+    private @Nullable CollisionFile collisionFile;
+    /** The set of the key that is being read, once that has enough entries. */
+    private @Nullable CollidingIds newCollisions;
+
+    /** Without archive, a check that needs it ends in {@link ColdCheck.State#ARCHIVE_SEARCH}. */
+    ColdSearch(
+            IdDirectory directory,
+            SealedFiles sealedFiles,
+            LruCache<IdSummary> summaries,
+            Version2Caches version2Caches,
+            @Nullable IdArchive archive,
+            int maxRangePageCount) {
+        this.maxRangePageCount = Math.max(2, maxRangePageCount);
+        this.directory = directory;
+        this.sealedFiles = sealedFiles;
+        this.summaries = summaries;
+        this.version2Caches = version2Caches;
+        this.archive = archive;
+    }
+
+    /** If isDiskSlow, it starts a file's reads together, which costs a second system call for each. */
+    void findCandidates(IdView view, List<ColdCheck> checks, boolean isDiskSlow) {
+        readCount = 0;
+        sealedReadCounts.clear();
+        prefetches = isDiskSlow;
+        collisionFile = null;
+        for (ColdCheck check : checks) {
+            check.clearCandidates();
+            check.viewPosition = view.sealedPosition;
+            check.state = ColdCheck.State.SEARCH;
+        }
+        searchRuns(view.filteredRuns, select(checks, check -> check.mayBeFiltered));
+        searchRuns(view.coldRuns, select(checks, check -> check.mayBeCold(view)));
+        List<ColdCheck> sealed = select(checks, check -> check.isIn(view.sealedIntervals));
+        for (IdFile file : view.openSummaries) {
+            if (!sealed.isEmpty()) {
+                IdSummary summary = summaries.get(file.name);
+                searchSummary(summary == null ? decodeSummary(file.name, file.readAll()) : summary, sealed);
+                sealed = select(sealed, _ -> true);
+            }
+        }
+        for (ColdCheck check : checks) {
+            if (check.state == ColdCheck.State.SEARCH || isSatisfied(check)) {
+                check.state = check.hasCandidates() ? ColdCheck.State.MATCH : ColdCheck.State.DONE;
+            }
+        }
+    }
+
+    private static boolean isSatisfied(ColdCheck check) {
+        return check.hasCandidates() && !check.isExhaustive;
+    }
+
+    private static List<ColdCheck> select(List<ColdCheck> checks, Predicate<ColdCheck> isSelected) {
+        List<ColdCheck> selected = new ArrayList<>();
+        for (ColdCheck check : checks) {
+            if (!isSatisfied(check) && isSelected.test(check)) {
+                selected.add(check);
+            }
+        }
+        return selected;
+    }
+
+    /** Starts with the runs that had the most recent matches. */
+    private void searchRuns(List<IdRun> runs, List<ColdCheck> checks) {
+        if (checks.isEmpty()) {
+            return;
+        }
+        // Other threads change the scores, so the sort uses a copy.
+        long[] order = new long[runs.size()];
+        Arrays.setAll(order, index -> (long) -runs.get(index).file().matchScore << Integer.SIZE | index);
+        Arrays.sort(order);
+        for (long scoreAndIndex : order) {
+            IdRun run = runs.get((int) scoreAndIndex);
+            int initialCount = checks.size();
+            searchFile(run.file(), run.layout(), checks);
+            checks.removeIf(ColdSearch::isSatisfied);
+            run.file().matchScore = run.file().matchScore * 7 / 8 + 64 * (initialCount - checks.size());
+        }
+    }
+
+    private void searchSummary(IdSummary summary, List<ColdCheck> checks) {
+        for (IdSummary.Child child : summary.children().reversed()) {
+            long lastPosition = child.name().getLastPosition();
+            List<ColdCheck> covered =
+                    select(checks, check -> check.skippedPosition < lastPosition && check.isIn(child.intervals()));
+            if (covered.isEmpty()) {
+                continue;
+            }
+            IdLayout layout = child.layout();
+            boolean isSearched;
+            if (layout == null) {
+                IdSummary loaded = loadSummary(child.name());
+                isSearched = loaded != null;
+                if (loaded != null) {
+                    searchSummary(loaded, covered);
+                }
+            } else {
+                isSearched = searchPartition(child.name(), layout, covered);
+            }
+            if (!isSearched) {
+                covered.forEach(check -> check.state = ColdCheck.State.ARCHIVE_SEARCH);
+            }
+        }
+    }
+
+    /** Returns false if the partition is unavailable. */
+    private boolean searchPartition(SealedName name, IdLayout layout, List<ColdCheck> checks) {
+        sealedReadCounts.merge(name, checks.size(), Integer::sum);
+        IdFile file = openLocalCopy(name);
+        if (file != null) {
+            try {
+                searchFile(file, layout, checks);
+                confirmMisses(file, file.name, layout, checks);
+                return true;
+            } finally {
+                file.release();
+            }
+        }
+        if (archive == null) {
+            return false;
+        }
+        try {
+            searchObject(archive.openObject(name), name.text(), layout, checks);
+            confirmMisses(archive.openObject(name), name.text(), layout, checks);
+            return true;
+        } catch (ArchiveException | CorruptDataException exception) {
+            archive.reportReadFailure(name, exception);
+            return false;
+        }
+    }
+
+    /** A record confirms a match. A miss in a partition of format version 2 counts only on pages that its hash covers. */
+    private void confirmMisses(IdLayout.PageReader reader, String name, IdLayout layout, List<ColdCheck> checks) {
+        List<ColdCheck> missed = layout.hasFileId() ? List.of() : select(checks, _ -> true);
+        if (!missed.isEmpty()) {
+            searchObject(version2Caches.loadChecksums(reader, name, layout).wrapReader(reader), name, layout, missed);
+        }
+    }
+
+    /** Returns null if the summary is unavailable. */
+    private @Nullable IdSummary loadSummary(SealedName name) {
+        IdSummary cached = summaries.get(name.text());
+        if (cached != null) {
+            return cached;
+        }
+        sealedReadCounts.merge(name, 1, Integer::sum);
+        IdFile file = openLocalCopy(name);
+        if (file != null) {
+            try {
+                return decodeSummary(name.text(), file.readAll());
+            } finally {
+                file.release();
+            }
+        }
+        if (archive == null) {
+            return null;
+        }
+        try {
+            return decodeSummary(name.text(), archive.readAll(name));
+        } catch (ArchiveException | CorruptDataException exception) {
+            archive.reportReadFailure(name, exception);
+            return null;
+        }
+    }
+
+    private @Nullable IdFile openLocalCopy(SealedName name) {
+        IdFile file = directory.openIfPresent(name.text());
+        if (file == null && !sealedFiles.isArchived(name)) {
+            throw new CorruptDataException("file " + name.text() + " is missing, and is not archived");
+        }
+        return file;
+    }
+
+    private IdSummary decodeSummary(String name, byte[] bytes) {
+        IdSummary summary = IdSummary.decode(bytes, name);
+        summaries.put(name, summary);
+        return summary;
+    }
+
+    private void searchFile(IdFile file, IdLayout layout, List<ColdCheck> checks) {
+        if (prefetches && checks.size() > 1) {
+            for (ColdCheck check : checks) {
+                file.handle.prefetch(getPage(layout, check) * IdLayout.PAGE_BYTES, 2 * IdLayout.PAGE_BYTES);
+            }
+        }
+        searchPages(prefetches ? file : file::readCached, file.name, layout, checks);
+    }
+
+    /** A request costs more than a megabyte of its data, so the checks of nearby pages share one. */
+    private void searchObject(IdLayout.PageReader object, String name, IdLayout layout, List<ColdCheck> checks) {
+        checks.sort(Comparator.comparingLong(check -> getPage(layout, check)));
+        for (int start = 0, end = 0; start < checks.size(); start = end) {
+            long firstPage = getPage(layout, checks.get(start));
+            while (end < checks.size() && getPage(layout, checks.get(end)) + 2 <= firstPage + maxRangePageCount) {
+                end++;
+            }
+            long endPage = Math.min(layout.pageCount, getPage(layout, checks.get(end - 1)) + 2);
+            long rangeOffset = firstPage * IdLayout.PAGE_BYTES;
+            var range = new byte[(int) Math.max(0, endPage - firstPage) * IdLayout.PAGE_BYTES];
+            object.read(rangeOffset, range, range.length);
+            IdLayout.PageReader reader = (offset, target, length) -> {
+                if (offset + length <= rangeOffset + range.length) {
+                    System.arraycopy(range, (int) (offset - rangeOffset), target, 0, length);
+                } else {
+                    object.read(offset, target, length);
+                }
+            };
+            searchPages(reader, name, layout, checks.subList(start, end));
+        }
+    }
+
+    private long getKey(IdLayout layout, ColdCheck check) {
+        IdKey key = check.key;
+        long hash = layout.isKeyed ? key.hash() : directory.version2Hash.hashKey(key.space(), key.high(), key.low());
+        return hash >>> IdSource.KEY_SHIFT;
+    }
+
+    private long getPage(IdLayout layout, ColdCheck check) {
+        return getKey(layout, check) / layout.pageKeySpan;
+    }
+
+    private void searchPages(IdLayout.PageReader reader, String name, IdLayout layout, List<ColdCheck> checks) {
+        for (ColdCheck check : checks) {
+            long key = getKey(layout, check);
+            entries.count = 0;
+            if (layout.isKeyed) {
+                readCount += layout.readRange(reader, name, key, key + 1, entries);
+            } else {
+                readVersion2Key(reader, name, layout, key, check);
+            }
+            for (int index = 0; index < entries.count; index++) {
+                check.addCandidate(entries.values[index] >>> IdSource.TAG_BITS);
+            }
+        }
+    }
+
+    /** Leaves a few entries of key in {@link #entries}, and adds more to check as {@link CollidingIds}. */
+    private void readVersion2Key(IdLayout.PageReader reader, String name, IdLayout layout, long key, ColdCheck check) {
+        String setName = name + "/" + key;
+        CollidingIds known = version2Caches.findCollisions(setName);
+        if (known != null) {
+            check.addCollisions(known);
+            return;
+        }
+        newCollisions = null;
+        readCount += layout.readRange(reader, name, key, key + 1, entries, this::spillEntries);
+        CollidingIds created = newCollisions;
+        if (created != null) {
+            created.publishSet(setName);
+            check.addCollisions(created);
+        }
+    }
+
+    private void spillEntries() {
+        if (newCollisions == null && entries.count >= CollidingIds.MIN_COUNT) {
+            collisionFile = collisionFile == null ? version2Caches.openCollisionFile() : collisionFile;
+            newCollisions = new CollidingIds(collisionFile, directory.hasher::hashLongs);
+        }
+        if (newCollisions != null) {
+            newCollisions.addEntries(entries);
+            entries.count = 0;
+        }
+    }
+}

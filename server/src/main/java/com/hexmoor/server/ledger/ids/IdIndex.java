@@ -1,0 +1,543 @@
+package com.hexmoor.server.ledger.ids;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.files.SipHash;
+import com.hexmoor.server.files.SnapshotFile;
+import com.hexmoor.server.messages.IdStatus;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps every id that a ledger has seen to the position of its first use, in bounded memory. A filter proves an id absent
+ * from the recent claims, and intervals prove it absent from the older ones. What they cannot prove becomes a cold check,
+ * which reads files in the background. docs/ids.md describes the design.
+ *
+ * <p>One thread at a time may use it. {@link #prefetchAll}, {@link #claim}, {@link #claimFresh} and {@link #startCheck}
+ * touch nothing outside the index, so a worker may call them. Only opening reads id files on the calling thread.
+ */
+public final class IdIndex {
+    // The results of a lookup, besides a position.
+    public static final long NOT_FOUND = 0;
+    public static final long UNAVAILABLE = -1;
+
+    // The results of a claim, besides a position. A negative one requires a cold check.
+    public static final long FRESH = 0;
+    private static final long MAY_BE_FILTERED = -1;
+    private static final long MAY_BE_UNFILTERED = -2;
+
+    // The archive counts as stalled if this many operations wait for it, or one has waited this long.
+    private static final int STALLED_CHECK_COUNT = 256;
+    private static final long STALLED_CHECK_NANOS = 500_000_000;
+    /** Fewer hot ids take too little memory to be worth a pause, however small the buffers and partitions. */
+    static final int MIN_BACKLOG_ENTRY_COUNT = 4096;
+
+    /**
+     * Figures for metrics and benchmarks. The counters start at opening.
+     *
+     * @param hotCount the ids that the filter covers
+     * @param coldCount the ids on local disk that it does not cover
+     * @param readCount the reads of runs and partitions by cold checks and lookups
+     * @param damagedCount the reads that found an archived object missing or damaged
+     */
+    public record Statistics(
+            int runCount,
+            long filterBytes,
+            long hotCount,
+            long coldCount,
+            int intervalCount,
+            int unarchivedFileCount,
+            long checkCount,
+            long readCount,
+            long damagedCount,
+            long writtenBytes) {}
+
+    private final NodeRuntime runtime;
+    private final IdRecords records;
+    private final IdLimits limits;
+    private final IdDirectory directory;
+    private final IdFilter filter;
+    private final IdRunJobs jobs;
+    private final IdTiers tiers;
+    private final @Nullable IdArchive archive;
+    private final SealedFiles sealedFiles;
+    private final IdPartitions partitions;
+    private final IdBuffers buffers;
+    private final IdFilterRebuilder rebuilder;
+    private final ColdCheckRunner runner;
+    private final ColdChecks checks;
+    private final @Nullable IdArchiveProbe probe;
+    private final ArchivedIntervals archivedIntervals;
+    private final IdArchiveScrubber scrubber;
+    private IdView view;
+    /** Null unless runs of format version 2 are being verified. */
+    private @Nullable Version2RunVerifier verifier;
+
+    /** Whether a start from the newest manifest would verify the runs of format version 2. */
+    private boolean manifestNeedsVerification;
+
+    /** The parts of the checkpoint in progress that have not completed. */
+    private int checkpointPartCount;
+
+    // A node calls many mostly idle indexes in each turn, and inspecting all their parts would miss the cache.
+    private final int maintenanceClaimCount;
+    private long newClaimCount;
+    private boolean needsMaintenance = true;
+    private long nextMaintenanceNanos;
+
+    /** Opens a node's only index. */
+    public IdIndex(
+            NodeRuntime runtime,
+            int ledger,
+            String path,
+            byte @Nullable [] manifest,
+            long memoryBytes,
+            IdRecords records) {
+        this(runtime, ledger, path, manifest, memoryBytes, records, new IdCheckQueues(runtime), runtime.getArchive());
+    }
+
+    /**
+     * Opens exactly the content of manifest (nothing if it is null), and deletes the other files in path. It reads only
+     * the runs that the filter covers.
+     */
+    public IdIndex(
+            NodeRuntime runtime,
+            int ledger,
+            String path,
+            byte @Nullable [] manifest,
+            long memoryBytes,
+            IdRecords records,
+            IdCheckQueues checkQueues,
+            @Nullable Archive store) {
+        this.runtime = runtime;
+        this.records = records;
+        limits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
+        maintenanceClaimCount =
+                Math.clamp(Math.min(limits.bufferEntryCount() / 8, limits.partitionPositions() / 64), 1, 4096);
+        SipHash clusterHasher = SipHash.create(runtime.getCluster());
+        IdManifest stored = manifest == null ? null : new IdManifest(manifest, clusterHasher);
+        directory = new IdDirectory(runtime, path, stored == null ? clusterHasher : stored.hasher);
+        // The default budget can be gigabytes, which are allocated in the background so that they delay no start.
+        boolean isPreallocated = runtime.getCluster().settings().getInt("id_memory_percent", 0) > 0;
+        filter = new IdFilter(limits.filterBytes(), isPreallocated);
+        jobs = new IdRunJobs(directory, limits);
+        tiers = new IdTiers(
+                directory, jobs, new HotDomains(runtime, directory, limits), limits, filter.getMaxBitCount());
+        archive = store == null ? null : new IdArchive(runtime, store, ledger, directory);
+        sealedFiles = new SealedFiles(runtime, directory, archive);
+        partitions = new IdPartitions(ledger, directory, jobs, tiers, limits, sealedFiles::addFile);
+        buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
+        rebuilder = new IdFilterRebuilder(directory.queue, filter, tiers, buffers, jobs);
+        runner = new ColdCheckRunner(runtime, ledger, checkQueues, records, directory, sealedFiles, archive, limits);
+        checks = new ColdChecks(
+                runner,
+                records,
+                this::claimFresh,
+                key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()),
+                check -> verifier != null && check.isIn(partitions.getVersion2Intervals()));
+        archivedIntervals = new ArchivedIntervals(directory.queue, partitions);
+        probe = archive == null ? null : new IdArchiveProbe(runtime, archive);
+        try {
+            if (stored != null) {
+                restoreManifest(stored);
+            }
+            sealedFiles.open(partitions.getSealedPosition());
+            filter.load(tiers.getFilteredRuns(), tiers.getFilteredCount(), runtime.getWorkers());
+        } catch (CorruptDataException exception) {
+            directory.close();
+            throw exception;
+        }
+        view = new IdView(tiers, partitions);
+        scrubber = new IdArchiveScrubber(runtime, directory, archive, sealedFiles, partitions.getSealedPosition());
+        List<IdRun> unverifiedRuns = tiers.listUnverifiedRuns();
+        manifestNeedsVerification = !unverifiedRuns.isEmpty();
+        if (manifestNeedsVerification) {
+            verifier = new Version2RunVerifier(
+                    runtime, records, directory.version2Hash::hashKey, limits, unverifiedRuns, this::onRunsVerified);
+        }
+    }
+
+    /**
+     * Reads the files of a snapshot, and throws {@link CorruptDataException} unless they are all that manifest needs.
+     *
+     * @param openFile returns a handle that this method closes, or null if the snapshot lacks the name
+     */
+    public static void verifySnapshot(byte[] manifest, Function<String, @Nullable DiskFile> openFile) {
+        // No id is hashed, so any key will do.
+        new IdManifest(manifest, new SipHash(0, 0))
+                .verifyFiles(
+                        name -> {
+                            DiskFile handle = openFile.apply(name);
+                            return handle == null ? null : new IdFile(name, handle);
+                        },
+                        true);
+    }
+
+    /** Returns the function of space, high and low that gives {@link IdKey#hash}. */
+    public SipHash getHasher() {
+        return directory.hasher;
+    }
+
+    /** Loads the memory that claiming the first count hashes needs, and overwrites them. The caller must consume the result. */
+    public long prefetchAll(long[] hashes, int count) {
+        return buffers.getActive().prefetchAll(hashes, count) + filter.prefetchAll(hashes, count);
+    }
+
+    /**
+     * Claims the fields of an {@link IdKey} for position if memory proves them unused, and returns {@link #FRESH}. Otherwise
+     * it returns the position of their first use, or a negative number if the caller must call {@link #startCheck}.
+     */
+    public long claim(long hash, long space, long high, long low, long position) {
+        long result = findInMemory(hash, space, high, low, !filter.add(hash));
+        if (result == FRESH) {
+            buffers.getActive().add(hash, space, high, low, position);
+            newClaimCount++;
+        }
+        return result;
+    }
+
+    /** Claims a key that is known to be unused. */
+    public void claimFresh(IdKey key, long position) {
+        filter.add(key.hash());
+        buffers.getActive().add(key.hash(), key.space(), key.high(), key.low(), position);
+        newClaimCount++;
+    }
+
+    /**
+     * Starts a cold check, whose result {@link #deliverChecks} reports.
+     *
+     * @param claimResult what {@link #claim} returned, other than {@link #FRESH}
+     * @param payload the operation, which the index keeps
+     */
+    public void startCheck(IdKey key, long position, long claimResult, byte[] payload) {
+        addCheck(new ColdCheck(key, position, payload, null), claimResult);
+    }
+
+    /** Passes the position of key's first use, {@link #NOT_FOUND} or {@link #UNAVAILABLE} to onResult, now or later. */
+    public void lookUp(IdKey key, BooleanSupplier isCancelled, LongConsumer onResult) {
+        long result = findInMemory(key.hash(), key.space(), key.high(), key.low(), filter.mayContain(key.hash()));
+        if (result >= 0) {
+            onResult.accept(result == FRESH ? NOT_FOUND : result);
+        } else {
+            addCheck(new ColdCheck(key, 0, new byte[0], new PositionLookup(isCancelled, onResult)), result);
+        }
+    }
+
+    /**
+     * Finds the first use of key and compares it with payload. It may miss a recent one, because it scans the buffers only
+     * after the files.
+     */
+    public void findOriginal(IdKey key, byte[] payload, IdLookup lookup) {
+        long result = filter.mayContain(key.hash())
+                ? MAY_BE_FILTERED
+                : findInMemory(key.hash(), key.space(), key.high(), key.low(), false);
+        if (result == FRESH) {
+            lookup.onResult(null);
+        } else {
+            var check = new ColdCheck(key, 0, payload, lookup);
+            check.hasSkippedBuffers = result == MAY_BE_FILTERED;
+            addCheck(check, result);
+        }
+    }
+
+    /** Returns whether an operation waits for the archive or for a retry. */
+    public boolean hasSlowChecks() {
+        return checks.hasChecks() && runner.getSlowCount() > 0;
+    }
+
+    /** Returns the first maxCount positions of such operations after afterPosition. */
+    public long[] listSlowChecks(long afterPosition, int maxCount) {
+        return checks.streamSlowPositions()
+                .filter(position -> position > afterPosition)
+                .limit(maxCount)
+                .toArray();
+    }
+
+    /** Reports such operations by results from another replica, in which an empty original means a fresh id. */
+    public void completeChecks(Map<Long, Optional<IdRecords.Original>> originalsByPosition, IdCheckListener listener) {
+        checks.startAdded(runtime.getNanoTime());
+        checks.completeChecks(originalsByPosition, listener);
+    }
+
+    /** Reports each finished cold check once, also those that a restored manifest held, and returns their number. */
+    public int deliverChecks(IdCheckListener listener) {
+        if (!checks.hasChecks() || runner.finished.isEmpty()) {
+            return 0;
+        }
+        checks.startAdded(runtime.getNanoTime());
+        int deliveredCount = checks.deliverResults(listener);
+        needsMaintenance |= buffers.isActiveFull();
+        return deliveredCount;
+    }
+
+    /**
+     * Makes the claims and the undelivered cold checks so far durable, and later passes a manifest of exactly those to
+     * onDurable. One checkpoint may be in progress at a time.
+     */
+    public void checkpoint(Consumer<byte[]> onDurable) {
+        if (checkpointPartCount > 0) {
+            throw new IllegalStateException("the previous checkpoint of the id index is still in progress");
+        }
+        var manifest = new ByteWriter().writeVarint(IdManifest.VERSION);
+        directory.hasher.encode(manifest);
+        checks.startAdded(runtime.getNanoTime());
+        checks.encode(manifest);
+        checkpointPartCount = 2;
+        needsMaintenance = true;
+        Runnable onPartCompleted = () -> {
+            if (--checkpointPartCount == 0) {
+                onDurable.accept(manifest.toByteArray());
+            }
+        };
+        buffers.flushAll(() -> {
+            tiers.encode(manifest);
+            manifestNeedsVerification = tiers.hasRunsWithoutFileId();
+            sealedFiles.encode(manifest, partitions.getSealedPosition());
+            partitions.encode(manifest, onPartCompleted);
+            updateView();
+            directory.syncFiles(view.files, onPartCompleted);
+        });
+        // The completion makes the runtime call doWork, even if the caller already has in this turn.
+        directory.queue.execute(() -> {});
+    }
+
+    /** Reports that the last manifest is durable, so that files that only older ones need may be deleted. */
+    public void confirmCheckpoint() {
+        directory.confirmManifest();
+        sealedFiles.confirmManifest();
+    }
+
+    /** Opens the files that the last confirmed manifest needs, except those that it expects in the archive. */
+    public List<SnapshotFile> openSnapshotFiles() {
+        Function<String, DiskFile> openArchived = archive == null ? null : archive.createObjectOpener();
+        return Stream.concat(directory.getConfirmedNames().stream(), sealedFiles.listSnapshotNames().stream())
+                .map(name -> directory.openSnapshotFile(name, openArchived))
+                .toList();
+    }
+
+    /** Returns null without an archive. */
+    public @Nullable ArchivedIdFiles getArchivedFiles() {
+        return archive == null ? null : new IdBackfill(directory, sealedFiles, archive, () -> view);
+    }
+
+    /**
+     * Starts the background work that is due, and returns the time by which to call it, and {@link #deliverChecks}, again.
+     * Call it after claims, lookups and background completions.
+     *
+     * @throws CorruptDataException if a background task found a local file damaged
+     */
+    public long doWork(long nowNanos) {
+        if (needsMaintenance || newClaimCount >= maintenanceClaimCount || nowNanos >= nextMaintenanceNanos) {
+            nextMaintenanceNanos = runMaintenance(nowNanos);
+        }
+        if (!checks.hasChecks()) {
+            return nextMaintenanceNanos;
+        }
+        checks.startAdded(nowNanos);
+        nextMaintenanceNanos = Math.min(nextMaintenanceNanos, sealedFiles.getNextRoundNanos());
+        long deadlineNanos = Math.min(nextMaintenanceNanos, runner.doWork(nowNanos, view));
+        return runner.finished.isEmpty() ? deadlineNanos : nowNanos;
+    }
+
+    /** Returns true while local background work is so far behind that the caller should stop claiming. */
+    public boolean isBacklogged() {
+        boolean mayBeBehind = needsMaintenance || newClaimCount >= maintenanceClaimCount;
+        return (mayBeBehind
+                        && getHotCount() >= MIN_BACKLOG_ENTRY_COUNT
+                        && (buffers.isBacklogged() || tiers.isBacklogged() || filter.isFarBehind(getHotCount())))
+                || (checks.hasChecks() && runner.getLocalCount() > limits.runningCheckCount());
+    }
+
+    /** Returns how long the oldest unfinished cold check has waited; 0 if there is none. */
+    public long getCheckDelayNanos(long nowNanos) {
+        return checks.getDelayNanos(nowNanos);
+    }
+
+    /** Returns how long cold checks have been waiting for the local disk. An outage of the archive does not count. */
+    public long getLocalCheckDelayNanos() {
+        return checks.hasChecks() ? runner.getLocalDelayNanos(runtime.getNanoTime()) : 0;
+    }
+
+    /** Also probes the archive, if it alone has the records of some unordered or unsealed ids. */
+    public IdStatus pollStatus() {
+        if (probe == null) {
+            return IdStatus.NONE;
+        }
+        long nowNanos = runtime.getNanoTime();
+        boolean isStalled = hasSlowChecks()
+                && (runner.getSlowCount() >= STALLED_CHECK_COUNT
+                        || checks.getDelayNanos(nowNanos) > STALLED_CHECK_NANOS);
+        boolean needsProbe = records.getLocalPosition() > partitions.getSealedPosition()
+                || (records.getLocalPosition() > 0
+                        && partitions.getLocalIntervals().getCount() > 0);
+        return new IdStatus(
+                Math.max(pollArchivedIntervals().position(), records.getDeletionPosition()),
+                (needsProbe && probe.pollOutage(nowNanos)) || isStalled);
+    }
+
+    /** Returns intervals that cover the ids whose checks may need the archive. */
+    public IdCover pollArchivedIntervals() {
+        updateView();
+        return archivedIntervals.pollCover(view, records.getDeletionPosition());
+    }
+
+    /** Changes the budget of the filter and the buffers, which adapt in the background. */
+    public void setMemoryBytes(long memoryBytes) {
+        IdLimits newLimits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
+        filter.setMemoryBytes(newLimits.filterBytes());
+        tiers.setFilterBitCount(filter.getMaxBitCount());
+        buffers.setCapacity(newLimits.bufferEntryCount());
+        needsMaintenance = true;
+    }
+
+    /** Returns whether runs of format version 2 are being compared with the history, and cannot yet prove an id absent. */
+    public boolean isVerifying() {
+        return verifier != null;
+    }
+
+    /** Returns whether all runs of format version 2 are rewritten, and no manifest records that yet. */
+    public boolean needsCheckpoint() {
+        return manifestNeedsVerification && verifier == null && !tiers.hasRunsWithoutFileId();
+    }
+
+    /** Returns whether the filter still exceeds the budget of {@link #setMemoryBytes}. */
+    public boolean isShrinking() {
+        return filter.isOversized();
+    }
+
+    public Statistics getStatistics() {
+        return new Statistics(
+                tiers.getFilteredRuns().size() + tiers.getColdRuns().size(),
+                filter.getAllocatedBytes(),
+                getHotCount(),
+                IdRunList.countEntries(tiers.getColdRuns()),
+                partitions.getCatalog().intervals().getCount(),
+                sealedFiles.getUnarchivedCount(),
+                checks.getStartedCount(),
+                runner.getReadCount(),
+                archive == null ? 0 : archive.getDamagedCount(),
+                jobs.getWrittenBytes());
+    }
+
+    /** Abandons background work. No file is created or deleted after this returns. */
+    public void close() {
+        scrubber.close();
+        if (verifier != null) {
+            verifier.close();
+            verifier = null;
+        }
+        if (probe != null) {
+            probe.close();
+        }
+        runner.close();
+        sealedFiles.close();
+        directory.close();
+        jobs.close();
+        tiers.hotDomains.close();
+        partitions.close();
+        directory.queue.releaseAfterTasks(view::release);
+    }
+
+    private void restoreManifest(IdManifest manifest) {
+        manifest.checks.forEach(checks::add);
+        tiers.openRuns(manifest);
+        sealedFiles.restoreProgress(manifest.progress);
+        partitions.restoreState(manifest);
+        manifest.verifyFiles(directory::openIfPresent, false);
+        tiers.listUnverifiedRuns()
+                .forEach(run -> Version2RunVerifier.checkFirstEntry(run, records, directory.version2Hash::hashKey));
+    }
+
+    private void onRunsVerified() {
+        verifier = null;
+        tiers.markVerified();
+        runner.resumeDeferred();
+        needsMaintenance = true;
+    }
+
+    private long findInMemory(long hash, long space, long high, long low, boolean passesFilter) {
+        if (passesFilter) {
+            long position = buffers.findPosition(hash, space, high, low);
+            if (position != 0 || tiers.getVersion() > 0) {
+                return position != 0 ? position : MAY_BE_FILTERED;
+            }
+        }
+        long domain = IdKey.getDomain(space, high, low);
+        if (partitions.getVersion2Intervals().contains(domain, high, low)
+                && (verifier != null || filter.mayContain(directory.version2Hash.hashKey(space, high, low)))) {
+            return MAY_BE_FILTERED;
+        }
+        // The view may be stale, but so is the filter: it drops keys only in a rebuild, which starts with a current
+        // view.
+        boolean isCovered = view.sealedIntervals.contains(domain, high, low) || view.mayBeCold(domain, high, low);
+        return isCovered || checks.hasLeader(hash, space, high, low) ? MAY_BE_UNFILTERED : FRESH;
+    }
+
+    private void addCheck(ColdCheck check, long memoryResult) {
+        check.mayBeFiltered = memoryResult == MAY_BE_FILTERED;
+        if (memoryResult > 0) {
+            check.setOriginalPosition(memoryResult);
+        }
+        checks.add(check);
+    }
+
+    private long getHotCount() {
+        return tiers.getFilteredCount() + buffers.getEntryCount();
+    }
+
+    private long runMaintenance(long nowNanos) {
+        directory.queue.throwIfCorrupt();
+        tiers.hotDomains.queue.throwIfCorrupt();
+        newClaimCount = 0;
+        updateView();
+        sealIfDue();
+        buffers.startFlushIfDue();
+        tiers.startMerges(
+                partitions.getNumber(buffers.getLatestPosition()),
+                partitions.getLocalIntervals(),
+                partitions.getVersion2Intervals());
+        sealedFiles.doWork(nowNanos, records.getLocalPosition());
+        long deadlineNanos = Math.min(
+                rebuilder.doWork(nowNanos, getHotCount()),
+                jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
+        deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos, view));
+        if (verifier != null) {
+            deadlineNanos = Math.min(deadlineNanos, verifier.doWork(nowNanos));
+        }
+        if (archive != null) {
+            archive.logFailures(nowNanos);
+        }
+        needsMaintenance = verifier != null
+                || rebuilder.isRunning()
+                || buffers.isFlushing()
+                || partitions.isSealing()
+                || tiers.isEvicting()
+                || !jobs.isIdle()
+                || sealedFiles.isRoundRunning();
+        return Math.min(deadlineNanos, sealedFiles.getNextRoundNanos());
+    }
+
+    private void updateView() {
+        if (view.version != tiers.getVersion()) {
+            directory.queue.releaseAfterTasks(view::release);
+            view = new IdView(tiers, partitions);
+        }
+    }
+
+    private void sealIfDue() {
+        long duePosition = partitions.findDuePosition(buffers.getLatestPosition(), checks.getOldestPosition());
+        if (duePosition > 0 && buffers.isFlushedThrough(duePosition)) {
+            partitions.startSeal();
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package com.hexmoor.server.ledger.ids;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+
+/** An immutable, bounded set of disjoint intervals that covers a set of ids. An id outside it is certainly not among them. */
+public final class IdIntervals {
+    public static final IdIntervals EMPTY = new IdIntervals(List.of());
+
+    /** An interval's size in the heap. */
+    static final int INTERVAL_BYTES = 48;
+
+    /** A gap with room for fewer ids is not worth an interval. */
+    private static final double MIN_GAP_SCORE = 16_384;
+
+    private static final int INTERVAL_LONGS = 6;
+
+    /** The components of each interval, in one array so that a lookup misses the cache only once or twice. */
+    private final long[] fields;
+
+    private final long lastDomain;
+    private final long idCount;
+
+    private IdIntervals(List<IdInterval> sorted) {
+        fields = new long[INTERVAL_LONGS * sorted.size()];
+        lastDomain = sorted.isEmpty() ? Long.MIN_VALUE : sorted.getLast().domain();
+        idCount = sorted.stream().mapToLong(IdInterval::idCount).sum();
+        int offset = 0;
+        for (IdInterval interval : sorted) {
+            fields[offset++] = interval.domain();
+            fields[offset++] = interval.firstHigh();
+            fields[offset++] = interval.firstLow();
+            fields[offset++] = interval.lastHigh();
+            fields[offset++] = interval.lastLow();
+            fields[offset++] = interval.idCount();
+        }
+    }
+
+    /**
+     * Covers parts, which may overlap, with at most limit intervals, or one for each domain if those are more. Domains
+     * share the limit equally, so one principal's ids cannot coarsen another's intervals beyond its share.
+     */
+    static IdIntervals cover(List<IdInterval> parts, int limit) {
+        List<List<IdInterval>> domains = new ArrayList<>();
+        for (IdInterval part : parts.stream().sorted().toList()) {
+            if (domains.isEmpty() || domains.getLast().getLast().domain() != part.domain()) {
+                domains.add(new ArrayList<>(List.of(part)));
+            } else {
+                List<IdInterval> disjoint = domains.getLast();
+                boolean overlaps = !disjoint.getLast().endsBefore(part.firstHigh(), part.firstLow());
+                disjoint.add(overlaps ? disjoint.removeLast().join(part) : part);
+            }
+        }
+        domains.sort(Comparator.comparingInt(List::size));
+        List<IdInterval> result = new ArrayList<>();
+        for (int index = 0; index < domains.size(); index++) {
+            int quota = Math.max(1, (limit - result.size()) / (domains.size() - index));
+            closeGaps(domains.get(index), quota, result);
+        }
+        result.sort(null);
+        return new IdIntervals(result);
+    }
+
+    public static IdIntervals decode(ByteReader in) {
+        List<IdInterval> intervals = new ArrayList<>();
+        long high = 0;
+        long low = 0;
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            long domain = in.readSignedVarint();
+            long firstHigh = high + in.readSignedVarint();
+            long firstLow = low + in.readSignedVarint();
+            high = firstHigh + in.readSignedVarint();
+            low = firstLow + in.readSignedVarint();
+            intervals.add(new IdInterval(domain, firstHigh, firstLow, high, low, in.readVarint()));
+        }
+        return new IdIntervals(intervals);
+    }
+
+    public void encode(ByteWriter out) {
+        out.writeVarint(getCount());
+        long high = 0;
+        long low = 0;
+        for (IdInterval interval : asList()) {
+            out.writeSignedVarint(interval.domain());
+            out.writeSignedVarint(interval.firstHigh() - high).writeSignedVarint(interval.firstLow() - low);
+            high = interval.lastHigh();
+            low = interval.lastLow();
+            out.writeSignedVarint(high - interval.firstHigh()).writeSignedVarint(low - interval.firstLow());
+            out.writeVarint(interval.idCount());
+        }
+    }
+
+    /** Returns a cover of these intervals and parts. */
+    IdIntervals addAll(List<IdInterval> parts, int limit) {
+        List<IdInterval> all = asList();
+        all.addAll(parts);
+        return parts.isEmpty() ? this : cover(all, limit);
+    }
+
+    List<IdInterval> asList() {
+        List<IdInterval> intervals = new ArrayList<>();
+        for (int offset = 0; offset < fields.length; offset += INTERVAL_LONGS) {
+            intervals.add(new IdInterval(
+                    fields[offset],
+                    fields[offset + 1],
+                    fields[offset + 2],
+                    fields[offset + 3],
+                    fields[offset + 4],
+                    fields[offset + 5]));
+        }
+        return intervals;
+    }
+
+    public long getIdCount() {
+        return idCount;
+    }
+
+    int getCount() {
+        return fields.length / INTERVAL_LONGS;
+    }
+
+    public boolean contains(long domain, long high, long low) {
+        if (domain > lastDomain) {
+            return false;
+        }
+        // Finds the first interval that does not end before the id.
+        int index = 0;
+        for (int limit = getCount(); index < limit; ) {
+            int middle = (index + limit) >>> 1;
+            int offset = INTERVAL_LONGS * middle;
+            boolean endsBefore = fields[offset] == domain
+                    ? IdInterval.compareIds(fields[offset + 3], fields[offset + 4], high, low) < 0
+                    : fields[offset] < domain;
+            if (endsBefore) {
+                index = middle + 1;
+            } else {
+                limit = middle;
+            }
+        }
+        int offset = INTERVAL_LONGS * index;
+        return offset < fields.length
+                && fields[offset] == domain
+                && IdInterval.compareIds(fields[offset + 1], fields[offset + 2], high, low) <= 0;
+    }
+
+    /**
+     * Estimates how many future ids a gap spares a cold check: those that fit it at the spacing of its denser neighbor.
+     * By width alone, the gaps among random outliers would outrank the one that a counter grows into. Between two single
+     * ids the spacing is unknown, so such gaps rank lowest among those that are kept, by width.
+     */
+    private static double scoreGap(IdInterval before, IdInterval after) {
+        double spacing = Math.min(before.measureSpacing(), after.measureSpacing());
+        double gap = before.measureGap(after);
+        return Double.isInfinite(spacing) ? Math.min(gap, MIN_GAP_SCORE + Math.getExponent(gap)) : gap / spacing;
+    }
+
+    /** Joins one domain's disjoint, sorted intervals across the lowest-scoring gaps, and appends them to result. */
+    private static void closeGaps(List<IdInterval> disjoint, int quota, List<IdInterval> result) {
+        List<IdInterval> parts = new ArrayList<>();
+        for (IdInterval next : disjoint) {
+            IdInterval joined = next;
+            while (!parts.isEmpty() && scoreGap(parts.getLast(), joined) < MIN_GAP_SCORE) {
+                joined = parts.removeLast().join(joined);
+            }
+            parts.add(joined);
+        }
+        if (parts.size() <= quota) {
+            result.addAll(parts);
+            return;
+        }
+        // A linked list of the remaining parts. A gap is named by the index of the part before it.
+        int count = parts.size();
+        int[] nextIndexes = new int[count];
+        int[] previousIndexes = new int[count + 1];
+        double[] scores = new double[count];
+        Arrays.setAll(nextIndexes, index -> index + 1);
+        Arrays.setAll(previousIndexes, index -> index - 1);
+        var gaps = new TreeSet<>(
+                Comparator.<Integer>comparingDouble(index -> scores[index]).thenComparingInt(index -> index));
+        for (int index = 0; index < count - 1; index++) {
+            scores[index] = scoreGap(parts.get(index), parts.get(index + 1));
+            gaps.add(index);
+        }
+        while (gaps.size() >= quota || (!gaps.isEmpty() && scores[gaps.first()] < MIN_GAP_SCORE)) {
+            int index = gaps.removeFirst();
+            int removed = nextIndexes[index];
+            gaps.remove(removed);
+            parts.set(index, parts.get(index).join(parts.get(removed)));
+            nextIndexes[index] = nextIndexes[removed];
+            previousIndexes[nextIndexes[removed]] = index;
+            for (int changed : new int[] {previousIndexes[index], index}) {
+                if (changed >= 0 && nextIndexes[changed] < count) {
+                    gaps.remove(changed);
+                    scores[changed] = scoreGap(parts.get(changed), parts.get(nextIndexes[changed]));
+                    gaps.add(changed);
+                }
+            }
+        }
+        for (int index = 0; index < count; index = nextIndexes[index]) {
+            result.add(parts.get(index));
+        }
+    }
+}

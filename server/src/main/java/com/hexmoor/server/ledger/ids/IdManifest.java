@@ -1,0 +1,186 @@
+package com.hexmoor.server.ledger.ids;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.files.SipHash;
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link IdIndex#checkpoint} has encoded, and the checks that a directory has the files which it needs. */
+final class IdManifest {
+    static final int VERSION = 3;
+
+    record Run(String name, IdLayout layout) {}
+
+    final boolean isVersion2;
+    final SipHash hasher;
+    final List<ColdCheck> checks;
+    /** By partition number. */
+    final SortedMap<Long, List<Run>> openRuns = new TreeMap<>();
+
+    final List<Run> hotRuns;
+    final List<Run> coldRuns;
+    final List<Run> version2HotRuns;
+    final List<Run> version2ColdRuns;
+    final SealedFiles.Progress progress;
+    final long partitionPositions;
+    final long sealedPosition;
+    final IdIntervals sealedIntervals;
+    final List<String> openSummaryNames;
+    final IdIntervals localIntervals;
+    final IdIntervals version2Intervals;
+    /** The encoded histograms of the open partitions. */
+    final ByteReader histograms;
+
+    /** A manifest of version 2 gets defaultHasher, and the runs of its open partitions become hot ones. */
+    IdManifest(byte[] bytes, SipHash defaultHasher) {
+        var in = new ByteReader(bytes);
+        long version = in.readVarint();
+        isVersion2 = version == 2;
+        if (version != VERSION && !isVersion2) {
+            throw new IllegalStateException(
+                    "id manifest has format version=%d, expected=%d".formatted(version, VERSION));
+        }
+        hasher = isVersion2 ? defaultHasher : SipHash.decode(in);
+        checks = ColdChecks.decode(in, key -> version == 2 ? rehashKey(key, defaultHasher) : key);
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            openRuns.put(in.readVarint(), decodeRuns(in));
+        }
+        hotRuns = isVersion2 ? List.of() : decodeRuns(in);
+        coldRuns = isVersion2 ? List.of() : decodeRuns(in);
+        version2HotRuns = decodeRuns(in);
+        version2ColdRuns = decodeRuns(in);
+        if (isVersion2) {
+            openRuns.values().forEach(version2HotRuns::addAll);
+            openRuns.clear();
+        }
+        progress = new SealedFiles.Progress(in.readVarint(), decodeList(in, SealedName::decode));
+        partitionPositions = in.readVarint();
+        sealedPosition = in.readVarint();
+        sealedIntervals = IdIntervals.decode(in);
+        openSummaryNames = decodeList(in, ByteReader::readString);
+        localIntervals = IdIntervals.decode(in);
+        version2Intervals = isVersion2 ? IdIntervals.EMPTY : IdIntervals.decode(in);
+        histograms = in;
+    }
+
+    /**
+     * Throws {@link CorruptDataException} unless every file that is not archived exists, and is the expected one.
+     *
+     * @param openFile returns null for an absent file
+     * @param readsAllPages if false, runs and partitions are checked only by their size and first page
+     */
+    void verifyFiles(Function<String, @Nullable IdFile> openFile, boolean readsAllPages) {
+        new Verification(openFile, readsAllPages).verifyFiles();
+    }
+
+    private static IdKey rehashKey(IdKey key, SipHash hasher) {
+        return new IdKey(hasher.hashLongs(key.space(), key.high(), key.low()), key.space(), key.high(), key.low());
+    }
+
+    private static List<Run> decodeRuns(ByteReader in) {
+        return decodeList(in, _ -> new Run(in.readString(), IdLayout.decode(in)));
+    }
+
+    private static <T> List<T> decodeList(ByteReader in, Function<ByteReader, T> decodeElement) {
+        List<T> elements = new ArrayList<>();
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            elements.add(decodeElement.apply(in));
+        }
+        return elements;
+    }
+
+    private final class Verification {
+        private final Function<String, @Nullable IdFile> openFile;
+        private final boolean readsAllPages;
+        /** An unconfirmed file may be the child of a summary that is only archived. */
+        private final TreeSet<SealedName> unvisitedNames = new TreeSet<>(progress.unconfirmed());
+
+        Verification(Function<String, @Nullable IdFile> openFile, boolean readsAllPages) {
+            this.openFile = openFile;
+            this.readsAllPages = readsAllPages;
+        }
+
+        void verifyFiles() {
+            Stream.concat(openRuns.values().stream(), Stream.of(hotRuns, coldRuns, version2HotRuns, version2ColdRuns))
+                    .flatMap(List::stream)
+                    .forEach(run -> verifyPages(run.name(), run.layout()));
+            List<IdSummary.Child> roots = new ArrayList<>();
+            openSummaryNames.reversed().forEach(name -> roots.addAll(readChildren(name)));
+            checkRoots(roots);
+            roots.forEach(child -> verifySealedFile(child.name(), child.layout()));
+            while (!unvisitedNames.isEmpty()) {
+                verifySealedFile(unvisitedNames.last(), null);
+            }
+        }
+
+        /** Detects a stale open summary of format version 2, whose name has no hash. */
+        private void checkRoots(List<IdSummary.Child> roots) {
+            long position = 0;
+            long idCount = 0;
+            boolean isAscending = true;
+            for (IdSummary.Child child : roots) {
+                isAscending &= child.name().getFirstPosition() > position;
+                position = child.name().getLastPosition();
+                idCount += child.intervals().getIdCount();
+            }
+            if (!isAscending || position > sealedPosition || idCount != sealedIntervals.getIdCount()) {
+                throw new CorruptDataException("files %s do not list the partitions of idCount=%d through position=%d"
+                        .formatted(openSummaryNames, sealedIntervals.getIdCount(), sealedPosition));
+            }
+        }
+
+        private void verifySealedFile(SealedName name, @Nullable IdLayout layout) {
+            unvisitedNames.remove(name);
+            if (progress.isArchived(name)) {
+                return;
+            }
+            if (name.isPartition()) {
+                verifyPages(name.text(), layout);
+            } else {
+                readChildren(name.text()).forEach(child -> verifySealedFile(child.name(), child.layout()));
+            }
+        }
+
+        private void verifyPages(String name, @Nullable IdLayout layout) {
+            readFile(name, file -> {
+                if (layout != null) {
+                    layout.checkFile(file);
+                }
+                if (readsAllPages) {
+                    IdFileVerifier.verifyFile(file.handle, name);
+                } else if (layout == null) {
+                    IdLayout.checkLastPage(file, IdLayout.readFingerprint(file));
+                }
+            });
+        }
+
+        private List<IdSummary.Child> readChildren(String name) {
+            List<IdSummary.Child> children = new ArrayList<>();
+            readFile(
+                    name,
+                    file -> children.addAll(
+                            IdSummary.decode(file.readAll(), name).children()));
+            return children;
+        }
+
+        private void readFile(String name, Consumer<IdFile> reader) {
+            IdFile file = openFile.apply(name);
+            if (file == null) {
+                throw new CorruptDataException("file " + name + " is missing, and is not archived");
+            }
+            try {
+                reader.accept(file);
+            } finally {
+                file.release();
+            }
+        }
+    }
+}

@@ -1,0 +1,380 @@
+package com.hexmoor.server.ledger.ids;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.SettingConflictException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves claims from buffers into partitions, and seals those. A partition holds the claims of a fixed range of positions.
+ * Sealing leaves its ordered ids to the catalog, and passes the others to the hot runs.
+ */
+final class IdPartitions {
+    /** Stands for all partitions whose sealing has started. A claim is this late only if its cold check was stalled. */
+    private static final long LATE = -1;
+    /** Looking for order in random ids costs more than indexing them, so it is repeated only this rarely. */
+    private static final int RANDOM_DOMAIN_PARTITIONS = 256;
+
+    private final IdDirectory directory;
+    private final IdRunJobs jobs;
+    private final IdTiers tiers;
+    private final int intervalLimit;
+    /** The same on every replica of the ledger, so that their sealed partitions are equal. */
+    private final int partitionFileId;
+
+    private final Consumer<SealedName> onFileSealed;
+    /** By partition number. After opening, only tasks of the directory's queue use it. */
+    private final TreeMap<Long, PartitionHistogram> histograms = new TreeMap<>();
+    /** The last partition in which each domain is taken to be random. Only tasks use it. */
+    private final Map<Long, Long> randomDomains = new TreeMap<>();
+
+    private final long partitionPositions;
+    private long sealedPosition;
+    private IdCatalog catalog = IdCatalog.EMPTY;
+    /** Covers the hot and cold runs. Tasks extend it before their runs are added. */
+    private volatile IdIntervals localIntervals = IdIntervals.EMPTY;
+    /** Covers the runs with the hash of format version 2. It is fixed after opening. */
+    private IdIntervals version2Intervals = IdIntervals.EMPTY;
+
+    private @Nullable Seal seal;
+
+    IdPartitions(
+            int ledger,
+            IdDirectory directory,
+            IdRunJobs jobs,
+            IdTiers tiers,
+            IdLimits limits,
+            Consumer<SealedName> onFileSealed) {
+        this.directory = directory;
+        this.jobs = jobs;
+        this.tiers = tiers;
+        this.onFileSealed = onFileSealed;
+        partitionFileId = (int) directory.hasher.hashLong(ledger);
+        intervalLimit = limits.intervalCount();
+        partitionPositions = limits.partitionPositions();
+    }
+
+    void restoreState(IdManifest manifest) {
+        long storedPositions = manifest.partitionPositions;
+        // A replica that is rebuilt with another length would seal partitions that no sibling confirms.
+        if (storedPositions != partitionPositions) {
+            throw new SettingConflictException(
+                    "id_partition_positions=%d cannot change: the id index was created with %d"
+                            .formatted(partitionPositions, storedPositions));
+        }
+        sealedPosition = manifest.sealedPosition;
+        catalog = new IdCatalog(
+                manifest.sealedIntervals,
+                manifest.openSummaryNames.stream().map(directory::openLiveFile).toList());
+        localIntervals = manifest.localIntervals;
+        version2Intervals = manifest.version2Intervals;
+        ByteReader in = manifest.histograms;
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            histograms.put(in.readVarint(), PartitionHistogram.decode(in, intervalLimit, directory.hasher));
+        }
+        for (int remaining = in.hasRemaining() ? in.readCount() : 0; remaining > 0; remaining--) {
+            randomDomains.put(in.readLong(), in.readVarint());
+        }
+        if (in.hasRemaining()) {
+            for (int remaining = in.readCount(); remaining > 0; remaining--) {
+                tiers.hotDomains.coldTags.set(in.readVarintAsInt());
+            }
+        } else if (!tiers.getColdRuns().isEmpty()) {
+            // Earlier releases evicted every domain.
+            tiers.hotDomains.markCold(localIntervals, new BitSet());
+        }
+        if (manifest.isVersion2) {
+            // A file has keys of one hash, so the open partitions start again without their runs.
+            histograms.values().forEach(histogram -> extendLocalIntervals(histogram.listIntervals()));
+            histograms.clear();
+            version2Intervals = localIntervals;
+        }
+    }
+
+    /** Appends the current state to out in the background. No flush may be in progress. */
+    void encode(ByteWriter out, Runnable onEncoded) {
+        out.writeVarint(partitionPositions).writeVarint(sealedPosition);
+        IdCatalog current = catalog;
+        int[] coldTags = tiers.hotDomains.coldTags.stream().toArray();
+        directory.queue.execute(
+                () -> {
+                    current.encode(out);
+                    localIntervals.encode(out);
+                    version2Intervals.encode(out);
+                    out.writeVarint(histograms.size());
+                    histograms.forEach((number, histogram) -> histogram.encode(out.writeVarint(number)));
+                    out.writeVarint(randomDomains.size());
+                    randomDomains.forEach(
+                            (domain, lastNumber) -> out.writeLong(domain).writeVarint(lastNumber));
+                    out.writeVarint(coldTags.length);
+                    Arrays.stream(coldTags).forEach(out::writeVarint);
+                },
+                onEncoded);
+    }
+
+    IdCatalog getCatalog() {
+        return catalog;
+    }
+
+    IdIntervals getLocalIntervals() {
+        return localIntervals;
+    }
+
+    /** Returns intervals that cover the hot and cold runs, and the open partitions through position. Only tasks may call it. */
+    List<IdInterval> listRunIntervals(long position) {
+        List<IdInterval> parts = localIntervals.asList();
+        histograms
+                .headMap(getNumber(position), true)
+                .values()
+                .forEach(histogram -> parts.addAll(histogram.listIntervals()));
+        return parts;
+    }
+
+    IdIntervals getVersion2Intervals() {
+        return version2Intervals;
+    }
+
+    boolean isSealing() {
+        return seal != null;
+    }
+
+    long getSealedPosition() {
+        return sealedPosition;
+    }
+
+    /** Returns the number of the partition that holds position. */
+    long getNumber(long position) {
+        return (position - 1) / partitionPositions;
+    }
+
+    /**
+     * Returns the last position of the partition that is due for sealing, or 0. A partition stays open for a quarter of
+     * the next, so that ids which were in flight at its end need no cold check. It waits longer for its own cold checks,
+     * without which it might differ from the other replicas' copies.
+     */
+    long findDuePosition(long latestPosition, long oldestCheckPosition) {
+        if (seal != null || tiers.getFirstOpenNumber() == Long.MAX_VALUE) {
+            return 0;
+        }
+        long lastPosition = (tiers.getFirstOpenNumber() + 1) * partitionPositions;
+        long delay = oldestCheckPosition <= lastPosition ? 2 * partitionPositions : partitionPositions / 4;
+        return latestPosition > lastPosition + delay ? lastPosition : 0;
+    }
+
+    /** Seals the partition that is due, once it is not being merged. Its claims must be flushed, and no flush running. */
+    void startSeal() {
+        IdRunList partition = tiers.getOpenPartition(tiers.getFirstOpenNumber());
+        if (partition.mergingRuns.isEmpty()) {
+            partition.mergingRuns.addAll(partition.runs);
+            var started = new Seal(tiers.getFirstOpenNumber(), List.copyOf(partition.runs));
+            seal = started;
+            directory.queue.execute(started::classifyIds, started::writeUnorderedRun);
+        }
+    }
+
+    /** Writes buffer, which must not be empty, as one run for each partition. One flush may be in progress at a time. */
+    void startFlush(IdBuffer buffer, Runnable onFlushed) {
+        var flush = new Flush(buffer, seal == null ? sealedPosition : seal.lastPosition, onFlushed);
+        directory.queue.execute(flush::countClaims, flush::writeRuns);
+    }
+
+    void close() {
+        Seal abandoned = seal;
+        if (abandoned != null) {
+            directory.queue.releaseAfterTasks(() -> abandoned.createdFiles.forEach(IdFile::release));
+        }
+    }
+
+    private PartitionHistogram createHistogram(long number) {
+        Map.Entry<Long, PartitionHistogram> previous = histograms.lowerEntry(number);
+        var histogram =
+                new PartitionHistogram(intervalLimit, directory.hasher, previous == null ? null : previous.getValue());
+        randomDomains.keySet().forEach(histogram::collapseDomain);
+        return histogram;
+    }
+
+    private void extendLocalIntervals(List<IdInterval> parts) {
+        IdIntervals extended = localIntervals.addAll(parts, intervalLimit);
+        localIntervals = extended;
+    }
+
+    /** A buffer's claims in one partition. */
+    private static final class Part {
+        final PartitionHistogram histogram;
+        final long firstPosition;
+        final long lastPosition;
+        long entryCount;
+
+        Part(PartitionHistogram histogram, long firstPosition, long lastPosition) {
+            this.histogram = histogram;
+            this.firstPosition = firstPosition;
+            this.lastPosition = lastPosition;
+        }
+    }
+
+    private final class Flush implements IdBuffer.ClaimVisitor {
+        private final IdBuffer buffer;
+        private final long latePosition;
+        private final Runnable onFlushed;
+        private final TreeMap<Long, Part> parts = new TreeMap<>();
+        private @Nullable Part lastPart;
+
+        Flush(IdBuffer buffer, long latePosition, Runnable onFlushed) {
+            this.buffer = buffer;
+            this.latePosition = latePosition;
+            this.onFlushed = onFlushed;
+        }
+
+        void countClaims() {
+            buffer.visitClaims(this);
+            Part late = parts.get(LATE);
+            if (late != null) {
+                extendLocalIntervals(late.histogram.listIntervals());
+            }
+        }
+
+        @Override
+        public void visitClaim(long domain, long high, long low, long position) {
+            Part part = lastPart;
+            if (part == null || position < part.firstPosition || position > part.lastPosition) {
+                part = parts.computeIfAbsent(position <= latePosition ? LATE : getNumber(position), this::createPart);
+                lastPart = part;
+            }
+            part.entryCount++;
+            part.histogram.addId(domain, high, low, position);
+        }
+
+        void writeRuns() {
+            parts.forEach((number, part) -> jobs.startFlush(
+                    new IdLayout(
+                            part.entryCount,
+                            part.firstPosition,
+                            part.lastPosition,
+                            part.lastPosition - part.firstPosition < IdLayout.TAGGED_POSITION_LIMIT,
+                            true,
+                            directory.createFileId()),
+                    buffer.selectPositions(part.firstPosition, part.lastPosition),
+                    run -> onWritten(number, run)));
+        }
+
+        private Part createPart(long number) {
+            if (number == LATE) {
+                return new Part(new PartitionHistogram(intervalLimit, directory.hasher, null), 1, latePosition);
+            }
+            PartitionHistogram histogram = histograms.computeIfAbsent(number, _ -> createHistogram(number));
+            return new Part(histogram, number * partitionPositions + 1, (number + 1) * partitionPositions);
+        }
+
+        private void onWritten(long number, IdRun run) {
+            if (number == LATE) {
+                tiers.addHotRun(run);
+            } else {
+                tiers.addOpenRun(number, run);
+            }
+            parts.remove(number);
+            if (parts.isEmpty()) {
+                onFlushed.run();
+            }
+        }
+    }
+
+    /** The steps of sealing one partition, in order. Nothing changes for lookups or manifests until the last. */
+    private final class Seal {
+        final long lastPosition;
+        final List<IdFile> createdFiles = new ArrayList<>();
+
+        private final long number;
+        private final List<IdRun> runs;
+        private final String summaryName = directory.createNamePrefix();
+        private IdCatalog newCatalog = catalog;
+        private IdIntervals orderedIntervals = IdIntervals.EMPTY;
+        private BitSet unorderedTags = new BitSet();
+        private long unorderedCount;
+
+        Seal(long number, List<IdRun> runs) {
+            this.number = number;
+            this.runs = runs;
+            lastPosition = (number + 1) * partitionPositions;
+        }
+
+        void classifyIds() {
+            randomDomains.values().removeIf(lastNumber -> lastNumber <= number);
+            var classification =
+                    histograms.firstEntry().getValue().classifyIds(newCatalog.intervals(), this::skipDomain);
+            orderedIntervals = IdIntervals.cover(classification.ordered(), intervalLimit);
+            unorderedTags = classification.unorderedTags();
+            unorderedCount = PartitionHistogram.countIds(classification.unordered());
+            extendLocalIntervals(classification.unordered());
+        }
+
+        private void skipDomain(long domain) {
+            randomDomains.put(domain, number + RANDOM_DOMAIN_PARTITIONS);
+            histograms.tailMap(number, false).values().forEach(histogram -> histogram.collapseDomain(domain));
+        }
+
+        void writeUnorderedRun() {
+            if (orderedIntervals.getCount() == 0) {
+                finish(runs);
+            } else if (unorderedCount == 0) {
+                writePartition(List.of());
+            } else {
+                jobs.startMerge(
+                        createLayout(unorderedCount, true, directory.createFileId()),
+                        runs.stream()
+                                .map(run -> run.selectTags(unorderedTags::get, jobs.scratch.rangePageCount()))
+                                .toList(),
+                        run -> writePartition(List.of(run)));
+            }
+        }
+
+        /** The file holds the unordered ids too, so that it is equal on replicas that classify a domain differently. */
+        private void writePartition(List<IdRun> unorderedRuns) {
+            jobs.startMerge(
+                    createLayout(IdRunList.countEntries(runs), false, partitionFileId),
+                    runs,
+                    run -> directory.queue.execute(() -> addToCatalog(run), () -> {
+                        directory.removeLiveFile(run.file());
+                        finish(unorderedRuns);
+                    }));
+        }
+
+        private void addToCatalog(IdRun run) {
+            var name = SealedName.create(run.layout().firstPosition, lastPosition, run.file(), SealedName.PARTITION);
+            directory.renameFile(run.file().name, name.text());
+            createdFiles.add(directory.openFile(name.text()));
+            var child = new IdSummary.Child(name, orderedIntervals, run.layout());
+            newCatalog = newCatalog.addPartition(child, intervalLimit, directory, summaryName, createdFiles);
+        }
+
+        private void finish(List<IdRun> unorderedRuns) {
+            for (IdFile file : createdFiles) {
+                if (SealedName.isValid(file.name)) {
+                    directory.startSync(file);
+                    file.release();
+                    onFileSealed.accept(new SealedName(file.name));
+                } else {
+                    directory.addLiveFile(file);
+                }
+            }
+            catalog.openSummaries().stream()
+                    .filter(file -> !newCatalog.openSummaries().contains(file))
+                    .forEach(directory::removeLiveFile);
+            catalog = newCatalog;
+            tiers.closePartition(number, unorderedRuns);
+            sealedPosition = lastPosition;
+            directory.queue.execute(() -> histograms.remove(number));
+            seal = null;
+        }
+
+        private IdLayout createLayout(long entryCount, boolean hasTags, int fileId) {
+            return new IdLayout(entryCount, lastPosition - partitionPositions + 1, lastPosition, hasTags, true, fileId);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package com.hexmoor.server.ledger.ids;
+
+import com.hexmoor.server.runtime.BackgroundQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The stored operations, which confirm the candidates that hashes propose. Methods are for the node thread. */
+public interface IdRecords {
+    /** The operation that claimed an id. */
+    record Original(long position, long timeMillis, int outcome, boolean hasSameContent) {}
+
+    interface Matcher {
+        /** Returns the operation at position, compared with payload, or null if it claims another key. */
+        @Nullable
+        Original matchRecord(long position, IdKey key, byte[] payload);
+
+        /** Returns hasher's hash of the space and id that the operation at position claims. */
+        long hashRecordKey(long position, IdHasher hasher);
+
+        /** Returns the position through which the archive has lost the records from position on, or 0. An outage is no loss. */
+        default long findLostRangeEnd(long position) {
+            return 0;
+        }
+
+        /** Returns whether the record at position is in a local file, and so can be matched even after maxPosition. */
+        default boolean isOnDisk(long position) {
+            return false;
+        }
+    }
+
+    /** Returns the position after which all records are on local disk. */
+    long getLocalPosition();
+
+    /** Returns the position through which records are, or may soon be, only in the archive. */
+    default long getDeletionPosition() {
+        return getLocalPosition();
+    }
+
+    boolean isInMemory(long position);
+
+    /** Returns whether the record at position, and every earlier one, is decided and can no longer change. */
+    boolean isSealed(long position);
+
+    /** Returns the node thread's matcher, for records that are in memory or not sealed. */
+    Matcher getMatcher();
+
+    /** Runs task on queue with a matcher for the records through maxPosition, and then onDone, even if a record's unavailability ended task. */
+    void scan(long maxPosition, BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone);
+}

@@ -1,0 +1,280 @@
+package com.hexmoor.server.ledger.input;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.query.UndoLog;
+import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.scheduling.BalanceObserver;
+import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.QueuePool;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Answers balance reads at the position that a relay gave them.
+ *
+ * <p>The relay that feeds this replica puts its reads in the feed, so the replica is exactly at their position and
+ * needs no old versions. Another relay's reads may find it ahead; they are then corrected from the history in the
+ * background, or refused with STATE_RETRY if that would take much work.
+ *
+ * <p>A read that waits for undecided operations keeps nothing of its message. At the limit on such reads the oldest are
+ * refused, since those are the ones that wait for a stalled ledger.
+ */
+public final class BalanceReader {
+    private static final int MAX_WAITING_READS_PER_ACCOUNT = 4096;
+    private static final int MAX_WAITING_READS = 8192;
+
+    /** Gateways repeat an unanswered read at least this often, so more reads of a stalled account need not be kept. */
+    private static final long MAX_STALL_NANOS = 1_000_000_000;
+
+    private static final int MAX_EARLY_REQUESTS = 1024;
+    private static final int MAX_CORRECTIONS = 2;
+
+    /** About 256 KiB of history. */
+    private static final int MAX_CORRECTION_RECORDS = 8192;
+
+    /** The reads of one message; their answers go to out. */
+    public record Request(long position, ByteReader items, ResultStream out, long receivedNanos) {}
+
+    private record Balance(long itemId, long account, long balance, long overdraftLimit, int state) {}
+
+    private final int ledger;
+    private final LedgerEngine engine;
+    private final History history;
+    private final BackgroundQueue correctionQueue;
+    private final HeapBudget.Share memory;
+    private final ArrayDeque<Request> earlyRequests = new ArrayDeque<>();
+    /** The requests that have waiting reads, oldest first. */
+    private final LinkedHashSet<Reads> waitingRequests = new LinkedHashSet<>();
+
+    private final List<LateRead> lateReads = new ArrayList<>();
+    /** By account: when a read first found another one waiting, since the last answer. */
+    private final Map<Long, Long> stallStartNanos = new HashMap<>();
+
+    private long earlyBytes;
+    private int waitingCount;
+    /** The handles of waitingRequests. A request keeps all of them until its last read is answered. */
+    private int handleCount;
+
+    private int correctionCount;
+
+    public BalanceReader(
+            int ledger,
+            LedgerEngine engine,
+            History history,
+            BackgroundQueue correctionQueue,
+            HeapBudget.Share memory) {
+        this.memory = memory;
+        this.correctionQueue = correctionQueue;
+        this.ledger = ledger;
+        this.engine = engine;
+        this.history = history;
+    }
+
+    /** Returns what the waiting reads add to the engine's estimate of its heap. */
+    long estimateWaitingBytes() {
+        return (long) waitingCount * QueuePool.ENTRY_BYTES + estimateQueueBytes();
+    }
+
+    /**
+     * Returns the part of creditBytes that gateways may use. A leg behind a waiting read keeps the read's queue, which then counts as
+     * the operation's, although gateways charge a leg that cannot wait only for an entry.
+     */
+    long reserveQueueCredit(long creditBytes) {
+        int legBytes = DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.ENTRY_BYTES;
+        return Math.max(
+                creditBytes - estimateQueueBytes(), creditBytes * legBytes / (legBytes + QueuePool.QUEUE_BYTES));
+    }
+
+    private long estimateQueueBytes() {
+        return (long) engine.getReadQueueCount() * QueuePool.QUEUE_BYTES;
+    }
+
+    void read(Request request) {
+        if (request.position > engine.getCursor().position()) {
+            addEarlyRequest(request);
+            return;
+        }
+        Reads reads = engine.getLastOperationPosition() > request.position
+                ? new LateRead(request, engine.getLastOperationPosition())
+                : new Reads(request);
+        long maxWaitingCount = memory.getMaxWaitingReadCount();
+        while (request.items.hasRemaining()) {
+            long itemId = request.items.readVarint();
+            long account = request.items.readVarint();
+            if (admitRead(account, request.receivedNanos)) {
+                reads.startRead(itemId, account);
+            } else {
+                reads.refuseRead(itemId);
+            }
+            cancelReadsAbove(maxWaitingCount);
+        }
+        memory.setWaitingReadCount(waitingCount);
+    }
+
+    /** Continues the reads that waited for input or for the history. */
+    void doWork() {
+        for (int remaining = earlyRequests.size(); remaining > 0; remaining--) {
+            Request request = earlyRequests.remove();
+            if (request.position > engine.getCursor().position()) {
+                earlyRequests.add(request);
+            } else {
+                earlyBytes -= request.items.getRemaining();
+                read(request);
+            }
+        }
+        lateReads.forEach(LateRead::startCorrection);
+        lateReads.clear();
+        if (handleCount > 0 && memory.isStalled()) {
+            cancelReadsAbove(memory.getMaxWaitingReadCount());
+        }
+        memory.setWaitingReadCount(waitingCount);
+    }
+
+    private void cancelReadsAbove(long maxWaitingCount) {
+        while (handleCount > maxWaitingCount) {
+            waitingRequests.getFirst().cancelReads();
+        }
+    }
+
+    /** Drops the oldest requests that do not fit beside request; their gateways repeat them. */
+    private void addEarlyRequest(Request request) {
+        earlyBytes += request.items.getRemaining();
+        long maxBytes = memory.getMaxInboxBytes() / 2;
+        while (!earlyRequests.isEmpty() && (earlyBytes > maxBytes || earlyRequests.size() == MAX_EARLY_REQUESTS)) {
+            earlyBytes -= earlyRequests.remove().items.getRemaining();
+        }
+        earlyRequests.add(request);
+    }
+
+    /** Returns whether a read of account may wait behind the present ones. */
+    private boolean admitRead(long account, long nowNanos) {
+        int accountWaitingCount = engine.countWaitingObservers(account);
+        return accountWaitingCount == 0
+                || (waitingCount < MAX_WAITING_READS
+                        && accountWaitingCount < MAX_WAITING_READS_PER_ACCOUNT
+                        && nowNanos - stallStartNanos.computeIfAbsent(account, _ -> nowNanos) < MAX_STALL_NANOS);
+    }
+
+    /** The reads of one request. */
+    private class Reads implements BalanceObserver {
+        final long position;
+        final ResultStream out;
+        /** Of the reads that had to wait, including those that have been answered since. */
+        private final IntArrayList handles = new IntArrayList();
+
+        private int unansweredCount;
+
+        Reads(Request request) {
+            position = request.position;
+            out = request.out;
+        }
+
+        @Override
+        public void onBalance(long itemId, long account, long balance, long overdraftLimit, int state) {
+            waitingCount--;
+            stallStartNanos.remove(account);
+            if (--unansweredCount == 0 && !handles.isEmpty()) {
+                handleCount -= handles.size();
+                handles.clear();
+                waitingRequests.remove(this);
+            }
+            if (state == ResultStream.STATE_RETRY) {
+                refuseRead(itemId);
+            } else {
+                answerRead(new Balance(itemId, account, balance, overdraftLimit, state));
+            }
+        }
+
+        void startRead(long itemId, long account) {
+            unansweredCount++;
+            waitingCount++;
+            int handle = engine.observeAccount(account, this, itemId);
+            if (handle != 0) {
+                handleCount++;
+                handles.addInt(handle);
+                waitingRequests.add(this);
+            }
+        }
+
+        void cancelReads() {
+            engine.cancelObservations(handles.toIntArray(), this);
+        }
+
+        void answerRead(Balance read) {
+            out.addBalance(read.itemId, position, read.state, read.balance, read.overdraftLimit);
+        }
+
+        void refuseRead(long itemId) {
+            out.addBalance(itemId, position, ResultStream.STATE_RETRY, 0, 0);
+        }
+    }
+
+    /** Reads taken at capturedPosition for a request at a lower position. */
+    private final class LateRead extends Reads {
+        private final long capturedPosition;
+        private List<Balance> uncorrected = new ArrayList<>();
+
+        LateRead(Request request, long capturedPosition) {
+            super(request);
+            this.capturedPosition = capturedPosition;
+        }
+
+        @Override
+        void answerRead(Balance read) {
+            if (uncorrected.isEmpty()) {
+                lateReads.add(this);
+            }
+            uncorrected.add(read);
+        }
+
+        void startCorrection() {
+            List<Balance> balances = uncorrected;
+            uncorrected = new ArrayList<>();
+            if (correctionCount == MAX_CORRECTIONS) {
+                refuseReads(balances);
+                return;
+            }
+            correctionCount++;
+            var accounts = new HashSet<Long>();
+            balances.forEach(read -> accounts.add(read.account));
+            history.scan(
+                    correctionQueue,
+                    scanner -> Optional.ofNullable(UndoLog.readForAccounts(
+                            scanner, ledger, position, capturedPosition, accounts::contains, MAX_CORRECTION_RECORDS)),
+                    undoLog -> {
+                        correctionCount--;
+                        undoLog.ifPresentOrElse(log -> answerReads(balances, log), () -> refuseReads(balances));
+                    },
+                    _ -> {
+                        correctionCount--;
+                        refuseReads(balances);
+                    });
+        }
+
+        private void answerReads(List<Balance> balances, UndoLog undoLog) {
+            for (Balance read : balances) {
+                if (undoLog.isOpenedLater(read.account)) {
+                    out.addBalance(read.itemId, position, ResultStream.STATE_NOT_FOUND, 0, 0);
+                } else {
+                    undoLog.createVisitor((_, balance, overdraftLimit, state) ->
+                                    out.addBalance(read.itemId, position, state, balance, overdraftLimit))
+                            .visitAccount(read.account, read.balance, read.overdraftLimit, read.state);
+                }
+            }
+        }
+
+        private void refuseReads(List<Balance> balances) {
+            balances.forEach(read -> refuseRead(read.itemId));
+        }
+    }
+}

@@ -1,0 +1,285 @@
+package com.hexmoor.server.ledger.input;
+
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.server.cluster.LedgerPlacement;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.QueuePool;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Divides a ledger node's heap among its replicas' inboxes, unwritten histories, undecided operations and accounts. A
+ * sequenced operation is executed again after every restart, so what does not fit must wait or be refused beforehand.
+ */
+public final class HeapBudget {
+    /** Classes, connections, and messages and files in transit. */
+    private static final long BASE_BYTES = 48 << 20;
+    /** A replica's fixed structures, and the minimums of its limits. */
+    private static final long REPLICA_BASE_BYTES = 640 << 10;
+
+    private static final long MIN_USABLE_BYTES = 1 << 20;
+    private static final long MIN_GRAPH_BYTES = 8 << 20;
+
+    // Percentages of the rest. The remaining 6 are for the young generation and the histories' recent records.
+    private static final int INBOX_PERCENT = 4;
+    private static final int UNWRITTEN_PERCENT = 3;
+    private static final int GRAPH_PERCENT = 8;
+    private static final int SNAPSHOT_PERCENT = 6;
+    private static final int IDS_AND_ACCOUNTS_PERCENT = 73;
+    private static final int MIN_ACCOUNT_PERCENT = 5;
+
+    /** A slot of 32 bytes at the account table's lowest load, and 5% for openings that stale reports let through. */
+    private static final int ACCOUNT_BYTES = 51;
+    // Fractions of the heap for undecided operations.
+    /** While a replica is stalled, a node above this takes no operation that would wait. */
+    private static final double SATURATED_FRACTION = 0.75;
+    /** Gateways admit only so much that the node stays below this if all of it has to wait. */
+    private static final double CREDIT_FRACTION = 0.8;
+    /** The minimum credit of a stalled node takes nearly all the rest, so above this no operation in flight may stall. */
+    private static final double STRICT_FRACTION = 0.88;
+
+    /** Keeps admission going while a replica's backlog fills the graph. */
+    private static final double MIN_CREDIT_FRACTION = 0.02;
+    /** For the operations that pass a stalled backlog. */
+    private static final double MIN_STALLED_CREDIT_FRACTION = 0.1;
+
+    private final NodeRuntime runtime;
+    private volatile long usableBytes;
+    private final int idPercent;
+    private volatile long maxGraphBytes;
+    private final Int2ObjectHashMap<Share> shares = new Int2ObjectHashMap<>();
+
+    public HeapBudget(NodeRuntime runtime) {
+        this.runtime = runtime;
+        idPercent = getIdPercent(runtime.getCluster().settings());
+        updateShares();
+    }
+
+    /** Divides the heap among the ledgers that the node hosts now. */
+    public void updateShares() {
+        usableBytes = computeUsableBytes(
+                runtime.getMemoryBytes(), runtime.getSelf().ledgers().size());
+        maxGraphBytes = Math.max(MIN_GRAPH_BYTES, getNodeBytes(GRAPH_PERCENT));
+        List<Integer> hosted = runtime.getSelf().ledgers();
+        shares.keySet().removeIf(ledger -> !hosted.contains(ledger));
+        hosted.forEach(ledger -> getShare(ledger).fraction = estimateFraction(ledger));
+    }
+
+    /** Returns the share of a ledger that this node hosts. A rebuilt replica gets its predecessor's. */
+    public Share getShare(int ledger) {
+        return shares.computeIfAbsent(ledger, (int key) -> new Share(estimateFraction(key)));
+    }
+
+    /** Returns the share of the accounts' heap that is in use. */
+    public double getAccountRatio() {
+        return (double) sumShares(share -> share.accountCount) / getAccountCapacity();
+    }
+
+    private long getAccountCapacity() {
+        return computeAccountCapacity(usableBytes, idPercent);
+    }
+
+    /** Returns the smallest heap, in steps of 16 MiB, for a node with accountCount accounts in ledgerCount ledgers. */
+    public static long computeMinHeapMebibytes(long accountCount, int ledgerCount, Settings settings) {
+        long mebibytes = 16;
+        while (computeAccountCapacity(computeUsableBytes(mebibytes << 20, ledgerCount), getIdPercent(settings))
+                < accountCount) {
+            mebibytes += 16;
+        }
+        return mebibytes;
+    }
+
+    private static long computeAccountCapacity(long usableBytes, int idPercent) {
+        return usableBytes * Math.max(MIN_ACCOUNT_PERCENT, IDS_AND_ACCOUNTS_PERCENT - idPercent) / 100 / ACCOUNT_BYTES;
+    }
+
+    private static long computeUsableBytes(long heapBytes, int ledgerCount) {
+        long baseBytes = BASE_BYTES + REPLICA_BASE_BYTES * ledgerCount;
+        return Math.max(MIN_USABLE_BYTES, heapBytes - Math.min(baseBytes, heapBytes * 3 / 4));
+    }
+
+    private static int getIdPercent(Settings settings) {
+        return settings.getInt("id_memory_percent", 33);
+    }
+
+    /** Splits the heap half by the ledgers' expected loads and half evenly, in case that expectation is wrong. */
+    private double estimateFraction(int ledger) {
+        List<Integer> hosted = runtime.getSelf().ledgers();
+        int ledgerCount = runtime.getCluster().ledgers().size();
+        double loadFraction = LedgerPlacement.estimateShare(List.of(ledger), ledgerCount)
+                / LedgerPlacement.estimateShare(hosted, ledgerCount);
+        return (loadFraction + 1.0 / hosted.size()) / 2;
+    }
+
+    private long getNodeBytes(int percent) {
+        return usableBytes * percent / 100;
+    }
+
+    private boolean hasStalledReplica() {
+        return sumShares(share -> share.isStalled ? 1 : 0) > 0;
+    }
+
+    private long sumShares(ToLongFunction<Share> getValue) {
+        long sum = 0;
+        for (int ledger : runtime.getSelf().ledgers()) {
+            sum += getValue.applyAsLong(getShare(ledger));
+        }
+        return sum;
+    }
+
+    /** One replica's part. Its graph and its accounts may also use what the node's other replicas leave. */
+    public final class Share {
+        private volatile double fraction;
+        /** The accounts that a replica which is moving here will have. */
+        private volatile long reservedAccountCount;
+        /** Workers that execute other replicas read it. */
+        private volatile long graphBytes;
+
+        private volatile int waitingReadCount;
+        private volatile boolean isStalled;
+        private volatile long accountCount;
+        private boolean isLoaded;
+
+        private Share(double fraction) {
+            this.fraction = fraction;
+        }
+
+        public long getTotalBytes() {
+            return (long) (runtime.getMemoryBytes() * fraction);
+        }
+
+        public long getIdBytes() {
+            return Math.min(getOwnBytes(idPercent), getTotalBytes() * idPercent / 100);
+        }
+
+        public long getMaxInboxBytes() {
+            return runtime.getCluster()
+                    .settings()
+                    .getLong("max_inbox_bytes", Math.clamp(getOwnBytes(INBOX_PERCENT), 128 << 10, 32 << 20));
+        }
+
+        /** Returns the heap for account pages, which the replicas share in proportion to their accounts. */
+        public long getSnapshotBytes() {
+            double accountFraction = (accountCount + 1.0) / (double) sumShares(share -> share.accountCount + 1);
+            return (long) (getNodeBytes(SNAPSHOT_PERCENT) * accountFraction);
+        }
+
+        long getMaxUnwrittenBytes() {
+
+            return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 128 << 10, 256 << 20);
+        }
+
+        /** Returns the heap for the operations whose outcomes a crash would forget. */
+        long getMaxUnsyncedGraphBytes() {
+            return (long) (maxGraphBytes * fraction / 2);
+        }
+
+        /** Records the heap of the replica's undecided operations, and returns whether it must add no more. */
+        boolean checkGraphFull(long newGraphBytes) {
+            graphBytes = newGraphBytes;
+            if (graphBytes <= maxGraphBytes * fraction / 4) {
+                return false;
+            }
+            // A pause would last as long as the stall, so a burst that outgrew its credit may use the accounts' free
+            // heap.
+            long limitBytes = maxGraphBytes
+                    + (hasStalledReplica() ? Math.min(maxGraphBytes, getFreeAccountCount() * ACCOUNT_BYTES) : 0);
+            // Every replica can overshoot by one slice, so far above the limit none keeps its whole part.
+            return sumShares(share -> share.graphBytes)
+                    > limitBytes + (graphBytes > maxGraphBytes * fraction ? 0 : maxGraphBytes / 2);
+        }
+
+        void setGraphBytes(long newGraphBytes) {
+            graphBytes = newGraphBytes;
+        }
+
+        /** Records whether the replica's oldest undecided operation has stopped making progress. */
+        void setStalled(boolean newIsStalled) {
+            isStalled = newIsStalled;
+        }
+
+        boolean isStalled() {
+            return isStalled;
+        }
+
+        /** Returns whether the node must take no more operations that would wait. */
+        boolean isSaturated() {
+            return hasStalledReplica() && sumShares(share -> share.graphBytes) >= maxGraphBytes * SATURATED_FRACTION;
+        }
+
+        /** Returns whether the node must also take no operation that would wait only if one in flight stalled. */
+        boolean needsStrictProbes(boolean hasRecentStall) {
+            double limitFraction = STRICT_FRACTION - (hasRecentStall ? MIN_STALLED_CREDIT_FRACTION : 0);
+            return sumShares(share -> share.graphBytes) >= maxGraphBytes * limitFraction;
+        }
+
+        /** Returns the replica's part of what the node has left for operations that wait. */
+        long getFreeGraphBytes() {
+            return (long)
+                    (Math.max(0, maxGraphBytes * CREDIT_FRACTION - sumShares(share -> share.graphBytes)) * fraction);
+        }
+
+        /** Returns the size of the operations that gateways may admit before the next report. */
+        long getCreditBytes() {
+            double minFraction = hasStalledReplica() ? MIN_STALLED_CREDIT_FRACTION : MIN_CREDIT_FRACTION;
+            return Math.max(getFreeGraphBytes(), (long) (maxGraphBytes * minFraction * fraction));
+        }
+
+        /**
+         * Returns how many balance reads may wait: the replica's part of the node's limit, or what the others leave. The reads
+         * of stalled replicas count only against stalled ones, because they keep their entries for as long as the stall.
+         */
+        long getMaxWaitingReadCount() {
+            long nodeCount = Math.max(FrameLimits.MAX_ITEMS, maxGraphBytes / 4 / QueuePool.WAITING_ENTRY_BYTES);
+            long otherCount =
+                    sumShares(share -> isStalled || !share.isStalled ? share.waitingReadCount : 0) - waitingReadCount;
+            return Math.max((long) (nodeCount * fraction), nodeCount - otherCount);
+        }
+
+        void setWaitingReadCount(int newWaitingReadCount) {
+            waitingReadCount = newWaitingReadCount;
+        }
+
+        void setAccountCount(long newAccountCount) {
+            accountCount = newAccountCount;
+        }
+
+        /** Returns how many more accounts fit on the node, in all of its ledgers together. */
+        long getFreeAccountCount() {
+            return Math.max(0, getAccountCapacity() - sumShares(Share::getChargedAccountCount));
+        }
+
+        /** Returns how many accounts this replica can have beside those of the node's other replicas. */
+        public long getMaxAccountCount() {
+            return Math.max(
+                    0, getAccountCapacity() - sumShares(Share::getChargedAccountCount) + getChargedAccountCount());
+        }
+
+        /** Records that the replica has loaded the accounts in its files. */
+        public void markLoaded() {
+            isLoaded = true;
+        }
+
+        /** Returns whether the accounts of all of the node's replicas are counted. */
+        public boolean isNodeLoaded() {
+            return sumShares(share -> share.isLoaded ? 0 : 1) == 0;
+        }
+
+        /** Reserves the heap for a total of count accounts, and returns false if they do not fit. */
+        public boolean tryReserveAccounts(long count) {
+            boolean fits = count <= getMaxAccountCount();
+            reservedAccountCount = fits ? count : 0;
+            return fits;
+        }
+
+        private long getChargedAccountCount() {
+            return Math.max(accountCount, reservedAccountCount);
+        }
+
+        private long getOwnBytes(int percent) {
+            return (long) (getNodeBytes(percent) * fraction);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package com.hexmoor.server.ledger.input;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.messages.LogCursor;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's received input that it has not yet executed, in order and without gaps, whatever its source. */
+public final class Inbox {
+    sealed interface Item {
+        int getByteCount();
+    }
+
+    /** live says that the slice comes from a relay, which will also forward the other ledgers' reads. */
+    record SliceItem(ByteReader items, LogCursor end, boolean live, int getByteCount) implements Item {}
+
+    record HistoryItem(byte[] bytes, int offset, LogCursor end, int getByteCount) implements Item {}
+
+    public record ResultsItem(ByteReader results, int getByteCount) implements Item {}
+
+    public record BalancesItem(BalanceReader.Request request, int getByteCount) implements Item {}
+
+    /** Keeps a long run of empty items from growing without bound. */
+    private static final int ITEM_OVERHEAD_BYTES = 256;
+
+    private static final int MAX_SHARED_ITEMS = 8;
+
+    /** The oldest items, which {@link #takeEarlyResults} has passed. They precede newerItems. */
+    private final ArrayDeque<Item> scannedItems = new ArrayDeque<>();
+
+    private final ArrayDeque<Item> newerItems = new ArrayDeque<>();
+    private LogCursor cursor = LogCursor.START;
+    private long restoredPosition;
+    private int historyItemBytes = Integer.MAX_VALUE;
+    private long byteCount;
+
+    /**
+     * Returns the end of the received input. The log of a restored cluster starts at restoredPosition with checksum 0, whereas
+     * a snapshot of the old cluster, or the history of a sibling that loaded one, can end there with the old log's checksum.
+     */
+    public LogCursor getCursor() {
+        return cursor.position() == restoredPosition ? new LogCursor(restoredPosition, 0) : cursor;
+    }
+
+    void setRestoredPosition(long restoredPosition) {
+        this.restoredPosition = restoredPosition;
+    }
+
+    /** Sets where the input starts, before any is added. */
+    void setCursor(LogCursor start) {
+        cursor = start;
+    }
+
+    /** Makes later records execute in pieces of about itemBytes, so that they do not hold up the node's other replicas. */
+    void setHistoryItemBytes(int itemBytes) {
+        historyItemBytes = itemBytes;
+    }
+
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the size of the items without their overhead. */
+    long getPayloadBytes() {
+        return byteCount - (long) ITEM_OVERHEAD_BYTES * (scannedItems.size() + newerItems.size());
+    }
+
+    public boolean isEmpty() {
+        return scannedItems.isEmpty() && newerItems.isEmpty();
+    }
+
+    /** Adds the slice if it starts at the cursor, and returns whether it does. */
+    public boolean addSlice(LogCursor start, LogCursor end, ByteReader sliceItems, boolean live) {
+        if (!start.equals(getCursor())) {
+            return false;
+        }
+        cursor = end;
+        add(new SliceItem(detachIfBacklogged(sliceItems), end, live, sliceItems.getRemaining()));
+        return true;
+    }
+
+    /** Adds a sibling's records that follow afterPosition, and returns whether they advance the cursor. */
+    public boolean addHistory(long afterPosition, ByteReader records) {
+        if (afterPosition > cursor.position() || !records.hasRemaining()) {
+            return false;
+        }
+        LogCursor end = findEndCursor(records);
+        if (end.position() <= cursor.position()) {
+            return false;
+        }
+        cursor = end;
+        while (records.hasRemaining()) {
+            int byteCount = HistoryRecord.measureThroughMark(
+                    records.getArray(), records.getOffset(), Math.min(historyItemBytes, records.getRemaining()));
+            int offset = records.skip(byteCount);
+            LogCursor itemEnd = findEndCursor(new ByteReader().wrap(records.getArray(), offset, byteCount));
+            add(new HistoryItem(records.getArray(), offset, itemEnd, byteCount));
+        }
+        return true;
+    }
+
+    /** Returns the cursor of the mark that ends records. */
+    public static LogCursor findEndCursor(ByteReader records) {
+        var mark = new HistoryRecord();
+        mark.parse(records.getArray(), records.getOffset() + records.getRemaining() - HistoryRecord.MARK_BYTES);
+        return mark.getCursor();
+    }
+
+    /** Queues results behind the slices that they may refer to. */
+    public void addResults(ByteReader results) {
+        add(new ResultsItem(detachIfBacklogged(results), results.getRemaining()));
+    }
+
+    public void add(Item item) {
+        newerItems.add(item);
+        byteCount += item.getByteCount() + ITEM_OVERHEAD_BYTES;
+    }
+
+    @Nullable
+    Item peek() {
+        return scannedItems.isEmpty() ? newerItems.peek() : scannedItems.peek();
+    }
+
+    Item remove() {
+        Item item = scannedItems.isEmpty() ? newerItems.remove() : scannedItems.remove();
+        byteCount -= item.getByteCount() + ITEM_OVERHEAD_BYTES;
+        return item;
+    }
+
+    /** Removes and returns the results at the head. Returns an empty reader if the head is another item or absent. */
+    ByteReader pollResults() {
+        return peek() instanceof ResultsItem ? ((ResultsItem) remove()).results() : new ByteReader();
+    }
+
+    /**
+     * Returns the oldest results that it has not returned before, or null. Results at the head leave the inbox. Any
+     * others also keep their turn, because they may refer to the slices ahead of them.
+     */
+    @Nullable
+    ByteReader takeEarlyResults() {
+        while (!newerItems.isEmpty()) {
+            scannedItems.add(newerItems.remove());
+            if (scannedItems.getLast() instanceof ResultsItem(ByteReader results, int resultBytes)) {
+                if (scannedItems.size() == 1) {
+                    remove();
+                }
+                return new ByteReader().wrap(results.getArray(), results.getOffset(), resultBytes);
+            }
+        }
+        return null;
+    }
+
+    /** A section that waits would retain its whole message, with every other ledger's sections, beyond byteCount. */
+    private ByteReader detachIfBacklogged(ByteReader section) {
+        int length = section.getRemaining();
+        if (scannedItems.size() + newerItems.size() < MAX_SHARED_ITEMS
+                || length >= section.getArray().length * 3L / 4) {
+            return section;
+        }
+        return new ByteReader(
+                Arrays.copyOfRange(section.getArray(), section.getOffset(), section.getOffset() + length));
+    }
+}

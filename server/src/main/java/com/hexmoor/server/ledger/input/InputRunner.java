@@ -1,0 +1,369 @@
+package com.hexmoor.server.ledger.input;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.server.cluster.LedgerPlacement;
+import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.engine.SliceInput;
+import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.history.Version1History;
+import com.hexmoor.server.ledger.ids.IdIndex;
+import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Moves a replica's input through its engine: first its own history, and then its inbox, as far as memory allows. */
+public final class InputRunner {
+    private static final long BLOCKED_INTERVAL_NANOS = 5_000_000;
+    /** The input to execute before publishing and returning to the event loop. */
+    private static final int TURN_BYTES = 256 << 10;
+
+    private static final int MAX_JOINED_SLICES = 16;
+
+    // The history that a node's busiest ledger, and the least that any ledger, executes in a turn.
+    private static final int MAX_HISTORY_TURN_BYTES = 512 << 10;
+    private static final int MIN_HISTORY_TURN_BYTES = 8 << 10;
+
+    /** Every checkpoint, rescan and repair round takes time for each stalled check, whatever the heap. */
+    private static final int MAX_STALLED_CHECKS = 125_000;
+
+    /** A replica is stalled once its oldest undecided operation has been the same for this long. */
+    private static final long STALL_NANOS = 200_000_000;
+
+    /** Without progress for this long, a replica may be stalling, so it offers no credit beyond its free heap until that is known. */
+    private static final long SUSPECTED_STALL_NANOS = 25_000_000;
+
+    /** The heap that a byte of input takes if its operation waits: about 1,300 bytes for a leg of 10. */
+    private static final int WAITING_BYTES_PER_INPUT_BYTE = 128;
+
+    private final LedgerEngine engine;
+    private final Inbox inbox;
+    private final History history;
+    private final IdIndex idIndex;
+    private final BalanceReader balances;
+    private final HistoryPrefetcher prefetcher;
+    /** What a byte of history counts in a turn. It is larger for quieter ledgers, so that all advance at one rate. */
+    private final double historyByteCost;
+
+    private final long repairDelayNanos;
+    private final int maxUndecidedCount;
+    /** Slices that are joined pass no check of the memory limits between them. */
+    private final long maxJoinedBytes;
+
+    private final int maxUnsettledPerAccount;
+    private final HeapBudget.Share memory;
+    private boolean isReplayingOwnHistory = true;
+    /** The input executed since the last {@link #doWork}. */
+    private int turnBytes;
+
+    /** The input executed since the last sync of the history started. */
+    private long unsyncedBytes;
+
+    private long decidedPosition;
+    private long lastProgressNanos;
+    private boolean isStallSuspected;
+
+    private @Nullable CorruptDataException workerFailure;
+
+    /** The history of an earlier release, which is executed after the replica's own; null once it has been. */
+    private @Nullable Version1History migratedHistory;
+
+    /** repairDelayNanos is how long an operation from a relay's feed may wait for that relay
+     */
+    public InputRunner(
+            NodeRuntime runtime,
+            int ledger,
+            LedgerEngine engine,
+            Inbox inbox,
+            History history,
+            IdIndex idIndex,
+            @Nullable Version1History migratedHistory,
+            HeapBudget.Share memory,
+            long repairDelayNanos) {
+        this.engine = engine;
+        this.inbox = inbox;
+        this.history = history;
+        this.idIndex = idIndex;
+        this.migratedHistory = migratedHistory;
+        this.repairDelayNanos = repairDelayNanos;
+        maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 1_000_000);
+        maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
+        this.memory = memory;
+        engine.setMaxNewChainBytes(memory::getFreeGraphBytes);
+        maxJoinedBytes = Math.min(TURN_BYTES, memory.getTotalBytes() / 1024);
+
+        memory.setAccountCount(engine.getAccountCount());
+        double historyTurnBytes = Math.max(
+                MIN_HISTORY_TURN_BYTES,
+                MAX_HISTORY_TURN_BYTES
+                        * LedgerPlacement.estimateRelativeLoad(
+                                ledger, runtime.getSelf().ledgers()));
+        historyByteCost = TURN_BYTES / historyTurnBytes;
+        inbox.setHistoryItemBytes((int) Math.min(TURN_BYTES, historyTurnBytes));
+        inbox.setRestoredPosition(runtime.getCluster().settings().getLong("restored_position", 0));
+        inbox.setCursor(engine.getCursor());
+        prefetcher = new HistoryPrefetcher(history, inbox, memory.getMaxInboxBytes());
+        balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"), memory);
+    }
+
+    /** Returns whether the replica is still replaying or migrating its own history, and so takes no other input. */
+    public boolean isReplaying() {
+        return isReplayingOwnHistory || migratedHistory != null;
+    }
+
+    /** Returns whether the history ends at the engine's cursor, as syncs and checkpoints require. */
+    public boolean isAtHistoryEnd() {
+        return !isReplayingOwnHistory;
+    }
+
+    /** Returns a deadline. diskFull stops the input, but not the answers to earlier balance reads. */
+    public long doWork(long nowNanos, boolean diskFull) {
+        if (workerFailure != null) {
+            throw workerFailure;
+        }
+        if (idIndex.deliverChecks(engine.getIdCheckListener()) > 0) {
+            // Their outcomes narrow the bounds that the next input sees.
+            engine.doWork(nowNanos);
+        }
+        long deadline = Math.min(executeInput(nowNanos, diskFull), engine.doWork(nowNanos));
+        balances.doWork();
+        memory.setGraphBytes(estimateOperationBytes());
+        if (engine.getUndecidedCount() == 0 || engine.getDecidedPosition() != decidedPosition) {
+            decidedPosition = engine.getDecidedPosition();
+            lastProgressNanos = nowNanos;
+        }
+        memory.setStalled(nowNanos - lastProgressNanos >= STALL_NANOS);
+        isStallSuspected = !memory.isStalled() && nowNanos - lastProgressNanos >= SUSPECTED_STALL_NANOS;
+        unsyncedBytes += turnBytes;
+        turnBytes = 0;
+        return deadline;
+    }
+
+    /**
+     * Returns whether the history needs a sync before its interval ends. A crash forgets the unsynced outcomes, and no
+     * credit covers their operations if they then wait for a lost ledger.
+     */
+    public boolean isSyncDue() {
+        return unsyncedBytes * WAITING_BYTES_PER_INPUT_BYTE > memory.getMaxUnsyncedGraphBytes();
+    }
+
+    public void onSyncStarted() {
+        unsyncedBytes = 0;
+    }
+
+    public ReplicaReport createReport(boolean available) {
+        var saturatedAccounts = new ArrayList<Long>();
+        int stalledCheckCount = engine.findSaturatedAccounts(maxUnsettledPerAccount, saturatedAccounts);
+        boolean saturated = memory.isSaturated()
+                || stalledCheckCount >= MAX_STALLED_CHECKS
+                || (memory.isStalled() && engine.getUndecidedCount() >= maxUndecidedCount / 2);
+        memory.setAccountCount(engine.getAccountCount());
+        return new ReplicaReport(
+                engine.getCursor().position(),
+                available,
+                saturated,
+                saturatedAccounts,
+                engine.collectHashes(),
+                (int) (idIndex.getLocalCheckDelayNanos() / 1_000_000),
+                memory.getFreeAccountCount(),
+                idIndex.pollStatus(),
+                engine.getAccountCount());
+    }
+
+    public HeapCredit computeCredit() {
+        long byteCount =
+                isStallSuspected && !memory.isSaturated() ? memory.getFreeGraphBytes() : memory.getCreditBytes();
+        return new HeapCredit(
+                engine.getCursor().position(), balances.reserveQueueCredit(byteCount), engine.getUndecidedCount() > 0);
+    }
+
+    /** Answers a PROBE_WAITS message, after its ledger. */
+    public void onProbeWaits(Link link, ByteReader request, long nowNanos) {
+        var reply = new ByteWriter().writeByte(MessageType.WAITS).writeVarint(request.readVarint());
+        var waitingItems = new BitSet();
+        var uncertainItems = new BitSet();
+        var operation = new Operation();
+        Predicate<Operation> mayWait = engine.startWaitProbe(nowNanos);
+        while (request.hasRemaining()) {
+            int itemIndex = request.readVarintAsInt();
+            OperationCodec.decode(request.readSection(), operation);
+            if (mayWait.test(operation)) {
+                waitingItems.set(itemIndex);
+            } else if (engine.predictWaitStrictly(operation, nowNanos)) {
+                uncertainItems.set(itemIndex);
+            }
+        }
+        reply.writeSizedBytes(waitingItems.toByteArray()).writeSizedBytes(uncertainItems.toByteArray());
+        link.send(reply.writeBoolean(needsStrictProbes(nowNanos)));
+    }
+
+    /** Handles a RELEASE_DEBITS message, after its ledger. */
+    public void onReleaseDebits(ByteReader message) {
+        while (message.hasRemaining()) {
+            engine.releaseDebit(message.readLong(), message.readLong(), message.readLong());
+        }
+    }
+
+    /** While the backlog still grows, the limits are lower, so that it stops before the probes become strict for the whole stall. */
+    private boolean needsStrictProbes(long nowNanos) {
+        // The engine samples ages, so it notices the first stall later.
+        long waitNanos = nowNanos - lastProgressNanos;
+        boolean hasRecentStall = engine.hasRecentStall()
+                || (engine.getUndecidedCount() > 0
+                        && waitNanos >= SUSPECTED_STALL_NANOS
+                        && waitNanos < 5 * STALL_NANOS);
+        return memory.needsStrictProbes(hasRecentStall)
+                || (memory.isStalled()
+                        && engine.getUndecidedCount() >= maxUndecidedCount * (hasRecentStall ? 0.6 : 0.8));
+    }
+
+    /** Returns about how much input {@link #executeOnWorker} would execute. */
+    long getReadyBytes() {
+        return Math.min(
+                inbox.getPayloadBytes(),
+                inbox.peek() instanceof Inbox.HistoryItem ? (long) (TURN_BYTES / historyByteCost) : TURN_BYTES);
+    }
+
+    /** Does the part of this turn's execution that needs no node thread. {@link #doWork} must follow. */
+    void executeOnWorker(long nowNanos) {
+        try {
+            while (turnBytes < TURN_BYTES && canExecuteOnWorker(inbox.peek()) && !isBlocked()) {
+                turnBytes += executeItem(nowNanos, false);
+            }
+            memory.setGraphBytes(estimateOperationBytes());
+        } catch (CorruptDataException failure) {
+            workerFailure = failure;
+        }
+    }
+
+    private boolean canExecuteOnWorker(Inbox.@Nullable Item item) {
+        return switch (item) {
+            case null -> false;
+            case Inbox.HistoryItem records -> !engine.crossesBoundary(records.end());
+            case Inbox.SliceItem slice -> !engine.crossesBoundary(slice.end());
+            case Inbox.ResultsItem _, Inbox.BalancesItem _ -> true;
+        };
+    }
+
+    /** The cap on undecided operations cannot deadlock: every participant has executed the oldest one. */
+    private boolean isBlocked() {
+        return idIndex.isBacklogged() || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes() || isAboveCap();
+    }
+
+    private long executeInput(long nowNanos, boolean diskFull) {
+        while (prepareInput()) {
+            // Results free memory, and those that would lift the cap may wait behind slices.
+            boolean blocked = diskFull || isBlocked();
+            ByteReader earlyResults = blocked ? inbox.takeEarlyResults() : null;
+            if (earlyResults != null) {
+                engine.applyResults(earlyResults);
+                continue;
+            }
+            if (blocked) {
+                return nowNanos + BLOCKED_INTERVAL_NANOS;
+            }
+            if (turnBytes >= TURN_BYTES) {
+                return nowNanos;
+            }
+            turnBytes += inbox.isEmpty() ? migrateHistory() : executeItem(nowNanos, true);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Waiting balance reads have their own limit, and must not stop the input. */
+    private long estimateOperationBytes() {
+        return engine.estimateUndecidedBytes() - balances.estimateWaitingBytes();
+    }
+
+    private boolean isAboveCap() {
+        return memory.checkGraphFull(estimateOperationBytes()) || engine.getUndecidedCount() > maxUndecidedCount;
+    }
+
+    /** Returns whether there is input to execute now. */
+    private boolean prepareInput() {
+        if (isReplayingOwnHistory) {
+            prefetcher.readAhead();
+            isReplayingOwnHistory = engine.getCursor().position() < history.getEndPosition();
+        }
+        return !inbox.isEmpty() || (!isReplayingOwnHistory && migratedHistory != null);
+    }
+
+    private int migrateHistory() {
+        byte[] records = Objects.requireNonNull(migratedHistory)
+                .readRecords(engine.getCursor().position(), TURN_BYTES);
+        engine.executeRecords(records, 0, records.length, false, 0, true);
+        if (records.length == 0) {
+            migratedHistory = null;
+        }
+        inbox.setCursor(engine.getCursor());
+        return records.length;
+    }
+
+    private int executeItem(long nowNanos, boolean mayUseWorkers) {
+        Inbox.Item item = inbox.remove();
+        switch (item) {
+            case Inbox.SliceItem slice -> {
+                return executeSlices(slice, nowNanos, mayUseWorkers);
+            }
+            case Inbox.HistoryItem records -> {
+                engine.executeRecords(
+                        records.bytes(),
+                        records.offset(),
+                        records.getByteCount(),
+                        isReplayingOwnHistory,
+                        isReplayingOwnHistory ? 0 : nowNanos,
+                        mayUseWorkers);
+            }
+            case Inbox.ResultsItem results -> engine.applyResults(results.results());
+            case Inbox.BalancesItem reads -> balances.read(reads.request());
+        }
+        return item instanceof Inbox.HistoryItem
+                ? (int) Math.min(TURN_BYTES, item.getByteCount() * historyByteCost)
+                : item.getByteCount();
+    }
+
+    /** Executes first with the slices that wait behind it, so that a backlog of small slices is worth the workers too. */
+    private int executeSlices(Inbox.SliceItem first, long nowNanos, boolean mayUseWorkers) {
+        long initialBytes = inbox.getPayloadBytes() + first.getByteCount();
+        var slices = new ArrayList<>(List.of(takeSliceInput(first, nowNanos)));
+        while (mayUseWorkers
+                && slices.size() < MAX_JOINED_SLICES
+                && inbox.peek() instanceof Inbox.SliceItem next
+                && !engine.crossesBoundary(next.end())
+                && initialBytes - inbox.getPayloadBytes() + next.getByteCount() <= maxJoinedBytes) {
+            inbox.remove();
+            slices.add(takeSliceInput(next, nowNanos));
+        }
+        engine.executeSlices(slices, mayUseWorkers);
+        return (int) (initialBytes - inbox.getPayloadBytes());
+    }
+
+    /** Takes the results and balance reads that follow slice from the inbox. */
+    private SliceInput takeSliceInput(Inbox.SliceItem slice, long nowNanos) {
+        ByteReader results = inbox.pollResults();
+        var actions = new ArrayList<Runnable>(0);
+        for (Inbox.Item item = inbox.peek(); ; item = inbox.peek()) {
+            if (item instanceof Inbox.ResultsItem more) {
+                actions.add(() -> engine.applyResults(more.results()));
+            } else if (item instanceof Inbox.BalancesItem reads) {
+                actions.add(() -> balances.read(reads.request()));
+            } else {
+                long repairNanos = slice.live() ? nowNanos + repairDelayNanos : 0;
+                return new SliceInput(
+                        slice.items(), slice.end(), results, repairNanos, () -> actions.forEach(Runnable::run));
+            }
+            inbox.remove();
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package com.hexmoor.server.ledger.lifecycle;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
+import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.ids.IdIndex;
+import com.hexmoor.server.ledger.recovery.ReplicaPart;
+import com.hexmoor.server.ledger.snapshot.OpenSnapshot;
+import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a replica's checkpoints while it executes. A checkpoint is the accounts and the undecided operations at one
+ * cursor, and is committed only after the history and the id index are durable through that cursor.
+ */
+public final class Checkpointer {
+    /** What a checkpoint holds besides the accounts. It has no undecided operation through decidedPosition. */
+    public record Metadata(long historyPosition, long decidedPosition, byte[] idManifest, byte[] engineState) {
+        byte[] encode() {
+            return new ByteWriter()
+                    .writeVarint(historyPosition)
+                    .writeVarint(decidedPosition)
+                    .writeSizedBytes(idManifest)
+                    .writeSizedBytes(engineState)
+                    .toByteArray();
+        }
+
+        public LongHashSet decodeUndecidedPositions() {
+            return LedgerEngine.decodeUndecidedPositions(new ByteReader(engineState));
+        }
+
+        public static Metadata decode(byte[] bytes) {
+            var in = new ByteReader(bytes);
+            return new Metadata(in.readVarint(), in.readVarint(), in.readSizedBytes(), in.readSizedBytes());
+        }
+    }
+
+    /** A restart executes the operations since the checkpoint, so this many shorten the interval. */
+    private static final long BUSY_OPERATION_COUNT = 100_000;
+
+    private static final int BUSY_INTERVAL_DIVISOR = 5;
+
+    /** A scan takes about 30 ns for each account, so a shortened interval gives it at most 3% of the node thread. */
+    private static final long MIN_INTERVAL_NANOS_PER_ACCOUNT = 1000;
+
+    private final NodeRuntime runtime;
+    private final LedgerEngine engine;
+    private final History history;
+    private final IdIndex idIndex;
+    private final CheckpointStore store;
+    private final long intervalNanos;
+    private final int slotBudget;
+    private long nextStartNanos;
+    private long nextBusyStartNanos;
+    private long checkpointedDecidedCount;
+    private long checkpointedOperationPosition;
+    private long completedCount;
+    // Of the newest durable checkpoint; 0 without one.
+    private long checkpointPosition;
+    private long checkpointDecidedPosition;
+
+    private @Nullable Attempt attempt;
+
+    Checkpointer(
+            NodeRuntime runtime,
+            LedgerEngine engine,
+            History history,
+            IdIndex idIndex,
+            CheckpointStore store,
+            @Nullable Metadata loaded) {
+        this.runtime = runtime;
+        this.engine = engine;
+        this.history = history;
+        this.idIndex = idIndex;
+        this.store = store;
+        intervalNanos = runtime.getCluster().settings().getLong("checkpoint_interval_millis", 20_000) * 1_000_000;
+        slotBudget = runtime.getCluster().settings().getInt("scan_step_slots", 16_384);
+        checkpointPosition = engine.getCursor().position();
+        checkpointDecidedPosition = loaded == null ? 0 : loaded.decidedPosition();
+        history.retainAfter(checkpointDecidedPosition);
+        checkpointedOperationPosition = engine.getLastOperationPosition();
+        scheduleNext();
+    }
+
+    long getCompletedCount() {
+        return completedCount;
+    }
+
+    /** Opens the files that a restart would use now. Returns null without an intact checkpoint, and during one. */
+    @Nullable
+    OpenSnapshot openSnapshot() {
+        if (attempt != null || checkpointPosition == 0 || store.isDamaged()) {
+            return null;
+        }
+        var snapshot = new OpenSnapshot(
+                new SnapshotManifest(
+                        checkpointDecidedPosition,
+                        checkpointPosition,
+                        history.getEndPosition(),
+                        history.getByteCount(),
+                        new ArrayList<>()),
+                new ArrayList<>(),
+                store::markDamaged);
+        try {
+            snapshot.addFiles(ReplicaPart.CHECKPOINTS, store.openSnapshotFiles());
+            snapshot.addFiles(ReplicaPart.IDS, idIndex.openSnapshotFiles());
+            snapshot.addFiles(ReplicaPart.HISTORY, history.openSnapshotFiles());
+        } catch (CorruptDataException damage) {
+            snapshot.close();
+            if (!store.isDamaged()) {
+                throw damage;
+            }
+            runtime.log(Level.WARNING, "checkpoint_damaged", "cause", String.valueOf(damage.getMessage()));
+            return null;
+        }
+        return snapshot;
+    }
+
+    /** Must be called between inputs, and not while the replica replays its own history. */
+    long doWork(long nowNanos) {
+        boolean isBusy = engine.getDecidedCount() - checkpointedDecidedCount >= BUSY_OPERATION_COUNT;
+        if (attempt == null && (store.isDamaged() || idIndex.needsCheckpoint())) {
+            attempt = new Attempt();
+        } else if (attempt == null && nowNanos >= (isBusy ? nextBusyStartNanos : nextStartNanos)) {
+            if (engine.getDecidedCount() == checkpointedDecidedCount
+                    && engine.getLastOperationPosition() == checkpointedOperationPosition
+                    && !store.lacksChecksum()) {
+                scheduleNext();
+            } else {
+                attempt = new Attempt();
+            }
+        }
+        return attempt == null ? nextStartNanos : attempt.advance(nowNanos);
+    }
+
+    /** The jitter keeps the replicas of a ledger, and the ledgers on a disk, from checkpointing together. */
+    private void scheduleNext() {
+        long busyIntervalNanos = Math.clamp(
+                engine.getAccountCount() * MIN_INTERVAL_NANOS_PER_ACCOUNT,
+                intervalNanos / BUSY_INTERVAL_DIVISOR,
+                intervalNanos);
+        long delayNanos = intervalNanos / 2 + runtime.getRandom().nextLong(intervalNanos);
+        long nowNanos = runtime.getNanoTime();
+        nextStartNanos = nowNanos + delayNanos;
+        nextBusyStartNanos = nowNanos + (long) ((double) delayNanos * busyIntervalNanos / intervalNanos);
+    }
+
+    private final class Attempt {
+        private final CheckpointStore.Writer writer;
+        private final AccountTable.Snapshot scan;
+        private final long decidedPosition = engine.getDecidedPosition();
+        private final long historyPosition;
+        private final ByteWriter engineState = new ByteWriter();
+        private byte @Nullable [] idManifest;
+        private boolean historyDurable;
+        private boolean scanned;
+        private boolean committing;
+        private long nextStepNanos;
+
+        Attempt() {
+            checkpointedDecidedCount = engine.getDecidedCount();
+            checkpointedOperationPosition = engine.getLastOperationPosition();
+            engine.markCursor();
+            historyPosition = history.getEndPosition();
+            engine.encodeState(engineState);
+            boolean full = store.needsFullCheckpoint();
+            CheckpointStore.Writer started = store.startCheckpoint(full, engine.getAccountCount());
+            writer = started;
+            scan = engine.startCheckpointScan(full, started.createVisitor());
+            history.sync(() -> historyDurable = true);
+            idIndex.checkpoint(manifest -> idManifest = manifest);
+        }
+
+        long advance(long nowNanos) {
+            if (!scanned) {
+                if (nowNanos >= nextStepNanos) {
+                    scanned = !writer.isBacklogged() && scan.advance(slotBudget);
+                    writer.flush();
+                    nextStepNanos = nowNanos + AccountTable.Snapshot.STEP_INTERVAL_NANOS;
+                }
+                return nextStepNanos;
+            }
+            if (historyDurable && idManifest != null && !committing) {
+                committing = true;
+                writer.commit(
+                        new Metadata(historyPosition, decidedPosition, idManifest, engineState.toByteArray()).encode(),
+                        () -> {
+                            idIndex.confirmCheckpoint();
+                            completedCount++;
+                            checkpointPosition = historyPosition;
+                            checkpointDecidedPosition = decidedPosition;
+                            history.retainAfter(decidedPosition);
+                            attempt = null;
+                            scheduleNext();
+                        });
+            }
+            return Long.MAX_VALUE;
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package com.hexmoor.server.ledger.lifecycle;
+
+import com.hexmoor.server.files.FileOwner;
+import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
+import com.hexmoor.server.ledger.engine.state.Accounts;
+import com.hexmoor.server.ledger.history.HistoryVerifier;
+import com.hexmoor.server.ledger.recovery.Generation;
+import com.hexmoor.server.ledger.recovery.ReplicaPart;
+import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.NodeRuntime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's newest checkpoint in memory. Loading takes seconds for a large ledger, so any one thread may do it.
+ *
+ * @param metadata null if there is no checkpoint
+ */
+record LoadedCheckpoint(CheckpointStore store, Accounts accounts, Checkpointer.@Nullable Metadata metadata) {
+    /**
+     * Throws {@link com.hexmoor.server.runtime.CorruptDataException} if the files fail their checks, or the history does
+     * not match them. isCopy also checks the sealed segments, which a start must not spend time on.
+     */
+    static LoadedCheckpoint load(NodeRuntime runtime, Generation generation, boolean isCopy) {
+        if (!isCopy) {
+            MigrationVerifier.verifySource(runtime, generation);
+        }
+        var store = new CheckpointStore(runtime, generation.getDirectory(ReplicaPart.CHECKPOINTS));
+        var accounts = new Accounts(runtime);
+        accounts.reserveCapacity(store.readAccountCount());
+        byte[] metadata = store.load(accounts::restoreAccount);
+        accounts.markCheckpointed();
+        var loaded =
+                new LoadedCheckpoint(store, accounts, metadata == null ? null : Checkpointer.Metadata.decode(metadata));
+        loaded.verifyHistory(runtime.getDisk(), generation.getDirectory(ReplicaPart.HISTORY), isCopy);
+        return loaded;
+    }
+
+    private void verifyHistory(Disk disk, String directory, boolean isCopy) {
+        var history = new HistoryVerifier(
+                directory,
+                FileOwner.ofDirectory(directory),
+                name -> disk.exists(directory + "/" + name) ? disk.open(directory + "/" + name) : null,
+                metadata == null ? 0 : metadata.historyPosition());
+        if (isCopy) {
+            history.verifySealedSegments();
+        }
+        history.verifyUnsealedRecords(metadata == null ? _ -> false : metadata.decodeUndecidedPositions()::contains);
+    }
+}

@@ -1,0 +1,54 @@
+package com.hexmoor.server.ledger.lifecycle;
+
+import com.hexmoor.server.ledger.archive.FencedArchive;
+import com.hexmoor.server.ledger.history.HistoryVolume;
+import com.hexmoor.server.ledger.ids.IdCheckQueues;
+import com.hexmoor.server.ledger.input.HeapBudget;
+import com.hexmoor.server.ledger.query.QueryQueues;
+import com.hexmoor.server.ledger.recovery.TransferQueue;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all replicas of a node share.
+ *
+ * @param transferLinks for catch-up and snapshots, so that their large replies delay no outcome
+ * @param fileQueue for work on the files of a generation that no open replica uses
+ * @param backupQueue one for all ledgers, because they reach a common position together
+ * @param loadQueues for loading checkpoints side by side
+ */
+public record NodeServices(
+        HeapBudget memory,
+        PeerLinks peers,
+        PeerLinks transferLinks,
+        TransferQueue transfers,
+        QueryQueues queryQueues,
+        IdCheckQueues idCheckQueues,
+        HistoryVolume historyVolume,
+        @Nullable FencedArchive archive,
+        BackgroundQueue fileQueue,
+        BackgroundQueue backupQueue,
+        List<BackgroundQueue> loadQueues) {
+    public static NodeServices create(NodeRuntime runtime) {
+        Archive archive = runtime.getArchive();
+        return new NodeServices(
+                new HeapBudget(runtime),
+                new PeerLinks(runtime),
+                new PeerLinks(runtime),
+                new TransferQueue(runtime),
+                new QueryQueues(runtime),
+                new IdCheckQueues(runtime),
+                new HistoryVolume(runtime),
+                archive == null ? null : new FencedArchive(archive),
+                runtime.createBackgroundQueue("generations"),
+                runtime.createBackgroundQueue("backup"),
+                Stream.generate(() -> runtime.createBackgroundQueue("checkpoint-load"))
+                        .limit(runtime.getWorkers().getWorkerCount())
+                        .toList());
+    }
+}

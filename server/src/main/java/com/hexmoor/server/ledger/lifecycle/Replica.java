@@ -1,0 +1,332 @@
+package com.hexmoor.server.ledger.lifecycle;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.ledger.accounts.AccountVisitor;
+import com.hexmoor.server.ledger.archive.BackupUploader;
+import com.hexmoor.server.ledger.archive.RestoreLoader;
+import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
+import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.engine.plan.HistoryIdRecords;
+import com.hexmoor.server.ledger.engine.state.Accounts;
+import com.hexmoor.server.ledger.history.ArchivedHistory;
+import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.history.HistoryMaintenance;
+import com.hexmoor.server.ledger.history.HistoryTip;
+import com.hexmoor.server.ledger.ids.IdIndex;
+import com.hexmoor.server.ledger.input.HeapBudget;
+import com.hexmoor.server.ledger.input.Inbox;
+import com.hexmoor.server.ledger.input.InputRunner;
+import com.hexmoor.server.ledger.query.CaptureExtent;
+import com.hexmoor.server.ledger.query.ReplicaQueries;
+import com.hexmoor.server.ledger.query.ReplicaView;
+import com.hexmoor.server.ledger.query.SegmentSummary;
+import com.hexmoor.server.ledger.recovery.CatchUp;
+import com.hexmoor.server.ledger.recovery.ConservationCheck;
+import com.hexmoor.server.ledger.recovery.HistoryServer;
+import com.hexmoor.server.ledger.recovery.InputAudit;
+import com.hexmoor.server.ledger.recovery.OutcomeRepair;
+import com.hexmoor.server.ledger.recovery.OutcomeServer;
+import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
+import com.hexmoor.server.ledger.recovery.ReplicaPart;
+import com.hexmoor.server.ledger.snapshot.SnapshotServer;
+import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.math.BigInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One open replica of a ledger: its storage, its engine, and the duty cycle that moves input through them. */
+public final class Replica implements ReplicaView {
+    private static final long SYNC_INTERVAL_NANOS = 1_000_000_000;
+
+    final LedgerEngine engine;
+    final IdIndex idIndex;
+    final Inbox inbox = new Inbox();
+    final CatchUp catchUp;
+    final InputAudit inputAudit;
+    final OutcomeRepair repair;
+    final OutcomeServer outcomeServer;
+    final RetryServer retryServer;
+    final IdCheckRepair idRepair;
+    final Checkpointer checkpointer;
+    final SnapshotServer snapshotServer;
+    final HistoryMaintenance maintenance;
+    final ReplicaQueries queries;
+
+    private final int ledger;
+    private final CheckpointStore checkpoints;
+    private final History history;
+    private final Accounts accounts;
+    private final ConservationCheck conservation;
+    private final HeapBudget.Share memory;
+    private final HistoryServer historyServer;
+    public final InputRunner input;
+    /** Null without an archive. */
+    private final @Nullable BackupUploader backups;
+    /** Null unless the cluster was restored. */
+    final @Nullable RestoreLoader restore;
+
+    /** Such a replica and its source would confirm each other's common checkpoints. */
+    boolean isUnconfirmed;
+
+    private long durablePosition;
+    private boolean syncing;
+    private long nextSyncNanos;
+
+    /** Throws {@link CorruptDataException} if the files fail their checks. */
+    Replica(
+            NodeRuntime runtime,
+            int ledger,
+            ReplicaDirectory directory,
+            NodeServices services,
+            LoadedCheckpoint loaded,
+            ConservationCheck conservation) {
+        this.conservation = conservation;
+        accounts = loaded.accounts();
+
+        this.ledger = ledger;
+        memory = services.memory().getShare(ledger);
+
+        checkpoints = loaded.store();
+        Checkpointer.Metadata metadata = loaded.metadata();
+        long checkpointPosition = metadata == null ? 0 : metadata.historyPosition();
+
+        Archive archive = services.archive();
+        history = new History(
+                runtime,
+                directory.getDirectory(ReplicaPart.HISTORY),
+                checkpointPosition,
+                memory.getTotalBytes(),
+                archive == null
+                        ? null
+                        : new ArchivedHistory(
+                                archive, runtime.getCluster().ledgers().get(ledger)));
+        history.requireLedger(ledger);
+        // An open file would keep its disk space after the rebuild has deleted it.
+        try {
+            idIndex = new IdIndex(
+                    runtime,
+                    ledger,
+                    directory.getDirectory(ReplicaPart.IDS),
+                    metadata == null ? null : metadata.idManifest(),
+                    memory.getIdBytes(),
+                    new HistoryIdRecords(history),
+                    services.idCheckQueues(),
+                    archive);
+        } catch (CorruptDataException exception) {
+            history.close();
+            throw exception;
+        }
+        engine = new LedgerEngine(runtime, ledger, loaded.accounts(), history, idIndex);
+        try {
+            if (metadata != null) {
+                engine.restoreState(new ByteReader(metadata.engineState()));
+            }
+        } catch (CorruptDataException exception) {
+            history.close();
+            idIndex.close();
+            throw exception;
+        }
+
+        input = new InputRunner(
+                runtime,
+                ledger,
+                engine,
+                inbox,
+                history,
+                idIndex,
+                directory.openMigratedHistory(),
+                memory,
+                OutcomeRepair.DELAY_NANOS);
+        catchUp = new CatchUp(
+                runtime,
+                ledger,
+                inbox,
+                () -> HistoryTip.readTip(history),
+                services.transferLinks(),
+                memory.getTotalBytes());
+        historyServer = new HistoryServer(ledger, history, services.transfers());
+        inputAudit = new InputAudit(runtime, history);
+        repair = new OutcomeRepair(runtime, ledger, engine, services.peers());
+        outcomeServer = new OutcomeServer(runtime, ledger, engine, history);
+        retryServer = new RetryServer(ledger, engine, idIndex);
+        idRepair = new IdCheckRepair(runtime, ledger, history, idIndex, engine.getIdCheckListener(), services.peers());
+        checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints, metadata);
+        maintenance = new HistoryMaintenance(
+                runtime,
+                ledger,
+                history,
+                idIndex.getArchivedFiles(),
+                services.historyVolume(),
+                services.transferLinks(),
+                (scanner, range, file) -> SegmentSummary.build(scanner, ledger, range, file));
+        snapshotServer = new SnapshotServer(
+                runtime, ledger, checkpointer::openSnapshot, maintenance::getLocalRange, services.transfers());
+        backups = archive == null
+                ? null
+                : new BackupUploader(
+                        runtime,
+                        archive,
+                        services.backupQueue(),
+                        ledger,
+                        engine,
+                        directory.getDirectory(ReplicaPart.UPLOADS),
+                        checkpointer::openSnapshot);
+        long restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
+        restore = archive == null || restoredPosition == 0
+                ? null
+                : new RestoreLoader(
+                        runtime,
+                        archive,
+                        ledger,
+                        restoredPosition,
+                        engine,
+                        inbox,
+                        catchUp,
+                        idRepair::setRestoredResults);
+        queries = new ReplicaQueries(runtime, this, archive, services.queryQueues());
+    }
+
+    /** Returns whether the replica is still replaying its own history, and so takes no other input. */
+    public boolean isRecovering() {
+        return input.isReplaying();
+    }
+
+    public long getDurablePosition() {
+        return durablePosition;
+    }
+
+    /** Skips the wait for the next sync if that sync would make position durable. */
+    void expediteSync(long position) {
+        if (durablePosition < position && position <= getExecutedPosition()) {
+            nextSyncNanos = 0;
+        }
+    }
+
+    /** diskFull stops the input and the checkpoints, but not the answers. */
+    long doWork(long nowNanos, boolean diskFull) {
+        long deadline = input.doWork(nowNanos, diskFull);
+        conservation.checkImbalance(accounts.getImbalance(), getExecutedPosition(), durablePosition);
+        if (backups != null) {
+            // A migration passes positions at which no replica has taken a common checkpoint.
+            boolean isMigrating = input.isReplaying() && input.isAtHistoryEnd();
+            deadline = Math.min(
+                    deadline,
+                    backups.doWork(
+                            nowNanos,
+                            !diskFull && !isUnconfirmed && (isMigrating || (!isRecovering() && !catchUp.isActive()))));
+        }
+        deadline = Math.min(deadline, queries.doWork(nowNanos));
+        deadline = Math.min(deadline, repair.doWork(nowNanos));
+        deadline = Math.min(deadline, Math.min(retryServer.doWork(nowNanos), idRepair.doWork(nowNanos)));
+        snapshotServer.doWork(nowNanos);
+        inputAudit.doWork();
+        if (input.isAtHistoryEnd() && !diskFull) {
+            deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));
+        }
+        deadline = Math.min(deadline, maintenance.doWork(nowNanos, getDecidedPosition()));
+        return Math.min(deadline, Math.min(history.doWork(nowNanos, getDecidedPosition()), idIndex.doWork(nowNanos)));
+    }
+
+    void onFetchHistory(Link link, ByteReader request) {
+        if (!isRecovering()) {
+            engine.markCursor();
+        }
+        historyServer.onFetchHistory(link, request);
+    }
+
+    ReplicaReport createReport(boolean countsTowardMajority) {
+        return input.createReport(countsTowardMajority);
+    }
+
+    void close() {
+        queries.close();
+        maintenance.close();
+        historyServer.close();
+        if (restore != null) {
+            restore.close();
+        }
+        if (backups != null) {
+            backups.close();
+        }
+        snapshotServer.close();
+        history.close();
+        idIndex.close();
+        checkpoints.close();
+    }
+
+    @Override
+    public int getLedger() {
+        return ledger;
+    }
+
+    @Override
+    public History getHistory() {
+        return history;
+    }
+
+    @Override
+    public long getExecutedPosition() {
+        return engine.getCursor().position();
+    }
+
+    @Override
+    public long getDecidedPosition() {
+        return engine.getDecidedPosition();
+    }
+
+    @Override
+    public boolean isUndecided(long position) {
+        return engine.findUndecided(position) != null;
+    }
+
+    @Override
+    public void lookUpId(long principal, long idHigh, long idLow, BooleanSupplier isCancelled, LongConsumer onResult) {
+        idIndex.lookUp(engine.createIdKey(principal, idHigh, idLow), isCancelled, onResult);
+    }
+
+    @Override
+    public long getAccountCount() {
+        return engine.getAccountCount();
+    }
+
+    @Override
+    public long getSnapshotBytes() {
+        return memory.getSnapshotBytes();
+    }
+
+    @Override
+    public void captureAccounts(AccountVisitor visitor, Consumer<CaptureExtent> onCaptured) {
+        long position = getExecutedPosition();
+        engine.captureDecidedAccounts(visitor, undecided -> onCaptured.accept(new CaptureExtent(position, undecided)));
+    }
+
+    @Override
+    public BigInteger getIssued() {
+        return engine.getIssued();
+    }
+
+    private long syncHistory(long nowNanos) {
+        long position = getExecutedPosition();
+        if (syncing || position == durablePosition) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos < nextSyncNanos && !input.isSyncDue()) {
+            return nextSyncNanos;
+        }
+        syncing = true;
+        nextSyncNanos = nowNanos + SYNC_INTERVAL_NANOS;
+        input.onSyncStarted();
+        engine.markCursor();
+        history.sync(() -> {
+            syncing = false;
+            durablePosition = position;
+        });
+        return Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,625 @@
+package com.hexmoor.server.ledger.lifecycle;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.ledger.archive.RestoreLoader;
+import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.input.HeapBudget;
+import com.hexmoor.server.ledger.input.ParallelInputs;
+import com.hexmoor.server.ledger.recovery.CatchUp;
+import com.hexmoor.server.ledger.recovery.ConservationCheck;
+import com.hexmoor.server.ledger.recovery.CopyConfirmation;
+import com.hexmoor.server.ledger.recovery.DurabilityTarget;
+import com.hexmoor.server.ledger.recovery.Generation;
+import com.hexmoor.server.ledger.recovery.GenerationCleanup;
+import com.hexmoor.server.ledger.recovery.HistoryPiece;
+import com.hexmoor.server.ledger.recovery.InputAudit;
+import com.hexmoor.server.ledger.recovery.MoveAdmission;
+import com.hexmoor.server.ledger.recovery.OutcomeConflicts;
+import com.hexmoor.server.ledger.recovery.OutcomeRepair;
+import com.hexmoor.server.ledger.recovery.RebuildWatchdog;
+import com.hexmoor.server.ledger.recovery.ReopenBackoff;
+import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
+import com.hexmoor.server.ledger.recovery.ReplicaPart;
+import com.hexmoor.server.ledger.recovery.SiblingStatus;
+import com.hexmoor.server.ledger.snapshot.SnapshotClient;
+import com.hexmoor.server.messages.InputChecksum;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.OutcomeConflictException;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one ledger's replica running on this node, and rebuilds it from its siblings if it fails a check. */
+public final class ReplicaHost {
+    private static final ReplicaReport LOADING_REPORT = new ReplicaReport(0, false, false, List.of(), List.of());
+    private static final long MIN_CONFLICT_DELAY_NANOS = 500_000_000;
+    private static final String OUTVOTED_CAUSE =
+            "its outcomes conflict with those of two other replicas, or of one while it is an unconfirmed snapshot";
+
+    public final int ledger;
+    final FeedClient feed;
+
+    private final NodeRuntime runtime;
+    private final NodeServices services;
+    private final GenerationCleanup cleanup;
+
+    private final RebuildWatchdog watchdog;
+    private final String code;
+    private final ReplicaDirectory directory;
+    private final SnapshotClient snapshots;
+    private final CopyConfirmation confirmation;
+    private final OutcomeConflicts conflicts;
+    private final MoveAdmission admission;
+    private final ConservationCheck conservation = new ConservationCheck();
+    private final ReopenBackoff backoff = new ReopenBackoff();
+    /** Null during the backoff, while its checkpoint loads, and after its deletion. */
+    private @Nullable Replica replica;
+
+    private @Nullable MigrationCleanup migrationCleanup;
+    private DurabilityTarget durabilityTarget;
+    /** Stays set when a snapshot, which is durable and further ahead, replaces the replica. */
+    private boolean hasReachedTarget;
+
+    private boolean isDeleted;
+    private boolean wasReady;
+
+    /** Stays set, so that readiness does not fail briefly when a copied segment is sealed later. */
+    private boolean hasComparedCopies;
+
+    private long rebuildCount;
+    private long snapshotCount;
+
+    public ReplicaHost(NodeRuntime runtime, int ledger, NodeServices services) {
+        this.runtime = runtime;
+        this.ledger = ledger;
+        this.services = services;
+        durabilityTarget = new DurabilityTarget(runtime);
+        code = runtime.getCluster().ledgers().get(ledger);
+        feed = new FeedClient(ledger, services.memory().getShare(ledger).getMaxInboxBytes());
+        directory = new ReplicaDirectory(runtime.getDisk(), code);
+        cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
+        watchdog = new RebuildWatchdog(runtime, ledger);
+        confirmation = new CopyConfirmation(runtime, ledger, directory, services.peers());
+        snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks(), confirmation);
+        conflicts = new OutcomeConflicts(runtime, ledger, services.peers(), confirmation);
+        admission = new MoveAdmission(runtime, ledger, services.memory().getShare(ledger), services.peers());
+        if (directory.hasLostMarker()) {
+            reportRebuild("the marker file of its generation is missing");
+        }
+        new ReplicaMetrics(runtime, code, this).registerMetrics();
+    }
+
+    public Optional<Replica> findReplica() {
+        return Optional.ofNullable(replica);
+    }
+
+    public long getExecutedPosition() {
+        return replica == null ? 0 : replica.getExecutedPosition();
+    }
+
+    public void addInput(ParallelInputs inputs) {
+        if (replica != null) {
+            inputs.addRunner(replica.input);
+        }
+    }
+
+    long getRebuildCount() {
+        return rebuildCount;
+    }
+
+    long getSnapshotCount() {
+        return snapshotCount;
+    }
+
+    /** Applies the replica's current share of the heap. */
+    public void applyHeapShare() {
+        HeapBudget.Share share = services.memory().getShare(ledger);
+        feed.setMaxInboxBytes(share.getMaxInboxBytes());
+        if (replica != null) {
+            replica.idIndex.setMemoryBytes(share.getIdBytes());
+        }
+    }
+
+    /** Returns whether the replica still holds heap that now belongs to other replicas. */
+    public boolean isShrinking() {
+        return replica != null && replica.idIndex.isShrinking();
+    }
+
+    /** Ends this node's copy of the ledger for good. */
+    public void deleteReplica() {
+        snapshots.cancel("the ledger has moved");
+        isDeleted = true;
+        runtime.removeMetrics("ledger", code);
+        if (replica != null) {
+            closeReplica();
+        }
+        // The queue orders the deletion after a load in progress.
+        directory.startGeneration();
+        getLoadQueue().execute(directory.takeDeletionTask(), () -> {});
+    }
+
+    public void onFeedSection(RelayConnection relay, int kind, ByteReader body, long nowNanos) {
+        try {
+            feed.onSection(replica, relay, kind, body, nowNanos);
+        } catch (CorruptDataException cause) {
+            rebuild(cause);
+        }
+    }
+
+    /** Runs action on the replica unless it is loading, and starts a rebuild if it finds corruption. */
+    private void run(Consumer<Replica> action) {
+        try {
+            if (replica != null) {
+                action.accept(replica);
+            }
+        } catch (CorruptDataException cause) {
+            rebuild(cause);
+        }
+    }
+
+    public long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
+        Replica current = replica;
+        if (current == null) {
+            return backoff.isScheduled() ? advanceBackoff(nowNanos) : Long.MAX_VALUE;
+        }
+        try {
+            conflicts.onDecided(current.getDecidedPosition());
+            if (conflicts.isOutvoted(nowNanos)) {
+                throw new CorruptDataException(OUTVOTED_CAUSE);
+            }
+            confirmation.doWork(nowNanos, current.inputAudit, current.getHistory(), current.getDecidedPosition());
+            if (current.isUnconfirmed != confirmation.isPending()) {
+                current.isUnconfirmed = confirmation.isPending();
+                current.maintenance.setHasVote(!confirmation.isPending());
+            }
+            hasReachedTarget |= current.getDurablePosition() >= durabilityTarget.getPosition();
+            current.expediteSync(durabilityTarget.getPosition());
+            long deadline = current.doWork(nowNanos, diskFull);
+            feed.publish(current);
+            // An empty log makes any replica durable, but no relay feeds one that is ahead of the log.
+            cleanup.doWork(nowNanos, isServing(), diskLow);
+            if (migrationCleanup != null) {
+                migrationCleanup.doWork(current);
+            }
+            if (!admission.pollAdmission(nowNanos, current.getExecutedPosition())) {
+                return deadline;
+            }
+            if (snapshots.doWork(nowNanos, current.catchUp, getHistoryBytes(), diskLow)) {
+                installSnapshot();
+                return Long.MAX_VALUE;
+            }
+            if (current.restore != null) {
+                deadline = Math.min(deadline, current.restore.doWork(nowNanos, current.isRecovering(), snapshots));
+            }
+            boolean isRestoring =
+                    current.restore != null && !current.restore.isComplete() && current.restore.getProblem() == null;
+            if (watchdog.pollMissingSource(nowNanos, current.catchUp, snapshots.isCopying() || isRestoring)) {
+                directory.findFallback(current.catchUp.getPosition()).ifPresent(this::reopenGeneration);
+                return nowNanos;
+            }
+            current.catchUp.setSuspended(snapshots.isCopyingOrDeciding(nowNanos));
+            hasComparedCopies = hasComparedCopies || (isServing() && !current.maintenance.hasUncomparedCopy());
+            if (!wasReady && isServing()) {
+                wasReady = true;
+                runtime.log(Level.INFO, "replica_ready", "ledger", code, "position", current.getExecutedPosition());
+            }
+            return Math.min(deadline, feed.maintainSubscription(current, preferredRelay, nowNanos));
+        } catch (CorruptDataException cause) {
+            rebuild(cause);
+            return nowNanos;
+        }
+    }
+
+    private long advanceBackoff(long nowNanos) {
+        if (conflicts.isOutvoted(nowNanos)) {
+            startRebuild(new CorruptDataException(OUTVOTED_CAUSE));
+        }
+        if (backoff.pollOpening(nowNanos)) {
+            openReplica();
+            return Long.MAX_VALUE;
+        }
+        return Math.min(backoff.getDeadlineNanos(), conflicts.pollSiblings(nowNanos));
+    }
+
+    /** Handles a message of type whose ledger has been read. */
+    public void onMessage(Link link, int type, ByteReader message, long nowNanos) {
+        if (type == MessageType.OUTCOMES && confirmation.acceptOutcomes(message)) {
+            return;
+        }
+        if (replica == null && type == MessageType.OUTCOMES) {
+            conflicts.onOutcomes(link.getPeer(), message, nowNanos);
+        } else if (replica == null && type == MessageType.POSITION) {
+            conflicts.onSiblingStatus(link.getPeer(), SiblingStatus.decode(message));
+        }
+        run(current -> {
+            switch (type) {
+                case MessageType.OUTCOME_CONFLICT -> conflicts.onVotes(link.getPeer(), message, nowNanos);
+                case MessageType.FETCH_OUTCOMES -> current.outcomeServer.onFetchOutcomes(link, message);
+                case MessageType.OUTCOMES -> onOutcomes(link.getPeer(), message, nowNanos);
+                case MessageType.FETCH_HISTORY -> current.onFetchHistory(link, message);
+                case MessageType.HISTORY -> onHistory(link, HistoryPiece.decode(message), nowNanos);
+                case MessageType.FETCH_POSITION -> onFetchPosition(link, message);
+                case MessageType.POSITION -> onPosition(link, SiblingStatus.decode(message));
+                case MessageType.OPEN_SNAPSHOT ->
+                    current.snapshotServer.onOpenSnapshot(link, message.readVarint(), nowNanos);
+                case MessageType.FETCH_SNAPSHOT_RANGE -> current.snapshotServer.onFetchRange(link, message, nowNanos);
+                case MessageType.CLOSE_SNAPSHOT -> current.snapshotServer.onCloseSnapshot(link);
+                case MessageType.SNAPSHOT_MANIFEST ->
+                    snapshots.onManifest(link, message, current.catchUp, getHistoryBytes());
+                case MessageType.SNAPSHOT_RANGE -> snapshots.onRange(link, message);
+                case MessageType.FETCH_SEGMENT -> current.maintenance.onFetchSegment(link, message);
+                case MessageType.SEGMENT -> current.maintenance.onSegment(link, message);
+                case MessageType.SLICE -> current.catchUp.onSlice(link, message, nowNanos);
+                case MessageType.PROBE_WAITS -> {
+                    // A replica that is catching up does not know what waits.
+                    if (feed.isCaughtUp(getExecutedPosition())) {
+                        current.input.onProbeWaits(link, message, nowNanos);
+                    }
+                }
+                case MessageType.RELEASE_DEBITS -> current.input.onReleaseDebits(message);
+                case MessageType.FIND_ORIGINALS ->
+                    current.retryServer.onFindOriginals(link, runtime.getProtocolVersion(link), message, nowNanos);
+                case MessageType.FETCH_ID_INTERVALS -> current.retryServer.onFetchIntervals(link);
+                case MessageType.FETCH_ID_RESULTS -> current.idRepair.onFetchResults(link, message);
+                case MessageType.ID_RESULTS -> current.idRepair.onResults(message);
+                case MessageType.QUERY -> current.queries.onQuery(link, message);
+                default -> throw new IllegalStateException("unexpected message type=" + type);
+            }
+        });
+    }
+
+    private void onOutcomes(int node, ByteReader message, long nowNanos) {
+        Replica current = getReplica();
+        long afterPosition = current.getDecidedPosition();
+        long undecidedCount = current.engine.getUndecidedCount();
+        current.repair.onOutcomes(node, message, nowNanos);
+        if (current.engine.getUndecidedCount() < undecidedCount
+                && runtime.getCluster().nodes().get(node).ledgers().contains(ledger)) {
+            confirmation.onOutcomesAdopted(node, afterPosition, current.getExecutedPosition());
+        }
+    }
+
+    private void onHistory(Link link, HistoryPiece piece, long nowNanos) {
+        CatchUp catchUp = getReplica().catchUp;
+        long afterPosition = catchUp.getPosition();
+        boolean hasOperations = piece.records().getRemaining() > HistoryRecord.MARK_BYTES;
+        catchUp.onHistory(link, piece, nowNanos);
+        if (hasOperations && catchUp.getPosition() > afterPosition) {
+            confirmation.onHistoryFetched(link.getPeer(), afterPosition, catchUp.getPosition());
+            getReplica().maintenance.markRecordsCopied(catchUp.getPosition());
+        }
+    }
+
+    /** See {@link CopyConfirmation#pollChecksumRequest}. */
+    public boolean pollChecksumRequest() {
+        return confirmation.pollChecksumRequest();
+    }
+
+    private void onFetchPosition(Link link, ByteReader request) {
+        InputChecksum inputChecksum = request.hasRemaining()
+                ? getReplica()
+                        .inputAudit
+                        .pollChecksum(link.getPeer(), new InputAudit.Range(request.readVarint(), request.readVarint()))
+                : null;
+        var status = new SiblingStatus(
+                isReady(),
+                getHistoryBytes(),
+                getReplica().createReport(countsTowardMajority()),
+                getReplica().getAccountCount(),
+                confirmation.isPending(),
+                inputChecksum);
+        MessageFragments.sendMessage(
+                link,
+                status.encode(new ByteWriter().writeByte(MessageType.POSITION).writeVarint(ledger)));
+    }
+
+    private void onPosition(Link link, SiblingStatus status) {
+        getReplica().catchUp.onPosition(link, status.report().executedPosition());
+        snapshots.onSiblingStatus(link.getPeer(), status);
+        watchdog.onSiblingStatus(link.getPeer(), status);
+        admission.onSiblingStatus(status);
+        if (status.isReady()) {
+            cleanup.onSiblingReady(link.getPeer());
+        }
+        if (confirmation.isPending()) {
+            confirmation.compareHashes(
+                    link.getPeer(), status, getReplica().engine.collectHashes());
+        }
+    }
+
+    public void onLogEnd(int sequencer, long requestNanos, long endPosition) {
+        durabilityTarget.onLogEnd(sequencer, requestNanos, endPosition);
+    }
+
+    /** Returns whether the disk holds everything that an earlier run of this node may have reported durable. */
+    public boolean isDurable() {
+        return hasReachedTarget;
+    }
+
+    public ReplicaReport createReport(boolean hasDiskSpace) {
+        if (replica == null) {
+            return LOADING_REPORT;
+        }
+        ReplicaReport report = replica.createReport(hasDiskSpace && countsTowardMajority());
+        return confirmation.isPending() ? report.omitHashes() : report;
+    }
+
+    private boolean countsTowardMajority() {
+        return isDurable() && conflicts.getUnresolved() == null;
+    }
+
+    /** Returns whether a sibling's disk may now be replaced. */
+    public boolean isReady() {
+        return isServing()
+                && !isBackfilling()
+                && hasComparedCopies
+                && !getReplica().maintenance.hasTiedCopy()
+                && getReplica().maintenance.getDamagedSegmentCount() == 0
+                && !getReplica().idIndex.isVerifying();
+    }
+
+    private boolean isBackfilling() {
+        return replica != null && replica.maintenance.isBackfilling();
+    }
+
+    private boolean isServing() {
+        return countsTowardMajority() && feed.isCaughtUp(getExecutedPosition());
+    }
+
+    public NodeStatus.Replica getStatus() {
+        if (replica == null) {
+            return new NodeStatus.Replica(code, 0, 0, 0);
+        }
+        LedgerEngine engine = getReplica().engine;
+        return new NodeStatus.Replica(
+                code, engine.getDecidedPosition(), engine.getStateHash(), engine.getUndecidedCount());
+    }
+
+    /** Returns null while no replica is open. */
+    public CapacityWarnings.@Nullable LedgerFigures collectFigures() {
+        if (replica == null) {
+            return null;
+        }
+        var ids = replica.idIndex.getStatistics();
+        return new CapacityWarnings.LedgerFigures(
+                code,
+                replica.maintenance.getArchiveLagNanos(),
+                replica.maintenance.getConfirmationWaitNanos(),
+                ids.unarchivedFileCount(),
+                replica.maintenance.getDamagedObjectCount()
+                        + ids.damagedCount()
+                        + replica.queries.getDamagedObjectCount(),
+                replica.idIndex.getCheckDelayNanos(runtime.getNanoTime()),
+                ids.checkCount(),
+                replica.engine.getDecidedCount());
+    }
+
+    public void addProblems(List<String> problems, long nowNanos) {
+        OutcomeConflictException conflict = conflicts.getUnresolved();
+        if (conflict != null) {
+            problems.add(code + " waits for two replicas to agree on an outcome: " + conflict.getMessage());
+            return;
+        }
+        if (replica == null) {
+            problems.add(code + " is loading its checkpoint");
+            return;
+        }
+        replica.maintenance.addProblems(problems, nowNanos);
+        String refusal = admission.getProblem();
+        if (refusal != null) {
+            problems.add(refusal);
+            return;
+        }
+        RestoreLoader restore = getReplica().restore;
+        if (restore != null && restore.getProblem() != null) {
+            problems.add(code + " cannot load its restored state: " + restore.getProblem());
+        }
+        String catchUpProblem = getReplica().catchUp.getProblem();
+        var oldest = getReplica().engine.getOldestUndecided();
+        if (getReplica().isRecovering()) {
+            problems.add(code + " is replaying its history, at position "
+                    + getReplica().getExecutedPosition());
+        } else if (snapshots.isCopying()) {
+            problems.add(code + " is copying a snapshot: " + snapshots.describeProgress());
+        } else if (restore != null && !restore.isComplete()) {
+            problems.add(code + " is loading its restored state, at position " + replica.getDecidedPosition());
+        } else if (catchUpProblem != null) {
+            problems.add(code + " cannot catch up: " + catchUpProblem);
+        } else if (durabilityTarget.getPosition() == DurabilityTarget.UNKNOWN) {
+            problems.add(code + " waits for two sequencers to report the end of the log");
+        } else if (replica.idIndex.isVerifying()) {
+            problems.add(
+                    code + " is comparing its ids of format version 2 with its history, which may need the archive");
+        } else if (!isServing()) {
+            problems.add(code + " is catching up, at position " + getReplica().getExecutedPosition());
+        } else if (isBackfilling()) {
+            problems.add(code + " serves, and is fetching the archived files that its siblings keep: "
+                    + replica.maintenance.describeBackfill());
+        } else if (!hasComparedCopies) {
+            problems.add(code + " serves, and is comparing the segments that it has copied with its siblings'");
+        } else if (replica.maintenance.getDamagedSegmentCount() > 0) {
+            problems.add(code + " serves, and is fetching intact copies of "
+                    + replica.maintenance.getDamagedSegmentCount() + " damaged segments");
+        } else if (oldest != null && nowNanos > oldest.repairNanos + OutcomeRepair.DELAY_NANOS) {
+            List<String> ledgers = IntStream.range(0, oldest.getParticipantCount())
+                    .map(oldest::getParticipant)
+                    .filter(participant -> participant != ledger)
+                    .mapToObj(runtime.getCluster().ledgers()::get)
+                    .toList();
+            problems.add("%s has %d undecided operations; the oldest, at position %d, waits for %s"
+                    .formatted(
+                            code,
+                            getReplica().engine.getUndecidedCount(),
+                            oldest.position,
+                            ledgers.isEmpty() ? "its id check" : "one of " + ledgers));
+        }
+    }
+
+    private long getHistoryBytes() {
+        return getReplica().getHistory().getByteCount();
+    }
+
+    private Replica getReplica() {
+        return Objects.requireNonNull(replica);
+    }
+
+    private BackgroundQueue getLoadQueue() {
+        return services.loadQueues().get(ledger % services.loadQueues().size());
+    }
+
+    /** Runs load in the background, and passes its result to open. onCorrupt handles a failure of either. */
+    private void loadReplica(
+            Supplier<LoadedCheckpoint> load,
+            Function<LoadedCheckpoint, Replica> open,
+            Consumer<CorruptDataException> onCorrupt) {
+        getLoadQueue()
+                .<Supplier<LoadedCheckpoint>>compute(
+                        () -> {
+                            try {
+                                LoadedCheckpoint loaded = load.get();
+                                return () -> loaded;
+                            } catch (CorruptDataException cause) {
+                                return () -> {
+                                    throw cause;
+                                };
+                            }
+                        },
+                        result -> {
+                            try {
+                                if (!isDeleted) {
+                                    replica = open.apply(result.get());
+                                    confirmation.onReplicaOpened(
+                                            replica.getHistory().getEndPosition());
+                                    if (confirmation.hasUnconfirmedSnapshot()) {
+                                        replica.maintenance.markSnapshotCopied();
+                                    }
+                                    migrationCleanup =
+                                            MigrationCleanup.createIfNeeded(runtime, directory, services.fileQueue());
+                                    runtime.log(
+                                            Level.INFO,
+                                            "replica_opened",
+                                            "ledger",
+                                            code,
+                                            "position",
+                                            replica.getExecutedPosition());
+                                }
+                            } catch (CorruptDataException cause) {
+                                onCorrupt.accept(cause);
+                            }
+                        });
+    }
+
+    /** The node calls this once, when the heap for the replica is free. */
+    public void openReplica() {
+        Generation current = directory.getCurrentGeneration();
+        loadReplica(() -> LoadedCheckpoint.load(runtime, current, false), this::createReplica, this::startRebuild);
+    }
+
+    /** Abandons a rebuild that has no source, unless the earlier files fail the checks of a start. */
+    private void reopenGeneration(Generation earlier) {
+        closeReplica();
+        loadReplica(
+                () -> LoadedCheckpoint.load(runtime, earlier, false),
+                loaded -> {
+                    Replica reopened = directory.adoptGeneration(earlier, () -> createReplica(loaded));
+                    runtime.log(Level.WARNING, "rebuild_abandoned", "ledger", code, "generation", earlier.number());
+                    return reopened;
+                },
+                cause -> {
+                    runtime.log(
+                            Level.ERROR,
+                            "generation_unusable",
+                            "ledger",
+                            code,
+                            "cause",
+                            String.valueOf(cause.getMessage()));
+                    watchdog.doubleTimeout();
+                    openReplica();
+                });
+    }
+
+    private void closeReplica() {
+        snapshots.cancel("the replica rebuilds");
+        getReplica().close();
+        replica = null;
+        wasReady = false;
+        hasComparedCopies = false;
+        feed.reset();
+    }
+
+    private void installSnapshot() {
+        Generation next = directory.getNextGeneration();
+        Runnable prepareBackfill = getReplica()
+                .maintenance
+                .createBackfillTask(
+                        snapshots.getSiblingRange(),
+                        next.getDirectory(ReplicaPart.HISTORY),
+                        next.getDirectory(ReplicaPart.IDS));
+        closeReplica();
+        loadReplica(
+                () -> {
+                    prepareBackfill.run();
+                    return LoadedCheckpoint.load(runtime, next, true);
+                },
+                loaded -> {
+                    Replica installed = directory.adoptGeneration(next, () -> createReplica(loaded));
+                    snapshotCount++;
+                    runtime.log(Level.INFO, "snapshot_installed", "ledger", code);
+                    return installed;
+                },
+                cause -> {
+                    snapshots.rejectCopy(String.valueOf(cause.getMessage()));
+                    openReplica();
+                });
+    }
+
+    /** A conflict with a received outcome only reloads the files, because the sender may be the diverged one. */
+    private void rebuild(CorruptDataException cause) {
+        boolean isOwnHistory = getReplica().isRecovering();
+        closeReplica();
+        if (cause instanceof OutcomeConflictException conflict && !isOwnHistory) {
+            runtime.log(Level.ERROR, "outcome_conflict", "ledger", code, "cause", String.valueOf(cause.getMessage()));
+            conflicts.onConflict(conflict);
+            backoff.scheduleOpening(runtime.getNanoTime(), MIN_CONFLICT_DELAY_NANOS);
+        } else if (cause instanceof ConservationCheck.ImbalanceException) {
+            runtime.log(
+                    Level.ERROR, "total_not_conserved", "ledger", code, "cause", String.valueOf(cause.getMessage()));
+            backoff.scheduleOpening(runtime.getNanoTime(), 0);
+        } else {
+            startRebuild(cause);
+        }
+    }
+
+    private void startRebuild(CorruptDataException cause) {
+        reportRebuild(String.valueOf(cause.getMessage()));
+        hasReachedTarget = false;
+        durabilityTarget = new DurabilityTarget(runtime);
+        conflicts.clearConflicts();
+        directory.startGeneration();
+        backoff.scheduleOpening(runtime.getNanoTime(), 0);
+    }
+
+    private void reportRebuild(String cause) {
+        runtime.log(Level.ERROR, "replica_rebuilding", "ledger", code, "cause", cause);
+        rebuildCount++;
+    }
+
+    private Replica createReplica(LoadedCheckpoint loaded) {
+        return new Replica(runtime, ledger, directory, services, loaded, conservation);
+    }
+}

@@ -1,0 +1,183 @@
+package com.hexmoor.server.ledger.query;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.gateway.read.LogPages;
+import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.history.HistoryScanner;
+import com.hexmoor.server.ledger.history.HistoryUnavailableException;
+import com.hexmoor.server.messages.Query;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one {@link Query.Log} on a replica. A repeat's outcome is in its original's record, which can be anywhere in the
+ * history. A first scan reads a few local originals, and lists the others. Those are read in parallel, in rounds of growing
+ * size, until {@link #MAX_ROUNDS_NANOS}. A second scan then ends the part before the first repeat that is still unresolved.
+ */
+final class LogPartReader {
+
+    private static final int MAX_INLINE_ORIGINALS = 2048;
+    private static final int TASKS_PER_ROUND = 16;
+    private static final int MAX_BLOCKS_PER_TASK = 32;
+    private static final long MAX_ROUNDS_NANOS = 500_000_000;
+
+    /** A listed original takes about 100 bytes, so one part uses under 0.2% of the heap for them. */
+    private static final int HEAP_BYTES_PER_ORIGINAL = 64 << 10;
+    /** With fewer on a small heap, a log of old repeats would take a round trip to every ledger for almost each of them. */
+    private static final int MIN_ORIGINAL_COUNT = 256;
+
+    private final NodeRuntime runtime;
+    private final ReplicaView view;
+    private final QueryQueues queues;
+    private final PendingQuery pending;
+    private final long fromPosition;
+    private final long toPosition;
+    private final int maxPartBytes;
+    private final long maxOriginalCount;
+    private final Consumer<HistoryUnavailableException> onUnavailable;
+
+    // A scan or the node thread uses these, never both at once.
+    private final Map<Long, Integer> outcomesByOriginal = new HashMap<>();
+    private final SequencedSet<Long> unreadOriginals = new LinkedHashSet<>();
+
+    private int runningTaskCount;
+
+    /** Every operation through toPosition must be decided. */
+    LogPartReader(
+            NodeRuntime runtime,
+            ReplicaView view,
+            QueryQueues queues,
+            PendingQuery pending,
+            long fromPosition,
+            long toPosition,
+            Consumer<HistoryUnavailableException> onUnavailable) {
+        this.runtime = runtime;
+        this.view = view;
+        this.queues = queues;
+        this.pending = pending;
+        this.fromPosition = fromPosition;
+        this.toPosition = toPosition;
+        this.onUnavailable = onUnavailable;
+        maxPartBytes = ((Query.Log) pending.query).maxPartBytes();
+        maxOriginalCount = Math.max(MIN_ORIGINAL_COUNT, runtime.getMemoryBytes() / HEAP_BYTES_PER_ORIGINAL);
+    }
+
+    void startReading() {
+        startScan(true);
+    }
+
+    private void startScan(boolean isFirstScan) {
+        view.getHistory()
+                .scan(
+                        pending.readsArchive ? queues.archiveQueues.chooseQueue() : queues.choosePageQueue(),
+                        scanner -> Optional.ofNullable(pending.isFinished() ? null : readPart(scanner, isFirstScan))
+                                .map(part -> pending.encodeAnswer(() -> part)),
+                        answer -> answer.ifPresentOrElse(pending::finish, () -> startRound(2 * TASKS_PER_ROUND)),
+                        onUnavailable);
+    }
+
+    /** Returns null if the first scan leaves originals unread. */
+    private @Nullable Reply readPart(HistoryScanner scanner, boolean isFirstScan) {
+        var page = new RecordPage.Builder();
+        var in = new ByteReader();
+        var participants = new int[Operation.MAX_PARTICIPANTS];
+        HistoryRecord record = scanner.record;
+        long endPosition = toPosition;
+        boolean found = scanner.seekPosition(fromPosition);
+        for (; found && record.position <= endPosition; found = scanner.next()) {
+            in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
+            OperationCodec.decodeParticipants(in, participants);
+            if (participants[0] != view.getLedger()) {
+                continue;
+            }
+            if (RecordDecoder.getDecidedOutcome(record) == Outcome.REPEAT && !resolveRepeat(scanner)) {
+                if (!isFirstScan) {
+                    return new Reply.Records(record.position - 1, List.of(), page.buildPage());
+                }
+                unreadOriginals.add(record.originalPosition);
+                endPosition = unreadOriginals.size() >= maxOriginalCount ? record.position : endPosition;
+            }
+            LogPages.addRecord(record, Outcome.isDuplicate(record.outcome) ? record.originalPosition : 0, page);
+            endPosition = page.getByteCount() >= maxPartBytes ? record.position : endPosition;
+        }
+        return isFirstScan && !unreadOriginals.isEmpty()
+                ? null
+                : new Reply.Records(endPosition, List.of(), page.buildPage());
+    }
+
+    /** Sets the outcome of the scanner's current record, and returns false instead if its original is unread. */
+    private boolean resolveRepeat(HistoryScanner scanner) {
+        HistoryRecord record = scanner.record;
+        if (record.originalPosition > scanner.getLocalPosition() && outcomesByOriginal.size() < MAX_INLINE_ORIGINALS) {
+            outcomesByOriginal.computeIfAbsent(record.originalPosition, _ -> scanner.readOriginalOutcome());
+        }
+        Integer originalOutcome = outcomesByOriginal.get(record.originalPosition);
+        if (originalOutcome != null) {
+            record.outcome = originalOutcome;
+            record.outcome = Outcome.resolveRepeat(RecordDecoder.getDecidedOutcome(record));
+        }
+        return originalOutcome != null;
+    }
+
+    /** Reads the next originals in the order of their repeats. Each task takes neighbors, which often share a block. */
+    private void startRound(int originalCount) {
+        if (pending.isFinished()) {
+            return;
+        }
+        List<List<Long>> groups = unreadOriginals.stream()
+                .limit(originalCount)
+                .sorted()
+                .gather(Gatherers.windowFixed(
+                        Math.ceilDiv(Math.min(originalCount, unreadOriginals.size()), TASKS_PER_ROUND)))
+                .toList();
+        runningTaskCount = groups.size();
+        for (List<Long> positions : groups) {
+            view.getHistory()
+                    .scanThrough(
+                            positions.getLast(),
+                            queues.recordQueues.chooseQueue(),
+                            scanner -> readOutcomes(scanner, positions),
+                            outcomes -> finishTask(outcomes, originalCount),
+                            onUnavailable);
+        }
+    }
+
+    private Map<Long, Integer> readOutcomes(HistoryScanner scanner, List<Long> ascendingPositions) {
+        var outcomes = new HashMap<Long, Integer>();
+        int blockCount = 0;
+        for (long position : ascendingPositions) {
+            blockCount += scanner.isInCurrentBlock(position) ? 0 : 1;
+            if (blockCount > MAX_BLOCKS_PER_TASK || pending.isFinished()) {
+                break;
+            }
+            outcomes.put(position, scanner.readRecord(position).outcome);
+        }
+        return outcomes;
+    }
+
+    private void finishTask(Map<Long, Integer> outcomes, int originalCount) {
+        outcomesByOriginal.putAll(outcomes);
+        unreadOriginals.removeAll(outcomes.keySet());
+        if (--runningTaskCount > 0) {
+            return;
+        }
+        if (unreadOriginals.isEmpty() || runtime.getNanoTime() - pending.receivedNanos >= MAX_ROUNDS_NANOS) {
+            startScan(false);
+        } else {
+            startRound(Math.min(4 * originalCount, unreadOriginals.size()));
+        }
+    }
+}

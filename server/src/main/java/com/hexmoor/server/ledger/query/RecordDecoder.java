@@ -1,0 +1,38 @@
+package com.hexmoor.server.ledger.query;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.runtime.CorruptDataException;
+
+/** Decodes history records at or below the decided position. */
+final class RecordDecoder {
+    final Operation operation = new Operation();
+
+    private final ByteReader in = new ByteReader();
+
+    static int getDecidedOutcome(HistoryRecord record) {
+        if (record.outcome == Outcome.UNDECIDED) {
+            throw new CorruptDataException("history has no outcome for decided position=" + record.position);
+        }
+        return record.outcome;
+    }
+
+    /** Decodes record into operation if it changed the ledger: it committed, and not as a duplicate. */
+    boolean decodeIfApplied(HistoryRecord record) {
+        if (getDecidedOutcome(record) != Outcome.COMMITTED) {
+            return false;
+        }
+        decodeOperation(record);
+        return true;
+    }
+
+    /** Decodes record into operation, whatever its outcome. */
+    Operation decodeOperation(HistoryRecord record) {
+        in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
+        OperationCodec.decode(in, operation);
+        return operation;
+    }
+}

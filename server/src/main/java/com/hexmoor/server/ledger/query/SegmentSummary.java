@@ -1,0 +1,234 @@
+package com.hexmoor.server.ledger.query;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.ledger.history.HistoryScanner;
+import com.hexmoor.server.ledger.history.HistorySummaryFile;
+import com.hexmoor.server.ledger.history.SegmentRange;
+import java.util.PriorityQueue;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists, for each account, the blocks of one sealed segment that changed its balance. It is a function of the segment,
+ * so it has the same bytes on every replica.
+ *
+ * <pre>
+ * root:  for each block of the summary: varint first account, varint file offset
+ * block: for each account: varint account delta, signed varint net amount, varint byte count, varint block deltas
+ * </pre>
+ */
+public final class SegmentSummary {
+    /** A number that no account has, whose entry lists the blocks that open accounts. */
+    static final long OPENINGS = -1;
+
+    private static final int BLOCK_BYTES = 16 << 10;
+
+    /** Rows are sorted and encoded in runs, which are then merged, so that no array is large enough for the old generation. */
+    private static final int ROWS_PER_RUN = 24_000;
+
+    /**
+     * What a segment holds for one account.
+     *
+     * @param netAmount the account's change of balance over the segment, wrapped to 64 bits
+     * @param blockDeltas varints whose running sums are the indexes of the segment's blocks
+     */
+    record Postings(long netAmount, ByteReader blockDeltas) {}
+
+    private interface RowVisitor {
+        void visitRow(long account, int block, long amount);
+    }
+
+    /** Reads the entries of a summary block or of a run. */
+    private static final class EntryReader {
+        final int runIndex;
+        final ByteReader in;
+        final ByteReader blockDeltas = new ByteReader();
+        long account;
+        long netAmount;
+
+        EntryReader(int runIndex, ByteReader in) {
+            this.runIndex = runIndex;
+            this.in = in;
+        }
+
+        boolean readNext() {
+            if (!in.hasRemaining()) {
+                return false;
+            }
+            account += in.readVarint();
+            netAmount = in.readSignedVarint();
+            int length = in.readCount();
+            blockDeltas.wrap(in.getArray(), in.skip(length), length);
+            return true;
+        }
+    }
+
+    private static final class EntryWriter {
+        final ByteWriter out = new ByteWriter();
+        final ByteWriter blockDeltas = new ByteWriter();
+        long previousAccount;
+        long previousBlock;
+        long netAmount;
+
+        void addBlock(long block) {
+            if (blockDeltas.isEmpty() || block != previousBlock) {
+                blockDeltas.writeVarint(block - previousBlock);
+                previousBlock = block;
+            }
+        }
+
+        void finishEntry(long account) {
+            out.writeVarint(account - (out.isEmpty() ? 0 : previousAccount)).writeSignedVarint(netAmount);
+            out.writeVarint(blockDeltas.getLength()).writeBytes(blockDeltas);
+            blockDeltas.clear();
+            previousAccount = account;
+            previousBlock = 0;
+            netAmount = 0;
+        }
+    }
+
+    private final EntryWriter openings = new EntryWriter();
+    private final LongArrayList accounts = new LongArrayList();
+    private final IntArrayList blocks = new IntArrayList();
+    private final LongArrayList amounts = new LongArrayList();
+    private final PriorityQueue<EntryReader> runs = new PriorityQueue<>((left, right) ->
+            left.account == right.account ? left.runIndex - right.runIndex : Long.compare(left.account, right.account));
+
+    private SegmentSummary() {}
+
+    /** Returns null if the segment has no valid summary. */
+    static @Nullable Postings readPostings(HistoryScanner scanner, int ledger, SegmentRange range, long account) {
+        try (HistorySummaryFile file = scanner.openSummary(ledger, range)) {
+            return file == null ? null : findPostings(file, account);
+        }
+    }
+
+    /** Returns null if file is not a valid summary. */
+    static @Nullable Postings findPostings(HistorySummaryFile file, long account) {
+        ByteReader directory = file.readRootBlock();
+        if (directory == null) {
+            return null;
+        }
+        long blockOffset = -1;
+        while (directory.hasRemaining() && directory.readVarint() <= account) {
+            blockOffset = directory.readVarint();
+        }
+        ByteReader block = blockOffset < 0 ? new ByteReader() : file.readBlock(blockOffset);
+        if (block == null) {
+            return null;
+        }
+        for (var entry = new EntryReader(0, block); entry.readNext() && entry.account <= account; ) {
+            if (entry.account == account) {
+                return new Postings(entry.netAmount, entry.blockDeltas);
+            }
+        }
+        return new Postings(0, new ByteReader());
+    }
+
+    /** Writes the summary of a sealed segment. */
+    public static void build(HistoryScanner scanner, int ledger, SegmentRange range, HistorySummaryFile file) {
+        var summary = new SegmentSummary();
+        visitRows(scanner, ledger, range, summary::addRow);
+        summary.finishRun();
+        summary.mergeRuns(file);
+    }
+
+    /** Reads the whole segment for what its summary would hold for account. */
+    static Postings scanPostings(HistoryScanner scanner, int ledger, SegmentRange range, long account) {
+        var writer = new EntryWriter();
+        visitRows(scanner, ledger, range, (rowAccount, block, amount) -> {
+            if (rowAccount == account) {
+                writer.netAmount += amount;
+                writer.addBlock(block);
+            }
+        });
+        return new Postings(writer.netAmount, new ByteReader(writer.blockDeltas.toByteArray()));
+    }
+
+    private static void visitRows(HistoryScanner scanner, int ledger, SegmentRange range, RowVisitor visitor) {
+        var decoder = new RecordDecoder();
+        Operation operation = decoder.operation;
+        scanner.seekPosition(range.afterPosition() + 1);
+        int block = 0;
+        do {
+            if (decoder.decodeIfApplied(scanner.record)) {
+                if (operation.type == Operation.OPEN_ACCOUNT) {
+                    visitor.visitRow(operation.account, block, operation.openingBalance);
+                    visitor.visitRow(OPENINGS, block, 0);
+                }
+                for (int leg = 0; leg < operation.legCount; leg++) {
+                    if (operation.legLedgers[leg] == ledger) {
+                        visitor.visitRow(operation.legAccounts[leg], block, operation.legAmounts[leg]);
+                    }
+                }
+            }
+            block += scanner.isAtBlockEnd() ? 1 : 0;
+        } while (scanner.record.position < range.lastPosition() && scanner.next());
+    }
+
+    private void addRow(long account, int block, long amount) {
+        if (account == OPENINGS) {
+            openings.addBlock(block);
+            return;
+        }
+        accounts.addLong(account);
+        blocks.addInt(block);
+        amounts.addLong(amount);
+        if (accounts.size() >= ROWS_PER_RUN) {
+            finishRun();
+        }
+    }
+
+    private void finishRun() {
+        long[] keys = accounts.toLongArray();
+        int[] order = RadixSort.sortIndexes(keys, keys.length);
+        var writer = new EntryWriter();
+        for (int index = 0; index < order.length; index++) {
+            int row = order[index];
+            writer.netAmount += amounts.getLong(row);
+            writer.addBlock(blocks.getInt(row));
+            if (index + 1 == order.length || keys[order[index + 1]] != keys[row]) {
+                writer.finishEntry(keys[row]);
+            }
+        }
+        var run = new EntryReader(runs.size(), new ByteReader(writer.out.toByteArray()));
+        if (run.readNext()) {
+            runs.add(run);
+        }
+        accounts.clear();
+        blocks.clear();
+        amounts.clear();
+    }
+
+    private void mergeRuns(HistorySummaryFile file) {
+        openings.finishEntry(OPENINGS);
+        var directory = new ByteWriter().writeVarint(OPENINGS).writeVarint(file.appendBlock(openings.out));
+        var writer = new EntryWriter();
+        while (!runs.isEmpty()) {
+            long account = runs.element().account;
+            while (!runs.isEmpty() && runs.element().account == account) {
+                EntryReader run = runs.remove();
+                writer.netAmount += run.netAmount;
+                for (long block = 0; run.blockDeltas.hasRemaining(); ) {
+                    block += run.blockDeltas.readVarint();
+                    writer.addBlock(block);
+                }
+                if (run.readNext()) {
+                    runs.add(run);
+                }
+            }
+            if (writer.out.isEmpty()) {
+                directory.writeVarint(account);
+            }
+            writer.finishEntry(account);
+            if (writer.out.getLength() >= BLOCK_BYTES || runs.isEmpty()) {
+                directory.writeVarint(file.appendBlock(writer.out));
+                writer.out.clear();
+            }
+        }
+        file.appendRootBlock(directory);
+    }
+}

@@ -1,0 +1,88 @@
+package com.hexmoor.server.ledger.recovery;
+
+import com.hexmoor.server.ledger.input.HeapBudget;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the target of a move empty until it has reserved the heap for the ledger's accounts. */
+public final class MoveAdmission {
+    /** Follows the ledger's code in the problem of a target that refuses the move. */
+    public static final String REFUSAL = " does not fit in the heap: ";
+
+    private static final long POLL_INTERVAL_NANOS = 1_000_000_000;
+    /** After this many polls without an answer, a target that has executed input continues, as it may be the last copy. */
+    private static final int MAX_UNANSWERED_POLL_COUNT = 3;
+
+    private static final long UNKNOWN = -1;
+
+    private final NodeRuntime runtime;
+    private final int ledger;
+    private final HeapBudget.Share memory;
+    private final PeerLinks peers;
+    private boolean isAdmitted;
+    private boolean isRefused;
+    /** The highest count that a sibling has reported. Accounts are never deleted. */
+    private long accountCount = UNKNOWN;
+
+    private long nextPollNanos;
+    private long pollCount;
+
+    public MoveAdmission(NodeRuntime runtime, int ledger, HeapBudget.Share memory, PeerLinks peers) {
+        this.runtime = runtime;
+        this.ledger = ledger;
+        this.memory = memory;
+        this.peers = peers;
+    }
+
+    /** Returns whether the replica may take input. Its files are no reservation, because they may have only some of the accounts. */
+    public boolean pollAdmission(long nowNanos, long executedPosition) {
+        memory.markLoaded();
+        if (!runtime.getCluster().layout().isMoveTarget(runtime.getSelf().index(), ledger)) {
+            // A node that starts with an old layout can still become a target.
+            isAdmitted = false;
+            accountCount = UNKNOWN;
+            pollCount = 0;
+            return true;
+        }
+        isAdmitted |= executedPosition > 0 && accountCount == UNKNOWN && pollCount > MAX_UNANSWERED_POLL_COUNT;
+        if (!isAdmitted && nowNanos >= nextPollNanos) {
+            nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
+            pollCount++;
+            // No sibling may be ready, and the move may be the repair.
+            if (accountCount != UNKNOWN) {
+                reserveAccounts();
+            }
+            SiblingPositions.requestStatuses(runtime, ledger, peers);
+        }
+        return isAdmitted;
+    }
+
+    public void onSiblingStatus(SiblingStatus status) {
+        accountCount = Math.max(accountCount, status.accountCount());
+        if (!isAdmitted && pollCount > 0 && status.isReady()) {
+            reserveAccounts();
+        }
+    }
+
+    public @Nullable String getProblem() {
+        if (isAdmitted || pollCount == 0) {
+            return null;
+        }
+        String code = runtime.getCluster().ledgers().get(ledger);
+        return isRefused
+                ? code + REFUSAL + "it has " + accountCount + " accounts, and the node has memory for "
+                        + memory.getMaxAccountCount()
+                : code
+                        + (accountCount == UNKNOWN
+                                ? " waits for another replica to report its number of accounts"
+                                : " waits to reserve heap until the node's other ledgers have loaded");
+    }
+
+    private void reserveAccounts() {
+        if (memory.isNodeLoaded()) {
+            isAdmitted = memory.tryReserveAccounts(accountCount);
+            isRefused = !isAdmitted;
+        }
+    }
+}

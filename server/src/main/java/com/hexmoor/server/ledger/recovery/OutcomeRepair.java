@@ -1,0 +1,267 @@
+package com.hexmoor.server.ledger.recovery;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.scheduling.Decision;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * The state machine that finishes every operation whose reads a relay did not deliver, after a restart or a lost link,
+ * so relays may forget anything. Each round that leaves the oldest operation undecided advances its {@link Stage}, and
+ * a new oldest operation starts from the first.
+ */
+public final class OutcomeRepair {
+    /** How long an operation from a relay's feed waits for the relay before siblings, and then participants, are asked. */
+    public static final long DELAY_NANOS = 300_000_000;
+
+    private enum Stage {
+        AWAITING_RELAY,
+        /** A sibling that is ahead has every outcome, so the many participants are asked only if that fails. */
+        ASKING_SIBLINGS,
+        /**
+         * Also publishes the reads again. Direct requests settle a contended queue only a few entries a round. A relay
+         * settles it in one, but may have dropped those reads.
+         */
+        ASKING_PARTICIPANTS,
+        /**
+         * A ledger seems to be down. A round asks only about the oldest operations, the recent ones and a rotating part
+         * of the others; see journal/stalled-ledgers.md.
+         */
+        ROTATING
+    }
+
+    private static final long MIN_INTERVAL_NANOS = 10_000_000;
+    private static final long MAX_INTERVAL_NANOS = 500_000_000;
+
+    // Slow replies show that this node or its peers are congested, which is also when most operations are overdue. More
+    // rounds would then starve the feeds that finish them; see journal/admission-control.md.
+    private static final int BACKOFF_LATENCY_FACTOR = 3;
+    private static final long MAX_BACKOFF_NANOS = 3_000_000_000L;
+    /** A small round adds little load, so one slow peer does not delay it. */
+    private static final long MAX_BACKOFF_NANOS_PER_OPERATION = 500_000;
+
+    private static final int OLDEST_COUNT = 128;
+    private static final long RECENT_NANOS = 5_000_000_000L;
+    /** Coprime to every count of replicas, so that the two rotations reach each replica for each operation. */
+    private static final int ROTATION_ROUNDS = 11;
+
+    /** A participant whose reads are known may still learn the outcome first. Coprime to the other rotations. */
+    private static final int ALL_PARTICIPANTS_ROUNDS = 13;
+
+    private final NodeRuntime runtime;
+    private final int ledger;
+    private final LedgerEngine engine;
+    private final PeerLinks peers;
+    private final ReadQuorum quorum;
+
+    private Stage stage = Stage.AWAITING_RELAY;
+    private long oldestPosition;
+    private long oldestSinceNanos;
+    private boolean repairedOldest;
+    private long intervalNanos;
+    private long nextRoundNanos;
+    private long lastRoundNanos;
+    private long backoffEndNanos;
+    private long roundCount;
+    private boolean isRepublicationDue;
+    /** The executed position at the last restart of the publication. */
+    private long republishedPosition;
+
+    public OutcomeRepair(NodeRuntime runtime, int ledger, LedgerEngine engine, PeerLinks peers) {
+        this.runtime = runtime;
+        this.ledger = ledger;
+        this.engine = engine;
+        this.peers = peers;
+        quorum = new ReadQuorum(runtime, ledger, engine);
+    }
+
+    public long getRoundCount() {
+        return roundCount;
+    }
+
+    /**
+     * Returns whether a relay whose window starts after windowStart needs the reads of all undecided operations again.
+     * It also does once a round was needed for an operation that it no longer has and that was published only in the
+     * short form: siblings may repair each such operation in one round, but every one of them would stall its chain.
+     */
+    public boolean needsRepublication(long windowStart) {
+        return isRepublicationDue
+                || (stage != Stage.AWAITING_RELAY
+                        && oldestPosition > republishedPosition
+                        && oldestPosition <= windowStart);
+    }
+
+    public void onRepublished() {
+        isRepublicationDue = false;
+        republishedPosition = engine.getCursor().position();
+    }
+
+    public long doWork(long nowNanos) {
+        return Math.min(quorum.expireVotes(nowNanos), startRoundIfDue(nowNanos));
+    }
+
+    private long startRoundIfDue(long nowNanos) {
+        Decision oldest = engine.getOldestUndecided();
+        if (oldest == null) {
+            stage = Stage.AWAITING_RELAY;
+            return Long.MAX_VALUE;
+        }
+        if (oldest.position != oldestPosition) {
+            awaitRelay(oldest, nowNanos);
+        }
+        repairedOldest = false;
+        if (nowNanos >= getDueNanos(oldest)) {
+            startRound(oldest, nowNanos);
+        }
+        return getDueNanos(oldest);
+    }
+
+    public void onOutcomes(int node, ByteReader message, long nowNanos) {
+        long latencyNanos = nowNanos - message.readVarint();
+        long decidedBefore = engine.getDecidedPosition();
+        quorum.applyReply(node, message);
+        repairedOldest |= engine.getDecidedPosition() > decidedBefore;
+        long maxBackoffNanos =
+                Math.min(MAX_BACKOFF_NANOS, engine.getUndecidedCount() * MAX_BACKOFF_NANOS_PER_OPERATION);
+        backoffEndNanos =
+                Math.max(backoffEndNanos, nowNanos + Math.min(BACKOFF_LATENCY_FACTOR * latencyNanos, maxBackoffNanos));
+    }
+
+    /** Returns two of replicas, in rotation, so that one failed replica costs no round. */
+    static <T> List<T> chooseReplicas(List<T> replicas, long round) {
+        return IntStream.range(0, Math.min(2, replicas.size()))
+                .mapToObj(offset -> replicas.get(Math.floorMod(2 * round + offset, replicas.size())))
+                .toList();
+    }
+
+    private void awaitRelay(Decision oldest, long nowNanos) {
+        stage = Stage.AWAITING_RELAY;
+        oldestPosition = oldest.position;
+        oldestSinceNanos = nowNanos;
+        intervalNanos = 0;
+        // While the relay makes progress, however late, a second exchange would only add to the load.
+        boolean followsRelay = oldest.repairNanos > 0 && !repairedOldest;
+        nextRoundNanos = Math.max(
+                followsRelay ? nowNanos + DELAY_NANOS / 2 : oldest.repairNanos, lastRoundNanos + getMinInterval());
+    }
+
+    private void startRound(Decision oldest, long nowNanos) {
+        boolean isOutage = oldestSinceNanos + RECENT_NANOS < nowNanos && engine.getUndecidedCount() > OLDEST_COUNT;
+        stage = switch (stage) {
+            case AWAITING_RELAY -> Stage.ASKING_SIBLINGS;
+            case ASKING_SIBLINGS, ASKING_PARTICIPANTS, ROTATING ->
+                isOutage ? Stage.ROTATING : Stage.ASKING_PARTICIPANTS;
+        };
+        lastRoundNanos = nowNanos;
+        intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
+        nextRoundNanos = nowNanos + intervalNanos;
+        requestOutcomes(oldest, nowNanos);
+        isRepublicationDue |=
+                stage == Stage.ASKING_PARTICIPANTS || (stage == Stage.ROTATING && roundCount % ROTATION_ROUNDS == 0);
+    }
+
+    private long getDueNanos(Decision oldest) {
+        return Math.max(Math.max(nextRoundNanos, backoffEndNanos), oldest.repairNanos);
+    }
+
+    /** A round costs time in proportion to its size, here and on every replica asked; this keeps that share small. */
+    private long getMinInterval() {
+        return Math.max(MIN_INTERVAL_NANOS, engine.getUndecidedCount() * 20_000L);
+    }
+
+    private void requestOutcomes(Decision oldest, long nowNanos) {
+        var positionsByLedger = new TreeMap<Integer, LongArrayList>();
+        int rank = 0;
+        for (Decision decision = oldest;
+                decision != null && decision.repairNanos <= nowNanos;
+                decision = engine.getNextUndecided(decision)) {
+            if (stage == Stage.ROTATING
+                    && !isAllParticipantsRound()
+                    && rank++ >= OLDEST_COUNT
+                    && decision.repairNanos + RECENT_NANOS < nowNanos
+                    && (decision.position + roundCount) % ROTATION_ROUNDS != 0) {
+                continue;
+            }
+            boolean asksParticipants = stage != Stage.ASKING_SIBLINGS && decision.repairNanos + DELAY_NANOS <= nowNanos;
+            int askedParticipants = asksParticipants ? selectParticipants(decision) : 0;
+            for (int index = 0; index < decision.getParticipantCount(); index++) {
+                int participant = decision.getParticipant(index);
+                if (participant == ledger || (askedParticipants >>> index & 1) != 0) {
+                    positionsByLedger
+                            .computeIfAbsent(participant, _ -> new LongArrayList())
+                            .addLong(decision.position);
+                }
+            }
+        }
+        roundCount += positionsByLedger.isEmpty() ? 0 : 1;
+        positionsByLedger.forEach((target, positions) -> sendRequests(target, positions, nowNanos));
+    }
+
+    /** Returns a bit for the index of each participant to ask: those that have sent no read, or else all. */
+    private int selectParticipants(Decision decision) {
+        int silentParticipants = 0;
+        for (int index = 0; index < decision.getParticipantCount(); index++) {
+            // The rank of a participant's id check is its index.
+            silentParticipants |= decision.lacksRead(index) ? 1 << index : 0;
+        }
+        return silentParticipants == 0 || isAllParticipantsRound() ? -1 : silentParticipants;
+    }
+
+    /** Such a round omits no overdue operation, because the periods of the two rotations would multiply. */
+    private boolean isAllParticipantsRound() {
+        return (roundCount + ledger) % ALL_PARTICIPANTS_ROUNDS == 0;
+    }
+
+    private void sendRequests(int targetLedger, LongArrayList positions, long nowNanos) {
+        List<NodeConfig> replicas = targetLedger == ledger
+                ? SiblingPositions.findSiblings(runtime, ledger)
+                : runtime.getCluster().findReplicas(targetLedger);
+        List<NodeConfig> chosen = chooseReplicas(replicas, roundCount);
+        sendRequests(runtime, peers, chosen, targetLedger, ledger, positions, nowNanos);
+        // The rotation could reach a second live replica only after the quorum's timeout.
+        var votedPositions = new LongArrayList();
+        positions.longStream().filter(quorum::awaitsVotes).forEach(votedPositions::addLong);
+        List<NodeConfig> others =
+                replicas.stream().filter(replica -> !chosen.contains(replica)).toList();
+        sendRequests(runtime, peers, others, targetLedger, ledger, votedPositions, nowNanos);
+        if (targetLedger != ledger) {
+            quorum.onParticipantsAsked(positions.getLong(positions.size() - 1), nowNanos);
+        }
+    }
+
+    /** Sends FETCH_OUTCOMES for the ascending positions to replicas of targetLedger, unless their links are congested. */
+    static void sendRequests(
+            NodeRuntime runtime,
+            PeerLinks peers,
+            List<NodeConfig> replicas,
+            int targetLedger,
+            int replyLedger,
+            LongArrayList positions,
+            long sendNanos) {
+        int splitBytes = OutcomeServer.getSplitBytes(runtime.getMaxMessageBytes());
+        var request = new ByteWriter();
+        for (int index = 0; index < positions.size(); ) {
+            request.clear().writeByte(MessageType.FETCH_OUTCOMES).writeVarint(targetLedger);
+            request.writeVarint(replyLedger).writeVarint(sendNanos);
+            for (long lastPosition = 0; index < positions.size() && request.getLength() < splitBytes; index++) {
+                request.writeVarint(positions.getLong(index) - lastPosition);
+                lastPosition = positions.getLong(index);
+            }
+            for (NodeConfig replica : replicas) {
+                Link link = peers.getLink(replica.index());
+                if (link.getQueuedBytes() < OutcomeServer.getMaxQueuedBytes(runtime)) {
+                    link.send(request);
+                }
+            }
+        }
+    }
+}

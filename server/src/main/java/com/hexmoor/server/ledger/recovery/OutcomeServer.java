@@ -1,0 +1,140 @@
+package com.hexmoor.server.ledger.recovery;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.Decision;
+import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
+
+/** Answers FETCH_OUTCOMES with each operation's outcome, or else with this replica's reads. */
+public final class OutcomeServer {
+    /** The most that one outcome takes in a reply, with its batch time and its original. */
+    private static final int MAX_OUTCOME_BYTES = 64;
+
+    /** Applies to local and to archived lookups separately, so that a hung archive blocks no local one. */
+    private static final int MAX_LOOKUP_COUNT = 64;
+
+    /** Counted separately, so that a slow archive delays no local lookup. A later round repeats what exceeds it. */
+    private static final int MAX_ARCHIVED_REPEAT_COUNT = 1024;
+
+    private final NodeRuntime runtime;
+    private final int ledger;
+    private final LedgerEngine engine;
+    private final History history;
+    private final long maxQueuedBytes;
+    private int lookupCount;
+    private int archivedLookupCount;
+    private int archivedRepeatCount;
+
+    public OutcomeServer(NodeRuntime runtime, int ledger, LedgerEngine engine, History history) {
+        this.runtime = runtime;
+        this.ledger = ledger;
+        this.engine = engine;
+        this.history = history;
+        maxQueuedBytes = getMaxQueuedBytes(runtime);
+    }
+
+    /** Returns the backlog of a link above which requests and replies are dropped; a later round repeats them. */
+    static long getMaxQueuedBytes(NodeRuntime runtime) {
+        return Math.clamp(runtime.getMemoryBytes() / 256, 256 << 10, 4 << 20);
+    }
+
+    /** Returns the size at which a request or a reply is split. It leaves room for one more record. */
+    static int getSplitBytes(int maxMessageBytes) {
+        return Math.min(maxMessageBytes / 2, 1 << 20);
+    }
+
+    public void onFetchOutcomes(Link link, ByteReader positions) {
+        if (lookupCount >= MAX_LOOKUP_COUNT || link.getQueuedBytes() > maxQueuedBytes) {
+            return;
+        }
+        var reply = new PendingReply(link, positions.readVarint(), positions.readVarint());
+        var ownReads = new ByteWriter();
+        var decidedPositions = new LongArrayList();
+        var archivedPositions = new LongArrayList();
+        long localPosition = history.getLocalPosition();
+        for (long position = 0; positions.hasRemaining() && link.getQueuedBytes() <= maxQueuedBytes; ) {
+            position += positions.readVarint();
+            Decision decision = engine.findUndecided(position);
+            if (decision != null) {
+                decision.writeOwnReads(ownReads.clear());
+                reply.results.addReads(position, ledger, ownReads.getArray(), 0, ownReads.getLength());
+                if (reply.results.getByteCount() >= reply.splitBytes) {
+                    reply.sendResults();
+                }
+            } else if (position <= engine.getCursor().position()) {
+                (position <= localPosition ? archivedPositions : decidedPositions).addLong(position);
+            }
+        }
+        if (!archivedPositions.isEmpty() && archivedLookupCount < MAX_LOOKUP_COUNT) {
+            archivedLookupCount++;
+            new PendingReply(link, reply.replyLedger, reply.sendNanos)
+                    .sendOutcomes(archivedPositions.toLongArray(), 0, () -> archivedLookupCount--);
+        }
+        if (decidedPositions.isEmpty()) {
+            reply.sendResults();
+            return;
+        }
+        lookupCount++;
+        reply.sendOutcomes(decidedPositions.toLongArray(), 0, () -> lookupCount--);
+    }
+
+    private final class PendingReply {
+        final ResultStream results = new ResultStream();
+        final int splitBytes;
+        private final Link link;
+        private final long replyLedger;
+        private final long sendNanos;
+
+        PendingReply(Link link, long replyLedger, long sendNanos) {
+            this.link = link;
+            this.replyLedger = replyLedger;
+            this.sendNanos = sendNanos;
+            splitBytes = getSplitBytes(link.getMaxMessageBytes());
+        }
+
+        void sendOutcomes(long[] positions, int startIndex, Runnable onDone) {
+            int endIndex = Math.min(positions.length, startIndex + splitBytes / MAX_OUTCOME_BYTES);
+            history.findOutcomes(Arrays.copyOfRange(positions, startIndex, endIndex), results, archivedRepeats -> {
+                sendResults();
+                sendArchivedRepeats(archivedRepeats);
+                if (endIndex < positions.length && link.isOpen() && link.getQueuedBytes() <= maxQueuedBytes) {
+                    sendOutcomes(positions, endIndex, onDone);
+                } else {
+                    onDone.run();
+                }
+            });
+        }
+
+        /** A replica needs only to know that an operation is a repeat, but a gateway needs the original's outcome. */
+        private void sendArchivedRepeats(long[] positions) {
+            int count = Math.min(positions.length, MAX_ARCHIVED_REPEAT_COUNT - archivedRepeatCount);
+            if (count == 0
+                    || runtime.getCluster().findNodes(Role.GATEWAY).stream()
+                            .noneMatch(node -> node.index() == link.getPeer())) {
+                return;
+            }
+            archivedRepeatCount += count;
+            var reply = new PendingReply(link, replyLedger, sendNanos);
+            history.resolveArchivedRepeats(Arrays.copyOf(positions, count), reply.results, () -> {
+                archivedRepeatCount -= count;
+                reply.sendResults();
+            });
+        }
+
+        void sendResults() {
+            if (!results.isEmpty()) {
+                var message = new ByteWriter().writeByte(MessageType.OUTCOMES).writeVarint(replyLedger);
+                results.drainTo(message.writeVarint(sendNanos));
+                link.send(message);
+            }
+        }
+    }
+}

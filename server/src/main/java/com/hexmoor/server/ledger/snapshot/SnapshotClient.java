@@ -1,0 +1,323 @@
+package com.hexmoor.server.ledger.snapshot;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.files.DiskReserve;
+import com.hexmoor.server.ledger.history.BackfillRange;
+import com.hexmoor.server.ledger.recovery.CatchUp;
+import com.hexmoor.server.ledger.recovery.CopyConfirmation;
+import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
+import com.hexmoor.server.ledger.recovery.SiblingPositions;
+import com.hexmoor.server.ledger.recovery.SiblingStatus;
+import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a replica that is behind copies a snapshot instead of executing what it lacks, and runs that copy.
+ * The replica's own files stay in use until the copy is complete and verified.
+ */
+public final class SnapshotClient {
+    private static final long REQUEST_INTERVAL_NANOS = 2_000_000_000;
+    /** A busy node may take seconds to read a reply, and a new request would make it obsolete. */
+    private static final long MANIFEST_TIMEOUT_NANOS = 20_000_000_000L;
+    /** A sibling without a checkpoint sends no manifest, so the catch-up waits only this long for one. */
+    private static final long DECISION_NANOS = 1_000_000_000;
+
+    /** A copy that takes longer may be slower than executing, so a replica with a state of its own then does both. */
+    private static final long MAX_SUSPENSION_NANOS = 5_000_000_000L;
+
+    private static final long EXCLUSION_NANOS = 10_000_000_000L;
+    /** Executing a byte of history takes about as long as copying this many; see journal/snapshots.md. */
+    private static final int EXECUTION_COST = 2;
+
+    /** A lone survivor only finishes the sequenced operations. This many times minLagBytes is taken as a bound on those. */
+    private static final int MAX_SURVIVOR_LAG_FACTOR = 64;
+
+    private final NodeRuntime runtime;
+    private final int ledger;
+    private final ReplicaDirectory directory;
+    private final PeerLinks links;
+    private final CopyConfirmation confirmation;
+    private final long minLagBytes;
+    /** By node index, for the current catch-up. */
+    private final Map<Integer, SiblingStatus> statuses = new TreeMap<>();
+
+    private final Map<Integer, Long> exclusionEndNanos = new HashMap<>();
+    private final List<Link> askedLinks = new ArrayList<>();
+    private final Map<Link, SiblingSource> sources = new HashMap<>();
+
+    private BackfillRange siblingRange = BackfillRange.EMPTY;
+    private long requestNanos;
+    private long suspensionEndNanos;
+    private int primaryNode;
+    private boolean isFromSibling;
+    private long positionAtRequest = -1;
+    /** Whether the catch-up made no progress between the last two requests, as when it needs an archive that is down. */
+    private boolean isCatchUpStalled;
+
+    private @Nullable SnapshotDownload download;
+
+    public SnapshotClient(
+            NodeRuntime runtime,
+            int ledger,
+            ReplicaDirectory directory,
+            PeerLinks links,
+            CopyConfirmation confirmation) {
+        this.confirmation = confirmation;
+        this.runtime = runtime;
+        this.ledger = ledger;
+        this.directory = directory;
+        this.links = links;
+        minLagBytes = runtime.getCluster().settings().getLong("snapshot_min_lag_bytes", 4 << 20);
+    }
+
+    public boolean isCopying() {
+        return download != null;
+    }
+
+    /** Returns whether fetching history now would probably be wasted. */
+    public boolean isCopyingOrDeciding(long nowNanos) {
+        return (download != null && nowNanos < suspensionEndNanos)
+                || (isAwaitingManifest() && positionAtRequest == 0 && nowNanos - requestNanos < DECISION_NANOS);
+    }
+
+    /** Returns the archived files that the siblings had on local disk when they sent their last manifests. */
+    public BackfillRange getSiblingRange() {
+        return siblingRange;
+    }
+
+    /** Returns the progress of the copy, or null if there is none. */
+    public @Nullable String describeProgress() {
+        return download == null
+                ? null
+                : download.getWrittenBytes() + " of " + download.getManifest().getFileBytes() + " bytes";
+    }
+
+    public void onSiblingStatus(int node, SiblingStatus status) {
+        statuses.put(node, status);
+    }
+
+    /** historyBytes is the size of the replica's own history. */
+    public void onManifest(Link link, ByteReader message, CatchUp catchUp, long historyBytes) {
+        if (message.readVarint() != requestNanos || !askedLinks.contains(link)) {
+            return;
+        }
+        BackfillRange range = BackfillRange.decode(message);
+        siblingRange = siblingRange.addRange(range);
+        // A sibling with an archive omits the archived files, which a node without one could neither read nor backfill.
+        boolean isUsable = runtime.getArchive() != null || range.equals(BackfillRange.EMPTY);
+        var source = new SiblingSource(link, SnapshotManifest.decode(message));
+        sources.put(link, source);
+        if (download != null) {
+            download.addSource(source);
+        } else if (isUsable
+                && runtime.getNanoTime() >= exclusionEndNanos.getOrDefault(link.getPeer(), 0L)
+                && (isCatchUpStalled
+                        || !(isBehindLoneSurvivor(source.manifest, historyBytes) || isDisputed(source.manifest)))
+                && isCopyFaster(source.manifest, catchUp.getPosition(), historyBytes)) {
+            primaryNode = link.getPeer();
+            startDownload(source.manifest, source, catchUp);
+            isFromSibling = true;
+        }
+    }
+
+    public void onRange(Link link, ByteReader message) {
+        SiblingSource source = sources.get(link);
+        if (message.readVarint() == requestNanos && source != null && download != null) {
+            download.onRange(
+                    source, source.manifest.files().get(message.readVarintAsInt()), message.readVarint(), message);
+        }
+    }
+
+    /** Starts a copy, while there is none. */
+    public SnapshotDownload startDownload(SnapshotManifest manifest, SnapshotDownload.Source primary, CatchUp catchUp) {
+        runtime.log(
+                Level.INFO,
+                "snapshot_started",
+                "ledger",
+                getCode(),
+                "position",
+                manifest.checkpointPosition(),
+                "bytes",
+                manifest.getFileBytes());
+        suspensionEndNanos = catchUp.getPosition() == 0 ? Long.MAX_VALUE : runtime.getNanoTime() + MAX_SUSPENSION_NANOS;
+        isFromSibling = false;
+        download = new SnapshotDownload(
+                runtime, directory.clearNextGeneration(), manifest, primary, catchUp.getWindowBytes());
+        return download;
+    }
+
+    /** Returns true, once, when the next generation holds a snapshot that is ahead of all that the replica has. */
+    public boolean doWork(long nowNanos, CatchUp catchUp, long historyBytes, boolean isDiskLow) {
+        if (!catchUp.isActive()) {
+            cancel("the replica follows a relay");
+            statuses.clear();
+        } else if (isDiskLow || hasDisagreement()) {
+            cancel(isDiskLow ? "the disk is nearly full" : "the state hashes of two siblings differ");
+        } else if (download != null) {
+            return advanceDownload(download, catchUp.getPosition(), nowNanos);
+        } else if ((requestNanos == 0
+                        || nowNanos - requestNanos
+                                >= (isAwaitingManifest() ? MANIFEST_TIMEOUT_NANOS : REQUEST_INTERVAL_NANOS))
+                && statuses.values().stream().anyMatch(status -> status.historyBytes() - historyBytes > minLagBytes)) {
+            requestManifests(catchUp.getPosition(), nowNanos);
+        }
+        return false;
+    }
+
+    /** Abandons the copy, if there is one, and deletes its files. */
+    public void cancel(String cause) {
+        closeSessions();
+        if (download != null) {
+            download.close();
+            download = null;
+            discardCopy(cause);
+        }
+    }
+
+    /** Deletes a complete copy that the replica could not open, and avoids its source for a while. */
+    public void rejectCopy(String cause) {
+        excludePrimary();
+        discardCopy(cause);
+    }
+
+    private void excludePrimary() {
+        exclusionEndNanos.put(primaryNode, runtime.getNanoTime() + EXCLUSION_NANOS);
+    }
+
+    private void discardCopy(String cause) {
+        runtime.log(Level.WARNING, "snapshot_abandoned", "ledger", getCode(), "cause", cause);
+        directory.clearNextGeneration();
+    }
+
+    private boolean advanceDownload(SnapshotDownload current, long position, long nowNanos) {
+        current.doWork(nowNanos);
+        String failure = current.getFailure();
+        if (failure != null) {
+            excludePrimary();
+            cancel(failure);
+        } else if (current.getManifest().checkpointPosition() <= position) {
+            cancel("the replica has passed it");
+        } else if (current.isComplete()) {
+            closeSessions();
+            current.close();
+            download = null;
+            if (isFromSibling) {
+                directory.markUnconfirmedCopy(primaryNode);
+            }
+            return true;
+        }
+        positionAtRequest = -1;
+        return false;
+    }
+
+    private boolean isAwaitingManifest() {
+        return sources.isEmpty() && !askedLinks.isEmpty() && askedLinks.stream().anyMatch(Link::isOpen);
+    }
+
+    private void requestManifests(long position, long nowNanos) {
+        closeSessions();
+        siblingRange = BackfillRange.EMPTY;
+        requestNanos = nowNanos;
+        isCatchUpStalled = position == positionAtRequest;
+        positionAtRequest = position;
+        SiblingPositions.findSiblings(runtime, ledger).forEach(node -> askedLinks.add(links.getLink(node.index())));
+        askedLinks.forEach(
+                link -> link.send(startMessage(MessageType.OPEN_SNAPSHOT).writeVarint(nowNanos)));
+    }
+
+    private void closeSessions() {
+        for (Link link : askedLinks) {
+            link.send(startMessage(MessageType.CLOSE_SNAPSHOT));
+        }
+        askedLinks.clear();
+        sources.clear();
+    }
+
+    private boolean isCopyFaster(SnapshotManifest manifest, long position, long historyBytes) {
+        if (manifest.checkpointPosition() <= position
+                || manifest.getFileBytes() > runtime.getDisk().getFreeBytes() - DiskReserve.getBytes(runtime)) {
+            return false;
+        }
+        double skippedShare = (double) (manifest.checkpointPosition() - position) / (manifest.endPosition() - position);
+        double skippedBytes = skippedShare * (manifest.historyBytes() - historyBytes);
+        return isCatchUpStalled || manifest.getFileBytes() < EXECUTION_COST * skippedBytes;
+    }
+
+    /** If both other replicas copied a lone survivor, no independent state would remain to detect its divergence. */
+    private boolean isBehindLoneSurvivor(SnapshotManifest manifest, long historyBytes) {
+        return positionAtRequest > 0
+                && (manifest.historyBytes() - historyBytes) / MAX_SURVIVOR_LAG_FACTOR <= minLagBytes
+                && statuses.values().stream()
+                                .filter(status -> status.report().executedPosition() >= manifest.checkpointPosition())
+                                .count()
+                        < 2;
+    }
+
+    /** A sibling that has stopped at a conflicting outcome has no hash to compare, and would contradict the next copy too. */
+    private boolean isDisputed(SnapshotManifest manifest) {
+        return confirmation.wasSnapshotContradicted()
+                && statuses.values().stream()
+                                .filter(status -> !status.isUnconfirmed()
+                                        && status.report().executedPosition() >= manifest.checkpointPosition())
+                                .count()
+                        < 2;
+    }
+
+    /** A copy of a diverged replica has its accounts, whereas executing the history recomputes them. */
+    private boolean hasDisagreement() {
+        return ReplicaReport.hasContradiction(statuses.values().stream()
+                .flatMap(status -> status.report().hashes().stream())
+                .toList());
+    }
+
+    private ByteWriter startMessage(int type) {
+        return new ByteWriter().writeByte(type).writeVarint(ledger);
+    }
+
+    private String getCode() {
+        return runtime.getCluster().ledgers().get(ledger);
+    }
+
+    private final class SiblingSource implements SnapshotDownload.Source {
+        final Link link;
+        final SnapshotManifest manifest;
+        private final Map<FileEntry, Integer> fileIndexes = new HashMap<>();
+
+        SiblingSource(Link link, SnapshotManifest manifest) {
+            this.link = link;
+            this.manifest = manifest;
+            manifest.files().forEach(entry -> fileIndexes.put(entry, fileIndexes.size()));
+        }
+
+        @Override
+        public boolean hasFile(FileEntry entry) {
+            return fileIndexes.containsKey(entry);
+        }
+
+        @Override
+        public boolean isOpen() {
+            return link.isOpen();
+        }
+
+        @Override
+        public void requestRange(FileEntry entry, long fileOffset, int byteCount) {
+            link.send(startMessage(MessageType.FETCH_SNAPSHOT_RANGE)
+                    .writeVarint(Objects.requireNonNull(fileIndexes.get(entry)))
+                    .writeVarint(fileOffset)
+                    .writeVarint(byteCount));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package com.hexmoor.server.messages;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The relays' merged view of every replica, for admission control and for routing queries.
+ *
+ * @param position the last position that a relay has sliced
+ * @param ledgers by ledger index
+ */
+public record ClusterHealth(long position, List<Ledger> ledgers) {
+    /**
+     * The state of one ledger.
+     *
+     * @param available whether a majority of the ledger's three replicas is alive and able to store work
+     * @param lagMillis how long the oldest batch that the second-fastest replica has not executed has waited
+     * @param saturated whether the ledger holds its maximum of waiting operations, so that more must be refused
+     * @param saturatedAccounts accounts that hold their maximum of unsettled checks
+     * @param liveNodes the indexes of the nodes, standby included, whose replicas are alive; least lag first
+     */
+    public record Ledger(
+            boolean available,
+            int lagMillis,
+            boolean saturated,
+            List<Long> saturatedAccounts,
+            List<Integer> liveNodes,
+            Load load,
+            HeapCredit credit) {
+        /** Creates the state of a ledger with {@link HeapCredit#UNKNOWN}. */
+        public Ledger(
+                boolean available,
+                int lagMillis,
+                boolean saturated,
+                List<Long> saturatedAccounts,
+                List<Integer> liveNodes,
+                Load load) {
+            this(available, lagMillis, saturated, saturatedAccounts, liveNodes, load, HeapCredit.UNKNOWN);
+        }
+
+        /** Creates the state of a ledger with {@link Load#NONE}. */
+        public Ledger(
+                boolean available,
+                int lagMillis,
+                boolean saturated,
+                List<Long> saturatedAccounts,
+                List<Integer> liveNodes) {
+            this(available, lagMillis, saturated, saturatedAccounts, liveNodes, Load.NONE);
+        }
+
+        /** Omits the credit. */
+        void encode(ByteWriter out) {
+            out.writeBoolean(available).writeVarint(lagMillis).writeBoolean(saturated);
+            out.writeVarint(load.backlogMillis)
+                    .writeVarint(load.freeAccountCount)
+                    .writeVarint(load.accountPosition);
+            load.ids.encode(out);
+            out.writeBoolean(load.silent);
+            out.writeVarint(saturatedAccounts.size());
+            saturatedAccounts.forEach(out::writeVarint);
+            out.writeVarint(liveNodes.size());
+            liveNodes.forEach(out::writeVarint);
+        }
+
+        static Ledger decode(ByteReader in, HeapCredit credit) {
+            var ledger = new Ledger(
+                    in.readBoolean(),
+                    in.readVarintAsInt(),
+                    in.readBoolean(),
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    new Load(
+                            in.readVarintAsInt(),
+                            in.readVarint(),
+                            in.readVarint(),
+                            IdStatus.decode(in),
+                            in.readBoolean()),
+                    credit);
+            for (int count = in.readCount(); count > 0; count--) {
+                ledger.saturatedAccounts.add(in.readVarint());
+            }
+            for (int count = in.readCount(); count > 0; count--) {
+                ledger.liveNodes.add(in.readVarintAsInt());
+            }
+            return ledger;
+        }
+    }
+
+    /**
+     * How much more work a ledger can take.
+     *
+     * @param backlogMillis the queueing delay of slices or cold id checks that the fastest replica last reported. Unlike
+     *     the lag, it does not grow while the replicas are silent.
+     * @param silent whether every replica has unexecuted work and an overdue report
+     * @param freeAccountCount how many more accounts the fullest live replica can hold after accountPosition
+     */
+    public record Load(int backlogMillis, long freeAccountCount, long accountPosition, IdStatus ids, boolean silent) {
+        public static final Load NONE = new Load(0, Long.MAX_VALUE, Long.MAX_VALUE);
+
+        public Load(int backlogMillis, long freeAccountCount, long accountPosition) {
+            this(backlogMillis, freeAccountCount, accountPosition, IdStatus.NONE, false);
+        }
+    }
+}

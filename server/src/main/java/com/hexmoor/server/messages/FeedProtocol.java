@@ -1,0 +1,99 @@
+package com.hexmoor.server.messages;
+
+import com.hexmoor.server.cluster.ClusterConfig;
+
+/**
+ * The kinds of {@link SectionWriter} sections in FEED and PUBLICATION messages, whose subject is a ledger. EXCHANGE
+ * messages between relays use some of them, as noted.
+ */
+public final class FeedProtocol {
+    /** The subject of a section that concerns no replica. */
+    public static final int NO_SUBJECT = 0;
+
+    /**
+     * Feed: whether the relay is live, the varint start of its window, its varint evicted position, and the varint ledgers
+     * that must attach to the root too, which an earlier release ignores. Root to leaf: the first and the third.
+     */
+    public static final int STATUS = 0;
+
+    /** Feed: a {@link Slice}. */
+    public static final int SLICE = 1;
+
+    /** Feed: a {@link ResultStream} of other ledgers' reads and of outcomes. */
+    public static final int RESULTS = 2;
+
+    /** Feed: varint position, then pairs of varint item id and varint account. */
+    public static final int READ_BALANCES = 3;
+
+    /** Feed: varint subscription number, varint position of the relay. Slices follow from the subscribed cursor. */
+    public static final int SUBSCRIBED = 4;
+    /** Feed: varint subscription number, then a byte that says whether the log contradicts the cursor. */
+    public static final int SUBSCRIPTION_ENDED = 5;
+    /**
+     * Feed: a byte that says whether the replica is to publish to this relay, and an optional one that requests {@link
+     * #PUBLICATION_NUMBER}. Root to leaf: all restart.
+     */
+    public static final int SET_PUBLISHING = 6;
+    /** Feed: varint position at which two other replicas agree on a state hash that differs from this one's. */
+    public static final int DIVERGED = 7;
+
+    /** Feed, from protocol version 4: the {@link InputChecksum}s of consecutive ranges. */
+    public static final int INPUT_CHECKSUMS = 8;
+
+    /** Publication, from protocol version 4: no body. The relay sends {@link #INPUT_CHECKSUMS} to all of the ledger's replicas. */
+    public static final int REQUEST_INPUT_CHECKSUMS = 9;
+
+    /** Publication: varint subscription number, {@link LogCursor}. Without a body, a leaf's first section. */
+    public static final int SUBSCRIBE = 11;
+    /** Publication: no body. */
+    public static final int UNSUBSCRIBE = 12;
+    /** Publication, and between relays: a {@link Publication}. */
+    public static final int PUBLISH = 13;
+    /** Publication: a {@link ResultStream} of balances. */
+    public static final int BALANCES = 14;
+    /** Publication: a {@link ReplicaReport}, then the varint account count, which a loading replica or an earlier release omits. */
+    public static final int REPORT = 15;
+
+    /** Publication: no body. The relay forgets the replica, which any other section attaches. */
+    public static final int DETACH = 16;
+    /** Publication: the varint number of the next publication, which can continue only the one numbered 1 lower. */
+    public static final int PUBLICATION_NUMBER = 17;
+    /** Publication, from protocol version 3: a {@link HeapCredit}, after each report. */
+    public static final int HEAP_CREDIT = 18;
+
+    /**
+     * To a root: the sized bytes of a bit set of the ledgers whose only publisher is the zone's own replica. A leaf sends those
+     * that it serves, and a root those of its zone. An earlier release ignores it, and so has no vote.
+     */
+    public static final int VOTING_LEDGERS = 19;
+
+    /** Between roots: a {@link ResultStream} of the multi-ledger outcomes that the zone has computed from its own replicas. */
+    public static final int VOTES = 20;
+
+    /** How long one replica's answer or check result waits for that of a live but silent sibling. */
+    public static final long SECOND_ANSWER_TIMEOUT_NANOS = 500_000_000;
+
+    private static final long IDLE_INTERVAL_NANOS = 200_000_000;
+
+    private FeedProtocol() {}
+
+    /** Returns the time that a relay allows for each message that it sends. */
+    public static long getMessageIntervalNanos(ClusterConfig cluster) {
+        return cluster.settings().getLong("relay_message_interval_micros", 100) * 1000;
+    }
+
+    /** Returns the time between a busy node's reports. It grows with the cluster, to cap a relay's message rate. */
+    public static long getReportIntervalNanos(ClusterConfig cluster) {
+        return Math.max(50_000_000, cluster.nodes().size() * 250_000L);
+    }
+
+    /** Returns the longest time for which either side of an idle link sends nothing. */
+    public static long getHeartbeatIntervalNanos(ClusterConfig cluster) {
+        return Math.max(IDLE_INTERVAL_NANOS, getReportIntervalNanos(cluster));
+    }
+
+    /** Returns the silence after which one side considers the other failed. */
+    public static long getSilenceTimeoutNanos(ClusterConfig cluster) {
+        return 3 * getHeartbeatIntervalNanos(cluster);
+    }
+}

@@ -1,0 +1,29 @@
+package com.hexmoor.server.messages;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+
+/**
+ * The heap in which a replica could keep the operations after position, if all of them had to wait.
+ *
+ * @param hasUndecided whether an operation through position is undecided
+ */
+public record HeapCredit(long position, long byteCount, boolean hasUndecided) {
+    /** The first version of the link protocol that has credits and wait probes. */
+    public static final int PROTOCOL_VERSION = 3;
+
+    /** Stands for a replica or relay that reports no credit. */
+    public static final HeapCredit UNKNOWN = new HeapCredit(0, Long.MAX_VALUE, false);
+
+    public boolean isKnown() {
+        return byteCount != Long.MAX_VALUE;
+    }
+
+    public void encode(ByteWriter out) {
+        out.writeVarint(position).writeVarint(byteCount).writeBoolean(hasUndecided);
+    }
+
+    public static HeapCredit decode(ByteReader in) {
+        return new HeapCredit(in.readVarint(), in.readVarint(), in.readBoolean());
+    }
+}

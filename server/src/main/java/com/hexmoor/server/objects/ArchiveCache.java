@@ -1,0 +1,124 @@
+package com.hexmoor.server.objects;
+
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.DiskFile;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens archive objects as read-only files, through a bounded cache of their pages. Thread-safe; no lock is held during a
+ * request. Methods block, and throw {@link ArchiveException}.
+ */
+public final class ArchiveCache {
+    private static final int SEQUENTIAL_PAGE_BYTES = 1 << 20;
+
+    /** Each open file has its own pages, so opening an object again discards a damaged copy of it. */
+    private record PageKey(ObjectFile file, long pageNumber) {}
+
+    private final Archive archive;
+    private final int pageBytes;
+    private final int maxPageCount;
+    private final LinkedHashMap<PageKey, byte[]> pages = new LinkedHashMap<>(4, 0.75f, true);
+
+    public ArchiveCache(Archive archive, int pageBytes, int maxPageCount) {
+        this.archive = archive;
+        this.pageBytes = pageBytes;
+        this.maxPageCount = maxPageCount;
+    }
+
+    /** Opens an object for one reader that reads it in order. */
+    public static DiskFile openSequential(Archive archive, String key) {
+        return createSequential(archive).open(key);
+    }
+
+    /** Returns a cache for one reader that reads its files in order. */
+    public static ArchiveCache createSequential(Archive archive) {
+        return new ArchiveCache(archive, SEQUENTIAL_PAGE_BYTES, 2);
+    }
+
+    public DiskFile open(String key) {
+        long size = archive.getSize(key);
+        if (size == Archive.ABSENT) {
+            throw new ArchiveException(ArchiveException.Kind.MISSING, key, null);
+        }
+        return open(new SplitObject(archive, key, size));
+    }
+
+    public DiskFile open(SplitObject object) {
+        return new ObjectFile(object);
+    }
+
+    private synchronized byte @Nullable [] findPage(PageKey key) {
+        return pages.get(key);
+    }
+
+    private synchronized void addPage(PageKey key, byte[] page) {
+        pages.put(key, page);
+        if (pages.size() > maxPageCount) {
+            pages.pollFirstEntry();
+        }
+    }
+
+    private final class ObjectFile implements DiskFile {
+        private final SplitObject object;
+        private final String key;
+        private final long size;
+
+        ObjectFile(SplitObject object) {
+            this.object = object;
+            key = object.key();
+            size = object.size();
+        }
+
+        @Override
+        public long getSize() {
+            return size;
+        }
+
+        @Override
+        public int read(long fileOffset, byte[] target, int offset, int length) {
+            int totalCount = Math.clamp(size - fileOffset, 0, length);
+            for (int count = 0; count < totalCount; ) {
+                long pageNumber = (fileOffset + count) / pageBytes;
+                byte[] cached = findPage(new PageKey(this, pageNumber));
+                byte[] source = cached != null ? cached : fetchPages(pageNumber, fileOffset + totalCount);
+                int sourceOffset = (int) ((fileOffset + count) % pageBytes);
+                int copyCount = Math.min(totalCount - count, source.length - sourceOffset);
+                System.arraycopy(source, sourceOffset, target, offset + count, copyCount);
+                count += copyCount;
+            }
+            return totalCount;
+        }
+
+        @Override
+        public void write(long fileOffset, byte[] source, int offset, int length) {
+            throw new UnsupportedOperationException("archive object is read-only: key=" + key);
+        }
+
+        @Override
+        public void truncate(long newSize) {
+            throw new UnsupportedOperationException("archive object is read-only: key=" + key);
+        }
+
+        @Override
+        public void sync() {}
+
+        @Override
+        public void close() {}
+
+        /** Returns the pages from firstPageNumber to endOffset, with one request. */
+        private byte[] fetchPages(long firstPageNumber, long endOffset) {
+            long startOffset = firstPageNumber * pageBytes;
+            var bytes = new byte[(int) (Math.min(size, Math.ceilDiv(endOffset, pageBytes) * pageBytes) - startOffset)];
+            object.read(startOffset, bytes, 0, bytes.length);
+            for (int start = 0; start < bytes.length; start += pageBytes) {
+                int end = Math.min(bytes.length, start + pageBytes);
+                byte[] page = bytes.length <= pageBytes ? bytes : Arrays.copyOfRange(bytes, start, end);
+                addPage(new PageKey(this, firstPageNumber + start / pageBytes), page);
+            }
+            return bytes;
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package com.hexmoor.server.objects;
+
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.DiskFile;
+
+/**
+ * A file of any size in the archive, as the objects KEY, KEY.part-1 and so on, of which all but the last have the store's
+ * maximum size. It does not appear atomically. Methods block, and throw ArchiveException.
+ */
+public record SplitObject(Archive archive, String key, long size) {
+    public void write(DiskFile file) {
+        long partBytes = archive.getMaxObjectBytes();
+        for (long offset = 0; offset == 0 || offset < size; offset += partBytes) {
+            archive.replace(getPartKey(offset), ArchiveContent.of(file, offset, Math.min(partBytes, size - offset)));
+        }
+    }
+
+    public void read(long fileOffset, byte[] target, int offset, int length) {
+        long partBytes = archive.getMaxObjectBytes();
+        for (int count = 0; count < length; ) {
+            long partOffset = (fileOffset + count) % partBytes;
+            int partCount = (int) Math.min(length - count, partBytes - partOffset);
+            archive.read(getPartKey(fileOffset + count), partOffset, target, offset + count, partCount);
+            count += partCount;
+        }
+    }
+
+    private String getPartKey(long fileOffset) {
+        long partNumber = fileOffset / archive.getMaxObjectBytes();
+        return partNumber == 0 ? key : key + ".part-" + partNumber;
+    }
+}

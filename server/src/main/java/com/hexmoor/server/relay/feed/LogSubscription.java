@@ -1,0 +1,168 @@
+package com.hexmoor.server.relay.feed;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.rpc.chunks.RecordSelection;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a relay subscribed to a sequencer: its own zone's where that one answers, and otherwise another. */
+public final class LogSubscription {
+    /** The position that asks for the newest batch. */
+    public static final long NEWEST = -1;
+
+    private static final long SILENCE_TIMEOUT_NANOS = 400_000_000;
+    private static final long CONNECT_TIMEOUT_NANOS = 1_500_000_000;
+    private static final long RETRY_INTERVAL_NANOS = 20_000_000;
+    private static final long HOME_PROBE_INTERVAL_NANOS = 2_000_000_000;
+
+    private final NodeRuntime runtime;
+    private final List<NodeConfig> sequencers;
+    private BitSet requiredLedgers = new BitSet();
+
+    /** The ledgers that the present subscriptions may lack. */
+    private final BitSet omittedLedgers = new BitSet();
+
+    private int sequencerIndex = -1;
+    private @Nullable Link link;
+    private long timeoutNanos;
+    private long retryNanos;
+    private long liveUntilNanos;
+    private long lastHeardNanos;
+
+    /** A second subscription, to the home sequencer, that replaces the first if it is not behind. */
+    private @Nullable Link probe;
+
+    private long probePosition;
+    private long nextProbeNanos;
+    private long nextLeaveNanos;
+
+    public LogSubscription(NodeRuntime runtime) {
+        this.runtime = runtime;
+        lastHeardNanos = runtime.getNanoTime();
+        int zone = runtime.getSelf().zone();
+        sequencers = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
+                .sorted(Comparator.comparingInt(node -> Math.floorMod(node.zone() - zone, 3)))
+                .toList();
+        runtime.registerMetric(
+                "hexmoor_relay_sequencer_zone",
+                "The zone of the sequencer that feeds this relay.",
+                () -> Math.floorMod(zone + sequencerIndex, 3));
+    }
+
+    public boolean isLive(long nowNanos) {
+        return nowNanos < liveUntilNanos;
+    }
+
+    /** From now on, receives only batches that have every record of ledgers, which must not change. */
+    public void requireLedgers(BitSet ledgers) {
+        requiredLedgers = ledgers;
+        if (omittedLedgers.intersects(ledgers)) {
+            omittedLedgers.clear();
+            // The next subscription goes to the same sequencer.
+            sequencerIndex -= link == null ? 0 : 1;
+            closeLink();
+            closeProbe();
+        }
+    }
+
+    /** Records a message on from, and returns whether its batches are to be used. */
+    public boolean onHeard(Link from, long committedPosition, long nowNanos) {
+        if (from.equals(probe) && committedPosition < probePosition) {
+            closeProbe();
+        } else if (from.equals(probe)) {
+            closeLink();
+            link = probe;
+            probe = null;
+            sequencerIndex = 0;
+        }
+        if (!from.equals(link)) {
+            return false;
+        }
+        timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
+        liveUntilNanos = timeoutNanos;
+        lastHeardNanos = nowNanos;
+        return true;
+    }
+
+    /** Moves to the next sequencer, unless the last such move was too recent to have taken effect. */
+    public void leaveSlowSequencer(long nowNanos) {
+        if (isLive(nowNanos) && nowNanos >= nextLeaveNanos) {
+            nextLeaveNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
+            closeLink();
+        }
+    }
+
+    /** Ends the subscription; the next one starts with the home sequencer. */
+    public void restart() {
+        closeLink();
+        closeProbe();
+        sequencerIndex = -1;
+        liveUntilNanos = 0;
+        lastHeardNanos = runtime.getNanoTime();
+    }
+
+    public long doWork(long afterPosition, long nowNanos) {
+        if (link != null && (!link.isOpen() || nowNanos >= timeoutNanos)) {
+            closeLink();
+        }
+        if (link == null) {
+            if (nowNanos < retryNanos) {
+                return retryNanos;
+            }
+            sequencerIndex = (sequencerIndex + 1) % sequencers.size();
+            link = subscribe(sequencerIndex, afterPosition);
+            timeoutNanos = nowNanos + CONNECT_TIMEOUT_NANOS;
+            retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+            nextProbeNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
+        } else if (sequencerIndex != 0 && nowNanos >= nextProbeNanos) {
+            closeProbe();
+            probe = subscribe(0, afterPosition);
+            probePosition = afterPosition;
+            nextProbeNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
+        }
+        return timeoutNanos;
+    }
+
+    /** Handles a refusal, and returns whether it came from the current sequencer. */
+    public boolean onUnavailable(Link from) {
+        if (from.equals(probe)) {
+            closeProbe();
+        }
+        return from.equals(link);
+    }
+
+    private Link subscribe(int index, long afterPosition) {
+        Link opened = runtime.connect(sequencers.get(index).index());
+        RecordSelection selection =
+                RecordSelection.createForRelay(runtime.getCluster(), runtime.getSelf(), requiredLedgers);
+        omittedLedgers.or(selection.omittedLedgers());
+        // Once every sequencer has had its turn, none is current, and an old position is better than none.
+        boolean acceptsStalePosition =
+                runtime.getNanoTime() - lastHeardNanos >= sequencers.size() * CONNECT_TIMEOUT_NANOS;
+        ByteWriter message =
+                new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition);
+        opened.send(selection.encode(message).writeBoolean(acceptsStalePosition));
+        return opened;
+    }
+
+    private void closeLink() {
+        if (link != null) {
+            link.close();
+            link = null;
+        }
+    }
+
+    private void closeProbe() {
+        if (probe != null) {
+            probe.close();
+            probe = null;
+        }
+    }
+}

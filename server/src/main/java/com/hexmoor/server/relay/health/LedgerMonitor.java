@@ -1,0 +1,280 @@
+package com.hexmoor.server.relay.health;
+
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.RelayTree;
+import com.hexmoor.server.messages.ClusterHealth;
+import com.hexmoor.server.messages.FeedProtocol;
+import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.IdStatus;
+import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.relay.BalanceVotes;
+import com.hexmoor.server.relay.feed.BatchWindow;
+import com.hexmoor.server.relay.peers.ReplicaPeer;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the replicas of one ledger through their reports. It chooses which of them publish to this relay and answer
+ * its reads, and compares their state hashes. None of this affects an outcome.
+ */
+public final class LedgerMonitor {
+    /** A replica that stays at one position behind a sibling for this long has stopped executing, although it reports. */
+    private static final long STOPPED_NANOS = 1_000_000_000;
+
+    /** How much further behind than the fastest replica the publishers may be before that one publishes too. */
+    private static final long LAG_TOLERANCE_NANOS = 100_000_000;
+
+    /** The same for this zone's replica. With another publisher the zone has no vote, so it waits as long as a vote is awaited. */
+    private static final long HOME_LAG_TOLERANCE_NANOS = FeedProtocol.SECOND_ANSWER_TIMEOUT_NANOS;
+
+    /** A replica that is this much further behind than the second limits no credit, because it is catching up or has stopped. */
+    private static final long MAX_CREDIT_LAG_NANOS = 1_000_000_000;
+
+    private static final long SECOND_PUBLISHER_LINGER_NANOS = 1_000_000_000;
+    private static final long MAX_READER_LAG_NANOS = 1_000_000_000;
+
+    public final List<ReplicaPeer> replicas = new ArrayList<>();
+
+    /** The relay has sliced this ledger from the batches after this position. */
+    public final long servedSincePosition;
+
+    public final DivergenceDetector divergence;
+
+    private final NodeRuntime runtime;
+    private final boolean isLeaf;
+    private final long reportSlackNanos;
+    private final long silenceTimeoutNanos;
+    private final List<ReplicaPeer> live = new ArrayList<>();
+    private final List<ReplicaPeer> readers = new ArrayList<>();
+
+    /** The fewest free accounts of the ledger's nodes that are down, or have not caught up since their return. */
+    private long absentFreeAccountCount = Long.MAX_VALUE;
+
+    /** When two voters were last live, or else when this monitor was created. */
+    private long majorityNanos;
+
+    /** Likewise for two voters that serve. */
+    private long servingMajorityNanos;
+
+    public LedgerMonitor(NodeRuntime runtime, long servedSincePosition) {
+        this.runtime = runtime;
+        this.servedSincePosition = servedSincePosition;
+        divergence = new DivergenceDetector(runtime, replicas, servedSincePosition);
+        ClusterConfig cluster = runtime.getCluster();
+        reportSlackNanos = FeedProtocol.getReportIntervalNanos(cluster) * 3 / 2;
+        silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(cluster);
+        isLeaf = new RelayTree(cluster).getRoot(runtime.getSelf().zone()).index()
+                != runtime.getSelf().index();
+        majorityNanos = runtime.getNanoTime();
+        servingMajorityNanos = majorityNanos;
+    }
+
+    /** Returns the replicas that each balance read goes to. */
+    public List<ReplicaPeer> getReaders() {
+        readers.removeIf(reader -> !reader.node.link.isOpen());
+        return readers;
+    }
+
+    public boolean hasOnlyHomePublisher() {
+        return replicas.stream().anyMatch(replica -> replica.publishing)
+                && replicas.stream().allMatch(replica -> !replica.publishing || isHome(replica));
+    }
+
+    public void removeReplica(ReplicaPeer replica) {
+        replicas.remove(replica);
+        readers.remove(replica);
+    }
+
+    public void onReport(ReplicaPeer replica, ReplicaReport report, BatchWindow window, long nowNanos) {
+        long position = report.executedPosition();
+        if (replica.report == null
+                || replica.report.executedPosition() != position
+                || replicas.stream()
+                        .allMatch(other -> other.report == null || other.report.executedPosition() <= position)) {
+            replica.progressNanos = nowNanos;
+        }
+        replica.report = report;
+        replica.hasServed |= report.serving();
+        replica.reportNanos = nowNanos;
+        replica.lagAtReportNanos = window.getLagNanos(report.executedPosition(), nowNanos);
+        divergence.onHashes(replica, report.hashes());
+    }
+
+    public void clearAccountLimit() {
+        absentFreeAccountCount = Long.MAX_VALUE;
+    }
+
+    public void limitAccountsIfAbsent(int node, long freeCount) {
+        if (live.stream().noneMatch(replica -> replica.node.config.index() == node && replica.hasServed)) {
+            absentFreeAccountCount = Math.min(absentFreeAccountCount, freeCount);
+        }
+    }
+
+    /** Updates the lag estimates and the choice of publishers, and returns the ledger's health. */
+    public ClusterHealth.Ledger update(
+            BatchWindow window, long nowNanos, BiConsumer<ReplicaPeer, Boolean> setPublishing) {
+        divergence.doWork(window.getHead().position(), nowNanos);
+        live.clear();
+        for (ReplicaPeer replica : replicas) {
+            long silenceNanos = nowNanos - replica.reportNanos;
+            if (replica.report != null && silenceNanos < silenceTimeoutNanos) {
+                // Between reports, a replica is assumed to keep its pace.
+                replica.lagNanos = Math.min(
+                        window.getLagNanos(replica.report.executedPosition(), nowNanos),
+                        replica.lagAtReportNanos + Math.max(0, silenceNanos - reportSlackNanos));
+                live.add(replica);
+            }
+        }
+        if (live.stream().filter(this::isVoter).count() >= 2) {
+            majorityNanos = nowNanos;
+        }
+        if (live.stream().filter(this::isServingVoter).count() >= 2) {
+            servingMajorityNanos = nowNanos;
+        }
+        live.sort(Comparator.comparingLong(replica -> replica.lagNanos));
+        ReplicaPeer publisher = choosePublisher();
+        chooseReaders(publisher);
+        for (ReplicaPeer replica : replicas) {
+            long sinceNanos = isServingVoter(replica) ? servingMajorityNanos : majorityNanos;
+            replica.needsRoot = isLeaf && nowNanos - sinceNanos > silenceTimeoutNanos && isVoter(replica);
+            replica.neededNanos = replica == publisher ? nowNanos : replica.neededNanos;
+            boolean publishes = replica == publisher
+                    || (replica.publishing
+                            && ((isHome(replica) && replica.lagNanos < MAX_READER_LAG_NANOS)
+                                    || nowNanos - replica.neededNanos < SECOND_PUBLISHER_LINGER_NANOS));
+            if (publishes != replica.publishing) {
+                setPublishing.accept(replica, publishes);
+            }
+        }
+        return describeHealth();
+    }
+
+    /** Prefers the replicas that this relay feeds, because any other may be ahead of a read and must then consult its history. */
+    private void chooseReaders(@Nullable ReplicaPeer publisher) {
+        readers.clear();
+        live.stream()
+                .filter(replica -> replica.lagNanos < MAX_READER_LAG_NANOS
+                        && (replica.accepted
+                                || Objects.requireNonNull(replica.report).serving()))
+                .sorted(Comparator.comparing((ReplicaPeer replica) -> !replica.accepted)
+                        .thenComparing(replica -> !isVoter(replica)))
+                .limit(BalanceVotes.MAX_READER_COUNT)
+                .forEach(readers::add);
+        if (readers.isEmpty() && publisher != null) {
+            readers.add(publisher);
+        }
+    }
+
+    /** Of the replicas that keep up, prefers this zone's, then one that already publishes, then one that it feeds. */
+    private @Nullable ReplicaPeer choosePublisher() {
+        ReplicaPeer chosen = null;
+        int chosenScore = -1;
+        for (ReplicaPeer replica : live) {
+            int score = (isHome(replica) ? 4 : 0) + (replica.publishing ? 2 : 0) + (replica.accepted ? 1 : 0);
+            long toleranceNanos = isHome(replica) ? HOME_LAG_TOLERANCE_NANOS : LAG_TOLERANCE_NANOS;
+            if (replica.lagNanos <= live.getFirst().lagNanos + toleranceNanos && score > chosenScore) {
+                chosen = replica;
+                chosenScore = score;
+            }
+        }
+        return chosen;
+    }
+
+    private boolean isVoter(ReplicaPeer replica) {
+        return runtime.getCluster().isVoter(replica.node.config.index(), replica.ledger);
+    }
+
+    private boolean isServingVoter(ReplicaPeer replica) {
+        return isVoter(replica) && replica.report != null && replica.report.serving();
+    }
+
+    private boolean isHome(ReplicaPeer replica) {
+        return isVoter(replica)
+                && replica.node.config.zone() == runtime.getSelf().zone();
+    }
+
+    private ClusterHealth.Ledger describeHealth() {
+        int servingCount = 0;
+        int saturatedCount = 0;
+        long secondLagNanos = 0;
+        var liveNodes = new ArrayList<Integer>();
+        for (ReplicaPeer replica : live) {
+            liveNodes.add(replica.node.config.index());
+            saturatedCount += isVoter(replica) && replica.report != null && replica.report.saturated() ? 1 : 0;
+            if (isServingVoter(replica) && ++servingCount <= 2) {
+                secondLagNanos = replica.lagNanos;
+            }
+        }
+        ReplicaReport fastest = live.isEmpty() ? null : live.getFirst().report;
+        long majorityLagNanos = live.isEmpty() ? 0 : Math.max(live.getFirst().lagNanos, secondLagNanos);
+        ReplicaPeer creditSource = findCreditSource(majorityLagNanos + MAX_CREDIT_LAG_NANOS);
+        boolean isCreditSaturated =
+                creditSource != null && creditSource.report != null && creditSource.report.saturated();
+        return new ClusterHealth.Ledger(
+                servingCount >= 2,
+                (int) Math.min(secondLagNanos / 1_000_000, Integer.MAX_VALUE),
+                isCreditSaturated || saturatedCount >= 2 || (fastest != null && fastest.saturated()),
+                fastest == null ? List.of() : fastest.saturatedAccounts(),
+                liveNodes,
+                describeLoad(),
+                creditSource == null ? HeapCredit.UNKNOWN : computeCredit(creditSource, majorityLagNanos));
+    }
+
+    /** Returns the replica or standby with the smallest credit of those with at most maxLagNanos, so that waiting work fits on each. */
+    private @Nullable ReplicaPeer findCreditSource(long maxLagNanos) {
+        return live.stream()
+                .filter(replica -> replica.lagNanos <= maxLagNanos)
+                .min(Comparator.comparingLong(replica -> replica.credit.byteCount()))
+                .orElse(null);
+    }
+
+    /** Gateways charge operations until the credit's position passes them, so that position must not be a slow replica's. */
+    private HeapCredit computeCredit(ReplicaPeer source, long majorityLagNanos) {
+        HeapCredit current = Objects.requireNonNull(findCreditSource(majorityLagNanos + LAG_TOLERANCE_NANOS)).credit;
+        return current.isKnown()
+                ? new HeapCredit(current.position(), source.credit.byteCount(), current.hasUndecided())
+                : current;
+    }
+
+    private ClusterHealth.Load describeLoad() {
+        long backlogMillis = Integer.MAX_VALUE;
+        ReplicaReport fullest = null;
+        // Gateways count their openings until this position passes them, which a stopped replica's never does.
+        ReplicaReport fullestExecuting = null;
+        IdStatus ids = IdStatus.NONE;
+        // A rebuilt replica has its old history only in the archive, and must not slow the two that have it locally.
+        int unstalledCount = 0;
+        for (ReplicaPeer replica : live) {
+            ReplicaReport report = Objects.requireNonNull(replica.report);
+            // A standby hosts fewer ledgers, so its short backlog would hide that of the replicas that answer.
+            if (isVoter(replica)) {
+                backlogMillis = Math.min(
+                        backlogMillis, Math.max(replica.lagAtReportNanos / 1_000_000, report.coldCheckDelayMillis()));
+                ids = ids.mergeWith(report.ids());
+                unstalledCount += report.serving() && !report.ids().isArchiveStalled() ? 1 : 0;
+            }
+            if (fullest == null || report.freeAccountCount() < fullest.freeAccountCount()) {
+                fullest = report;
+            }
+            if (replica.reportNanos - replica.progressNanos < STOPPED_NANOS
+                    && (fullestExecuting == null || report.freeAccountCount() < fullestExecuting.freeAccountCount())) {
+                fullestExecuting = report;
+            }
+        }
+        return fullest == null
+                ? ClusterHealth.Load.NONE
+                : new ClusterHealth.Load(
+                        (int) backlogMillis,
+                        Math.min(fullest.freeAccountCount(), absentFreeAccountCount),
+                        Objects.requireNonNullElse(fullestExecuting, fullest).executedPosition(),
+                        unstalledCount >= 2 ? new IdStatus(ids.coverPosition(), false) : ids,
+                        live.stream()
+                                .allMatch(
+                                        replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2));
+    }
+}

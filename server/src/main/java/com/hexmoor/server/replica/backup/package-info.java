@@ -1,2 +1,0 @@
-/** Uploads common checkpoints and snapshots to the archive, and restores the ledgers from it. */
-package com.hexmoor.server.replica.backup;

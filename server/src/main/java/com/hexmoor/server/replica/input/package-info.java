@@ -1,2 +1,0 @@
-/** A replica's received input, and the loop that executes it. */
-package com.hexmoor.server.replica.input;

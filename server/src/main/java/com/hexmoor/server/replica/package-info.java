@@ -1,2 +1,0 @@
-/** The ledger node: its replicas, their feeds and their checkpoints. */
-package com.hexmoor.server.replica;

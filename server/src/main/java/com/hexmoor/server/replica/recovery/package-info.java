@@ -1,2 +1,0 @@
-/** How a replica obtains the history and the outcomes that it lacks. */
-package com.hexmoor.server.replica.recovery;

@@ -1,0 +1,68 @@
+package com.hexmoor.server.rpc.handshake;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.files.ChecksummedBlock;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.DiskFile;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The newest layout that a node has seen, in a file for each version, so that a torn write leaves the previous one. */
+final class LayoutStore {
+    private static final String DIRECTORY = "layout";
+
+    private final Disk disk;
+
+    LayoutStore(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Returns the newest intact layout, or null. */
+    @Nullable
+    Layout loadLayout() {
+        for (long version : listVersions().reversed()) {
+            try (DiskFile file = disk.open(getPath(version))) {
+                var in = new ByteReader(ChecksummedBlock.read(file, getPath(version), 0));
+                in.skip(ChecksummedBlock.HEADER_BYTES);
+                // The previous process may have stopped before its fsync.
+                file.sync();
+                disk.syncDirectory(DIRECTORY);
+                return Layout.decode(in);
+            } catch (CorruptDataException e) {
+                // Any peer supplies the layout again.
+                disk.delete(getPath(version));
+            }
+        }
+        return null;
+    }
+
+    /** Makes layout durable, and deletes the earlier versions. Thread-safe. */
+    synchronized void saveLayout(Layout layout) {
+        var out = new ByteWriter();
+        int offset = ChecksummedBlock.begin(out);
+        ChecksummedBlock.seal(layout.encode(out), offset, 0);
+        try (DiskFile file = disk.open(getPath(layout.version()))) {
+            file.write(0, out.getArray(), 0, out.getLength());
+            file.sync();
+        }
+        disk.syncDirectory(DIRECTORY);
+        listVersions().stream()
+                .filter(version -> version < layout.version())
+                .forEach(version -> disk.delete(getPath(version)));
+    }
+
+    private List<Long> listVersions() {
+        return disk.list(DIRECTORY).stream()
+                .filter(name -> name.matches("[0-9]{1,18}"))
+                .map(Long::valueOf)
+                .sorted()
+                .toList();
+    }
+
+    private static String getPath(long version) {
+        return DIRECTORY + "/" + version;
+    }
+}

@@ -1,0 +1,496 @@
+package com.hexmoor.server.rpc.handshake;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.FixedSettings;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.ForwardedLink;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.PeerSupport;
+import com.hexmoor.server.sequencer.archive.LeaderStoreCheck;
+import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Wraps a node's logic, and holds its current layout. Layouts spread along the links that exist anyway: a node that is
+ * greeted with a newer version holds that link's messages until it has fetched the layout. Only the sequencers
+ * introduce a version, after they have committed it. A cluster.toml can be edited, so a node spreads the layout of its
+ * file only once the log or a peer has confirmed it.
+ */
+public final class Membership implements Node {
+    /** The protocol version between two nodes of this release. */
+    public static final int NEWEST_PROTOCOL = Greeting.NEWEST_PROTOCOL;
+
+    /**
+     * A {@link Greeting}, whether its layout is confirmed, the {@link FixedSettings}, whether the node has an archive, and
+     * whether it answers FETCH_CLOCK. Protocol version 2 sends only the first, with a confirmed layout.
+     */
+    static final int GREETING = 120;
+
+    /** No body. */
+    static final int FETCH_LAYOUT = 121;
+
+    /** The reply to FETCH_LAYOUT: a {@link Layout}. */
+    static final int LAYOUT = 122;
+
+    /** How long the open links of a removed node still carry its messages, so that it can finish its requests. */
+    private static final long DRAIN_NANOS = 10_000_000_000L;
+
+    /** How long the status shows a refused link, and the least time between two log events for it. */
+    private static final long REFUSAL_INTERVAL_NANOS = 10_000_000_000L;
+
+    private static final long MAX_HELD_BYTES = 16 << 20;
+
+    /** A message to forward is dropped if the link to its target has more unsent. */
+    private static final long MAX_FORWARDING_QUEUE_BYTES = 1 << 20;
+
+    private static final class LinkState {
+        final MessageFragments fragments = new MessageFragments();
+        final ArrayDeque<ByteReader> heldMessages = new ArrayDeque<>(0);
+        long heldBytes;
+        boolean peerHasArchive;
+        PeerSupport clockSupport = PeerSupport.UNKNOWN;
+
+        @Nullable
+        Greeting peerGreeting;
+
+        int protocolVersion = Greeting.OLDEST_PROTOCOL;
+        long expiryNanos = Long.MAX_VALUE;
+
+        /** The node learns of an accepted link only by its first message. */
+        boolean isKnownToNode;
+
+        long getPeerLayoutVersion() {
+            return peerGreeting == null ? 0 : peerGreeting.layoutVersion();
+        }
+    }
+
+    private record Refusal(String reason, long loggedNanos, long latestNanos) {}
+
+    private final NodeRuntime runtime;
+    private ClusterConfig fileConfig;
+    private final FixedSettings fixedSettings;
+    private final int selfIndex;
+    private final LayoutStore store;
+    private final Consumer<ClusterConfig> onChanged;
+    private final Map<Link, LinkState> links = new LinkedHashMap<>();
+    private final Map<Integer, Refusal> refusalsByPeer = new TreeMap<>();
+    private final Map<Integer, Boolean> hasArchiveByPeer = new ConcurrentHashMap<>();
+    private @Nullable BackgroundQueue storeQueue;
+    private @Nullable Node node;
+    private @Nullable LeaderStoreCheck storeCheck;
+    private Layout layout;
+
+    /** Whether layout is the initial one, or is known to be committed. Only such a layout is stored. */
+    private boolean isConfirmed;
+
+    private boolean hasSeenEarlierLayout;
+    private boolean isReleaseDue;
+    private Greeting greeting;
+    private volatile ClusterConfig cluster;
+
+    /**
+     * Loads the stored layout from disk, which replaces that of fileConfig.
+     *
+     * @param onChanged receives each later configuration before the node does
+     */
+    public Membership(
+            NodeRuntime runtime,
+            Disk disk,
+            ClusterConfig fileConfig,
+            String selfId,
+            Consumer<ClusterConfig> onChanged) {
+        this.runtime = runtime;
+        this.fileConfig = fileConfig;
+        fixedSettings = FixedSettings.of(fileConfig.settings());
+        this.onChanged = onChanged;
+        store = new LayoutStore(disk);
+        Layout stored = store.loadLayout();
+        layout = stored != null ? stored : fileConfig.layout();
+        isConfirmed = stored != null || layout.version() == 0;
+        greeting = Greeting.createFor(layout);
+        cluster = fileConfig.withLayout(layout.withAddressesOf(fileConfig.layout()));
+        selfIndex = layout.getNode(selfId).index();
+    }
+
+    /** Thread-safe, like {@link #getSelf}. */
+    public ClusterConfig getCluster() {
+        return cluster;
+    }
+
+    public NodeConfig getSelf() {
+        return cluster.nodes().get(selfIndex);
+    }
+
+    public void setNode(Node newNode) {
+        node = newNode;
+        Archive archive = runtime.getArchive();
+        Role role = getSelf().role();
+        if (archive != null && (role.hostsReplicas() || role == Role.SEQUENCER)) {
+            storeCheck = new LeaderStoreCheck(runtime, archive, newNode);
+        }
+    }
+
+    public Node getNode() {
+        return Objects.requireNonNull(node, "the node's constructor has not returned");
+    }
+
+    /** Greets the peer of a link that the node has just opened, and returns link. */
+    public Link registerOutgoingLink(Link link) {
+        addLink(link).isKnownToNode = true;
+        return link;
+    }
+
+    /**
+     * Adopts the addresses in fileLayout, the current content of cluster.toml. Relay routes depend on them, so a running node
+     * must agree with one that starts now.
+     */
+    public void updateAddresses(Layout fileLayout) {
+        fileConfig = fileConfig.withLayout(fileLayout);
+        ClusterConfig previous = cluster;
+        Layout updated = layout.withAddressesOf(fileLayout);
+        if (!updated.equals(previous.layout())) {
+            cluster = fileConfig.withLayout(updated);
+            runtime.log(Level.INFO, "addresses_changed");
+            onChanged.accept(cluster);
+            getNode().onClusterChanged(previous);
+        }
+    }
+
+    /** See {@link NodeRuntime#adoptLayout}. */
+    public void adoptLayout(Layout next) {
+        if (next.version() < layout.version() || (next.version() == layout.version() && isConfirmed)) {
+            return;
+        }
+        if (!next.isExtensionOf(layout)) {
+            throw new IllegalStateException("the sequencers' log contradicts this node: "
+                    + greeting.describeDifference(Greeting.createFor(next)));
+        }
+        saveLayout(next);
+        layout = next;
+        isConfirmed = true;
+        isReleaseDue = true;
+        greeting = Greeting.createFor(next);
+        cluster = fileConfig.withLayout(next.withAddressesOf(fileConfig.layout()));
+        runtime.log(Level.INFO, "layout_changed", "version", next.version());
+        onChanged.accept(cluster);
+        new LinkedHashMap<>(links).forEach((link, state) -> {
+            sendGreeting(link);
+            // A peer's edited file can have the version that the sequencers have now given to another layout.
+            String conflict = state.peerGreeting == null ? null : greeting.findConflict(state.peerGreeting);
+            if (conflict != null) {
+                refuseLink(link, conflict);
+            }
+            if (next.isRemoved(link.getPeer())) {
+                state.expiryNanos = Math.min(state.expiryNanos, runtime.getNanoTime() + DRAIN_NANOS);
+            }
+        });
+    }
+
+    @Override
+    public void onMessage(Link link, ByteReader message) {
+        if (link.getPeer() == Link.CLIENT) {
+            getNode().onMessage(link, message);
+        } else {
+            LinkState state = links.get(link);
+            routeMessage(link, state == null ? addLink(link) : state, message);
+        }
+    }
+
+    @Override
+    public void onClosed(Link link) {
+        LinkState state = links.remove(link);
+        if (state == null || state.isKnownToNode) {
+            getNode().onClosed(link);
+        }
+    }
+
+    @Override
+    public long doWork(long nowNanos) {
+        if (isReleaseDue) {
+            releaseHeldMessages();
+        }
+        long deadlineNanos = getNode().doWork(nowNanos);
+        return storeCheck == null ? deadlineNanos : Math.min(deadlineNanos, storeCheck.doWork(nowNanos));
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        NodeStatus status = getNode().getStatus();
+        boolean lacksArchive = !hasArchive() && links.values().stream().anyMatch(state -> state.peerHasArchive);
+        refusalsByPeer
+                .values()
+                .removeIf(refusal -> runtime.getNanoTime() - refusal.latestNanos > REFUSAL_INTERVAL_NANOS);
+        boolean isDisputed = isLayoutDisputed();
+        // A leader reports the cause of its own failed uploads.
+        String storeProblem = storeCheck == null || status.leader() ? null : storeCheck.getProblem();
+        if (refusalsByPeer.isEmpty() && !isDisputed && !lacksArchive && storeProblem == null) {
+            return status;
+        }
+        var problems = new ArrayList<String>();
+        if (isDisputed) {
+            problems.add("its cluster.toml has layout_version=" + layout.version()
+                    + ", which no peer knows to be committed; if the file was edited, undo the edit");
+        }
+        refusalsByPeer.forEach(
+                (peer, refusal) -> problems.add("it refuses links with " + getNodeId(peer) + ": " + refusal.reason));
+        if (lacksArchive) {
+            problems.add("it has no archive_url although other nodes have one, so it takes no part in the backup");
+        }
+        problems.addAll(status.problems());
+        if (storeProblem != null) {
+            problems.add(storeProblem);
+        }
+        return new NodeStatus(
+                status.ready() && !isDisputed,
+                status.leader(),
+                status.position(),
+                status.replicas(),
+                problems,
+                status.warnings(),
+                status.diskDaysLeft());
+    }
+
+    @Override
+    public boolean isTokenRevoked(String hash) {
+        return getNode().isTokenRevoked(hash);
+    }
+
+    @Override
+    public boolean isTokenLeaseExpired() {
+        return getNode().isTokenLeaseExpired();
+    }
+
+    @Override
+    public void shutDown(Runnable onStopped) {
+        getNode().shutDown(onStopped);
+    }
+
+    /** See {@link NodeRuntime#getProtocolVersion}. */
+    public int getProtocolVersion(Link link) {
+        if (link instanceof ForwardedLink) {
+            return ForwardedLink.PROTOCOL_VERSION;
+        }
+        LinkState state = links.get(link);
+        return state == null ? Greeting.OLDEST_PROTOCOL : state.protocolVersion;
+    }
+
+    /** See {@link NodeRuntime#getPeerLayoutVersion}. */
+    public long getPeerLayoutVersion(Link link) {
+        LinkState state = links.get(link);
+        return state == null ? 0 : state.getPeerLayoutVersion();
+    }
+
+    /** See {@link NodeRuntime#hasPeerArchive}. */
+    public boolean hasPeerArchive(int peer) {
+        return hasArchiveByPeer.getOrDefault(peer, false);
+    }
+
+    /** See {@link NodeRuntime#getClockSupport}. */
+    public PeerSupport getClockSupport(Link link) {
+        LinkState state = links.get(link);
+        return state == null ? PeerSupport.UNKNOWN : state.clockSupport;
+    }
+
+    /** See {@link NodeRuntime#isLayoutDisputed}. */
+    public boolean isLayoutDisputed() {
+        return !isConfirmed && hasSeenEarlierLayout;
+    }
+
+    /** A node that restarted with an older layout could delete a replica that it has gained since, so that case blocks. */
+    private void saveLayout(Layout next) {
+        if (next.isRemoved(selfIndex)
+                || !next.nodes().get(selfIndex).ledgers().equals(getSelf().ledgers())) {
+            store.saveLayout(next);
+            return;
+        }
+        if (storeQueue == null) {
+            storeQueue = runtime.createBackgroundQueue("layout");
+        }
+        storeQueue.execute(() -> store.saveLayout(next), () -> {});
+    }
+
+    private LinkState addLink(Link link) {
+        var state = new LinkState();
+        state.expiryNanos = layout.isRemoved(link.getPeer()) ? 0 : Long.MAX_VALUE;
+        links.put(link, state);
+        sendGreeting(link);
+        return state;
+    }
+
+    private void sendGreeting(Link link) {
+        ByteWriter message =
+                greeting.encode(new ByteWriter(48).writeByte(GREETING)).writeBoolean(isConfirmed);
+        link.send(fixedSettings.encode(message).writeBoolean(hasArchive()).writeBoolean(true));
+    }
+
+    private boolean hasArchive() {
+        return !fileConfig.settings().getString("archive_url", "").isEmpty();
+    }
+
+    private void routeMessage(Link link, LinkState state, ByteReader message) {
+        int type = message.hasRemaining() ? message.getArray()[message.getOffset()] : 0;
+        if (isExpired(state) && type != FETCH_LAYOUT) {
+            // The link stays open, so that the removed node can fetch the layout and stop.
+            return;
+        }
+        switch (type) {
+            case GREETING -> onGreeting(link, state, skipType(message));
+            case FETCH_LAYOUT -> {
+                if (isConfirmed) {
+                    MessageFragments.sendMessage(link, layout.encode(new ByteWriter().writeByte(LAYOUT)));
+                }
+            }
+            case LAYOUT -> onLayout(link, Layout.decode(skipType(message)));
+            case MessageType.FETCH_CLOCK ->
+                link.send(new ByteWriter(16).writeByte(MessageType.CLOCK).writeLong(runtime.getEpochMillis()));
+            case MessageFragments.FRAGMENT -> {
+                ByteReader whole = state.fragments.addFragment(skipType(message));
+                if (whole != null) {
+                    routeMessage(link, state, whole);
+                }
+            }
+            default -> onNodeMessage(link, state, message);
+        }
+    }
+
+    private void onNodeMessage(Link link, LinkState state, ByteReader message) {
+        if (state.getPeerLayoutVersion() <= layout.version() && state.heldMessages.isEmpty()) {
+            deliverMessage(link, state, message);
+            return;
+        }
+        state.heldMessages.add(message);
+        state.heldBytes += message.getRemaining();
+        if (state.heldBytes > MAX_HELD_BYTES) {
+            link.close();
+        }
+    }
+
+    private boolean isExpired(LinkState state) {
+        return state.expiryNanos != Long.MAX_VALUE && runtime.getNanoTime() > state.expiryNanos;
+    }
+
+    private void deliverMessage(Link link, LinkState state, ByteReader message) {
+        switch (message.hasRemaining() ? message.getArray()[message.getOffset()] : 0) {
+            case ForwardedLink.FORWARD ->
+                forwardMessage(link.getPeer(), skipType(message).readVarintAsInt(), message);
+            case ForwardedLink.FORWARDED ->
+                getNode().onMessage(new ForwardedLink(link, skipType(message).readVarintAsInt()), message);
+            default -> {
+                state.isKnownToNode = true;
+                getNode().onMessage(link, message);
+            }
+        }
+    }
+
+    /** Uses the newest link with target, and drops message if there is none that can take it. */
+    private void forwardMessage(int source, int target, ByteReader message) {
+        links.keySet().stream()
+                .filter(link -> link.getPeer() == target
+                        && link.isOpen()
+                        && getProtocolVersion(link) >= ForwardedLink.PROTOCOL_VERSION)
+                .reduce((_, newer) -> newer)
+                .filter(link -> link.getQueuedBytes() <= MAX_FORWARDING_QUEUE_BYTES)
+                .ifPresent(link -> MessageFragments.sendMessage(
+                        link,
+                        new ByteWriter(message.getRemaining() + 8)
+                                .writeByte(ForwardedLink.FORWARDED)
+                                .writeVarint(source)
+                                .writeBytes(message.getArray(), message.getOffset(), message.getRemaining())));
+    }
+
+    private void onGreeting(Link link, LinkState state, ByteReader message) {
+        Greeting peer = Greeting.decode(message);
+        boolean isPeerConfirmed = !message.hasRemaining() || message.readBoolean();
+        String conflict = greeting.findConflict(peer);
+        if (conflict == null && message.hasRemaining()) {
+            String difference = FixedSettings.decode(message).findDifference(fixedSettings);
+            conflict = difference == null
+                    ? null
+                    : "it has " + difference + ", but that setting must be the same on every node and cannot change";
+            state.peerHasArchive = message.readBoolean();
+        }
+        if (conflict != null) {
+            refuseLink(link, conflict);
+            return;
+        }
+        hasArchiveByPeer.put(link.getPeer(), state.peerHasArchive);
+        state.clockSupport =
+                message.hasRemaining() && message.readBoolean() ? PeerSupport.SUPPORTED : PeerSupport.UNSUPPORTED;
+        state.protocolVersion = greeting.negotiateProtocol(peer);
+        state.peerGreeting = peer;
+        hasSeenEarlierLayout |= peer.layoutVersion() < layout.version();
+        if (peer.layoutVersion() == layout.version() && isPeerConfirmed) {
+            adoptLayout(layout);
+        }
+        if (peer.layoutVersion() > layout.version()) {
+            link.send(new ByteWriter(1).writeByte(FETCH_LAYOUT));
+        } else {
+            refusalsByPeer.remove(link.getPeer());
+        }
+    }
+
+    private void onLayout(Link source, Layout next) {
+        if (next.version() > layout.version()) {
+            if (!next.isExtensionOf(layout)) {
+                refuseLink(source, greeting.describeDifference(Greeting.createFor(next)));
+                return;
+            }
+            ClusterConfig previous = cluster;
+            adoptLayout(next);
+            getNode().onClusterChanged(previous);
+        }
+        releaseHeldMessages();
+    }
+
+    private void releaseHeldMessages() {
+        isReleaseDue = false;
+        // The node may open links while it handles a message.
+        new LinkedHashMap<>(links).forEach((link, state) -> {
+            while (state.getPeerLayoutVersion() <= layout.version() && !state.heldMessages.isEmpty() && link.isOpen()) {
+                state.heldBytes -= state.heldMessages.getFirst().getRemaining();
+                deliverMessage(link, state, state.heldMessages.removeFirst());
+            }
+        });
+    }
+
+    private void refuseLink(Link link, String reason) {
+        long nowNanos = runtime.getNanoTime();
+        Refusal earlier = refusalsByPeer.get(link.getPeer());
+        long loggedNanos = earlier == null ? nowNanos - REFUSAL_INTERVAL_NANOS : earlier.loggedNanos;
+        if (nowNanos - loggedNanos >= REFUSAL_INTERVAL_NANOS) {
+            loggedNanos = nowNanos;
+            runtime.log(Level.ERROR, "link_refused", "peer", getNodeId(link.getPeer()), "cause", reason);
+        }
+        refusalsByPeer.put(link.getPeer(), new Refusal(reason, loggedNanos, nowNanos));
+        link.close();
+    }
+
+    private String getNodeId(int nodeIndex) {
+        return layout.nodes().get(nodeIndex).id();
+    }
+
+    private static ByteReader skipType(ByteReader message) {
+        message.readByte();
+        return message;
+    }
+}

@@ -1,0 +1,219 @@
+package com.hexmoor.server.scheduling;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.OutcomeConflictException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's undecided operation: its reads, its participants and its entries. */
+public final class Decision extends ReadSet {
+
+    /** The result of {@link #packParticipants} for too many or too high ledgers. */
+    public static final long NOT_PACKED = -1;
+
+    public static final int PACKED_LEDGER_BITS = 12;
+    public static final int MAX_PACKED_PARTICIPANTS = Long.SIZE / PACKED_LEDGER_BITS;
+
+    /** 0 while the decision is in the pool. */
+    public long position;
+
+    /** When to start asking other replicas for the outcome. */
+    public long repairNanos;
+
+    /** Whether the operation opens an account. It is set only while the id check is pending. */
+    public boolean opensAccount;
+
+    /**
+     * While the id check is pending: the smallest own read if all others passed and are not yet published, or else
+     * UNSETTLED.
+     */
+    public long withheldRead;
+
+    /** The rank of this ledger's id check while that is pending, or -1. */
+    byte pendingIdRank;
+
+    // The ranks that this node's own state was read for, and the first failure among them.
+    long ownLow;
+    long ownHigh;
+    int ownFailure;
+
+    short knownOutcome;
+    /** Whether knownOutcome has waited for the graph to settle what it can of the operation's checks. */
+    boolean hasAwaitedChecks;
+
+    boolean ready;
+
+    final int id;
+
+    /** The operation's index in the {@link OperationLog} when it got this decision; a compaction may move it. */
+    int logIndex;
+
+    @Nullable
+    Entry firstEntry;
+
+    /** Whether some of the operation's passed checks, with their amounts, are in the {@link OperationLog}. */
+    boolean hasLoggedChecks;
+
+    private byte participantCount;
+    private long packedParticipants;
+
+    /** The participants, if they do not fit in packedParticipants. */
+    private int @Nullable [] participants;
+
+    Decision(int id) {
+        this.id = id;
+    }
+
+    /** Returns the first count ledgers in one long, or NOT_PACKED. */
+    public static long packParticipants(int[] ledgers, int count) {
+        long packed = 0;
+        int combinedBits = 0;
+        for (int index = 0; index < count; index++) {
+            packed |= (long) ledgers[index] << (index * PACKED_LEDGER_BITS);
+            combinedBits |= ledgers[index];
+        }
+        return count > MAX_PACKED_PARTICIPANTS || combinedBits >>> PACKED_LEDGER_BITS != 0 ? NOT_PACKED : packed;
+    }
+
+    /** Sets the participating ledgers of an operation that has several. */
+    public void setParticipants(int[] ledgers, int count) {
+        participantCount = (byte) count;
+        packedParticipants = packParticipants(ledgers, count);
+        if (packedParticipants == NOT_PACKED) {
+            participants = Arrays.copyOf(ledgers, count);
+        }
+    }
+
+    /** The shape must be set. */
+    void setPackedParticipants(long packed) {
+        participantCount = (byte) OperationCodec.getParticipantCount(shape);
+        packedParticipants = packed;
+    }
+
+    /** Returns 0 for an operation on one ledger. */
+    public int getParticipantCount() {
+        return participantCount;
+    }
+
+    public int getParticipant(int index) {
+        return participants != null
+                ? participants[index]
+                : (int) (packedParticipants >>> (index * PACKED_LEDGER_BITS)) & ((1 << PACKED_LEDGER_BITS) - 1);
+    }
+
+    /** Keeps the operation undecided until {@link DependencyGraph#completeIdCheck}, unless its outcome proves the id fresh. */
+    public void waitForIdCheck(int idRank) {
+        pendingIdRank = (byte) idRank;
+    }
+
+    /** Returns the rank of this ledger's id check while that is pending, or -1. */
+    public int getPendingIdRank() {
+        return pendingIdRank;
+    }
+
+    /** Returns whether the outcome was supplied, instead of following from the reads. */
+    public boolean hasKnownOutcome() {
+        return knownOutcome != Outcome.UNDECIDED;
+    }
+
+    public boolean hasEntries() {
+        return firstEntry != null;
+    }
+
+    /** Adds an own read that passed, which the caller publishes itself. Another ledger's reads must be pending. */
+    public void markPassed(int rank) {
+        addOwnRead(rank, LegRead.PASSED);
+    }
+
+    /**
+     * Writes this node's reads again, as the body of a reads record. Margins are not kept, so each is the bound nearest
+     * to 0. Reads after the first failure cannot affect the outcome, and are omitted.
+     */
+    public ByteWriter writeOwnReads(ByteWriter out) {
+        // The shape lets a relay decide an operation that it no longer has. It is 0 where unknown, as in a duplicate.
+        if (shape != 0) {
+            writeRead(out, Rank.SHAPE, shape);
+        }
+        int failedRank = ownFailure >> Outcome.CODE_BITS;
+        for (int rank = 0; rank <= Math.min(failedRank, Rank.ACCOUNT); rank++) {
+            if (rank == failedRank) {
+                writeRead(out, rank, LegRead.encodeFailure(Outcome.getCode(ownFailure)));
+            } else if (hasOwnRead(rank)) {
+                writeRead(out, rank, LegRead.PASSED);
+            }
+        }
+        return out;
+    }
+
+    static void writeRead(ByteWriter out, int rank, long read) {
+        out.writeByte(rank).writeSignedVarint(read);
+    }
+
+    /** Returns knownOutcome, which the reads so far must not contradict. */
+    int checkKnownOutcome() {
+        int outcome = decide();
+        int namedRank = Rank.findFailedRank(knownOutcome);
+        boolean contradicted = outcome == Outcome.UNDECIDED
+                ? excludesOutcome(failure, namedRank >= 0 && !lacksRead(namedRank), knownOutcome)
+                : outcome != knownOutcome;
+        if (contradicted) {
+            throw new OutcomeConflictException(position, knownOutcome, "elsewhere, but failure=" + failure + " here");
+        }
+        return knownOutcome;
+    }
+
+    boolean hasUnsettledCheck() {
+        for (Entry entry = firstEntry; entry != null; entry = entry.nextInDecision) {
+            if (entry.code != Entry.SETTLED) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void addEntry(Entry entry) {
+        entry.decision = this;
+        entry.nextInDecision = firstEntry;
+        firstEntry = entry;
+    }
+
+    /** Returns false if the reads so far neither decide the operation nor release its amounts. */
+    boolean needsUpdate() {
+        return failure != NO_FAILURE || (pendingLow | pendingHigh) == 0;
+    }
+
+    void addOwnRead(int rank, long read) {
+        if (rank < Long.SIZE) {
+            ownLow |= 1L << rank;
+        } else {
+            ownHigh |= 1L << (rank - Long.SIZE);
+        }
+        if (read < 0) {
+            ownFailure = Math.min(ownFailure, encodeFailure(rank, read));
+        }
+        addRead(rank, read);
+    }
+
+    void reset(long newPosition) {
+        position = newPosition;
+        participantCount = 0;
+        participants = null;
+        hasLoggedChecks = false;
+        ownLow = 0;
+        ownHigh = 0;
+        ownFailure = NO_FAILURE;
+
+        pendingIdRank = -1;
+        opensAccount = false;
+        withheldRead = LegRead.UNSETTLED;
+        clearReads();
+        knownOutcome = Outcome.UNDECIDED;
+        hasAwaitedChecks = false;
+    }
+
+    private boolean hasOwnRead(int rank) {
+        return ((rank < Long.SIZE ? ownLow >>> rank : ownHigh >>> (rank - Long.SIZE)) & 1) != 0;
+    }
+}

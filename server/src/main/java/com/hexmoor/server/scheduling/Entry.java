@@ -1,0 +1,96 @@
+package com.hexmoor.server.scheduling;
+
+import com.hexmoor.protocol.codec.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One undecided leg, condition or update in an account's queue, or a balance read that waits behind those.
+ */
+public final class Entry {
+    /** The code of an entry whose check is settled, or that has none. */
+    public static final int SETTLED = 0;
+
+    /** The code of a leg or an update behind an undecided update; see {@link TermsStore}. */
+    public static final int UNBOUND = (1 << Outcome.CODE_BITS) - 1;
+
+    /** The fields that only an update or a balance read uses. */
+    static final class Detail {
+        /** An update's new limit and state, or those that a balance read reports. */
+        long overdraftLimit;
+
+        int state;
+
+        @Nullable
+        BalanceObserver observer;
+
+        long itemId;
+    }
+
+    final int id;
+    AccountQueue queue;
+
+    // A queue is a circular list through its sentinel.
+    Entry previous = this;
+    Entry next = this;
+
+    /** Set when the entry is attached to its decision. */
+    @Nullable
+    Decision decision;
+
+    @Nullable
+    Entry nextInDecision;
+
+    /** The operation's position; for a balance read, a value that separates earlier operations from later ones. */
+    long position;
+
+    /** The amount that the operation adds to the balance if it commits. */
+    long amount;
+
+    /** The committed amounts between the previous entry and this one; for the head, the exact balance before it. */
+    long delta;
+
+    /** The check: the balance before the entry must lie in [minimum, maximum], or it fails with the code. An unbound leg keeps its amount in minimum, which an early release leaves intact. */
+    long minimum;
+
+    long maximum;
+
+    byte code;
+    byte rank;
+
+    /** Whether the operation may change the account's limit or state, so that later entries cannot know them. */
+    boolean isUpdate;
+
+    boolean isBalanceRead;
+
+    private @Nullable Detail detail;
+
+    Entry(int id, AccountQueue queue) {
+        this.id = id;
+        this.queue = queue;
+    }
+
+    boolean isSentinel() {
+        return id == IdAllocator.NONE;
+    }
+
+    Detail getDetail() {
+        if (detail == null) {
+            detail = new Detail();
+        }
+        return detail;
+    }
+
+    long getMinimum() {
+        return code == SETTLED ? Long.MIN_VALUE : minimum;
+    }
+
+    long getMaximum() {
+        return code == SETTLED ? Long.MAX_VALUE : maximum;
+    }
+
+    public void setCheck(int failureCode, long minimum, long maximum) {
+        code = (byte) failureCode;
+        this.minimum = minimum;
+        this.maximum = maximum;
+    }
+}

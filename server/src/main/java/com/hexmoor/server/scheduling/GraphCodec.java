@@ -1,0 +1,162 @@
+package com.hexmoor.server.scheduling;
+
+import static com.hexmoor.server.scheduling.IdAllocator.NONE;
+import static java.util.Objects.requireNonNull;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import java.util.Arrays;
+import java.util.function.LongFunction;
+import org.agrona.collections.LongHashSet;
+
+/** Stores a replica's undecided operations in a checkpoint. An unordered leg is stored as a settled entry at the head of
+ * its account's queue, but takes no entry or queue in memory, neither during encoding nor after decoding. */
+public final class GraphCodec {
+    private GraphCodec() {}
+
+    /** Encodes a drained graph. */
+    public static void encode(DependencyGraph graph, ByteWriter out) {
+        var ownReads = new ByteWriter();
+        out.writeVarint(graph.getUndecidedCount());
+        for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
+            out.writeVarint(decision.position).writeSignedVarint(decision.pendingIdRank);
+            out.writeBoolean(decision.opensAccount).writeVarint(decision.knownOutcome);
+            out.writeLong(decision.pendingLow).writeLong(decision.pendingHigh).writeInt(decision.failure);
+            decision.writeOwnReads(ownReads.clear());
+            out.writeVarint(ownReads.getLength()).writeBytes(ownReads);
+            out.writeVarint(decision.getParticipantCount());
+            for (int index = 0; index < decision.getParticipantCount(); index++) {
+                out.writeVarint(decision.getParticipant(index));
+            }
+        }
+        encodeAccounts(graph, out);
+        out.writeBoolean(false);
+    }
+
+    /** Restores into an empty graph; createQueue gives an account a queue whose balance is 0. */
+    public static void decode(ByteReader in, DependencyGraph graph, LongFunction<AccountQueue> createQueue) {
+        // An operation's unordered legs must be added right after it, so the queues are decoded first.
+        var decisions = new ByteReader().wrap(in.getArray(), in.getOffset(), in.getRemaining());
+        long[] positions =
+                decodePositions(in).stream().mapToLong(Long::longValue).sorted().toArray();
+        var checksByOperation = new LegLists(positions.length, 0);
+        while (in.readBoolean()) {
+            decodeQueue(in, createQueue.apply(in.readVarint()), positions, checksByOperation);
+        }
+        var participants = new int[Operation.MAX_PARTICIPANTS];
+        for (int remaining = decisions.readCount(); remaining > 0; remaining--) {
+            Decision decision = graph.createDecision(decisions.readVarint());
+            decodeDecision(decisions, decision, participants);
+            checksByOperation.visitLegs(
+                    Arrays.binarySearch(positions, decision.position),
+                    (handle, rank, amount) -> graph.attachCheck(decision, rank, handle, amount));
+        }
+    }
+
+    /** Returns the positions of the encoded operations, without restoring them. */
+    public static LongHashSet decodePositions(ByteReader in) {
+        var participants = new int[Operation.MAX_PARTICIPANTS];
+        var positions = new LongHashSet();
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            positions.add(in.readVarint());
+            decodeDecision(in, new Decision(0), participants);
+        }
+        return positions;
+    }
+
+    private static void decodeDecision(ByteReader in, Decision decision, int[] participants) {
+        decision.pendingIdRank = (byte) in.readSignedVarint();
+        decision.opensAccount = in.readBoolean();
+        decision.knownOutcome = (short) in.readVarint();
+        decision.pendingLow = in.readLong();
+        decision.pendingHigh = in.readLong();
+        decision.failure = in.readInt();
+        for (ByteReader ownReads = in.readSection(); ownReads.hasRemaining(); ) {
+            decision.addOwnRead(ownReads.readByte(), ownReads.readSignedVarint());
+        }
+        int participantCount = in.readCount();
+        for (int index = 0; index < participantCount; index++) {
+            participants[index] = in.readVarintAsInt();
+        }
+        decision.setParticipants(participants, participantCount);
+    }
+
+    private static void encodeAccounts(DependencyGraph graph, ByteWriter out) {
+        PendingSums sums = requireNonNull(graph.pool.sums);
+        OperationLog log = graph.log;
+        var legsByTag = new LegLists(sums.getTagLimit(), log.getLiveCheckCount());
+        for (int index = log.findOldest(); index != NONE; index = log.findNewer(index)) {
+            for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
+                if (log.getHandle(check) < 0) {
+                    legsByTag.addLeg(~log.getHandle(check), index, log.getRank(check), log.getAmount(check));
+                }
+            }
+        }
+        LegLists.Visitor encodeLeg = (index, rank, amount) -> {
+            out.writeVarint(log.getPosition(index)).writeSignedVarint(0);
+            out.writeSignedVarint(amount).writeByte(rank).writeByte(Entry.SETTLED);
+            // No release reads the interval of a settled check.
+            out.writeSignedVarint(0).writeSignedVarint(0).writeBoolean(false);
+        };
+        sums.streamTags(false).forEach(tag -> {
+            out.writeBoolean(true).writeVarint(sums.getAccount(tag));
+            legsByTag.visitLegs(tag, encodeLeg);
+            out.writeVarint(0).writeSignedVarint(sums.getDecidedBalance(tag));
+        });
+        sums.streamTags(true).forEach(tag -> {
+            out.writeBoolean(true).writeVarint(sums.getAccount(tag));
+            legsByTag.visitLegs(tag, encodeLeg);
+            encodeEntries(requireNonNull(sums.findQueue(tag)), out);
+        });
+    }
+
+    private static void encodeEntries(AccountQueue queue, ByteWriter out) {
+        long delta = 0;
+        for (Entry entry = queue.sentinel.next; !entry.isSentinel(); entry = entry.next) {
+            delta += entry.delta;
+            if (!entry.isBalanceRead) {
+                out.writeVarint(entry.position).writeSignedVarint(delta);
+                out.writeSignedVarint(entry.amount).writeByte(entry.rank).writeByte(entry.code);
+                out.writeSignedVarint(entry.getMinimum()).writeSignedVarint(entry.getMaximum());
+                out.writeBoolean(entry.isUpdate);
+                if (entry.isUpdate) {
+                    out.writeSignedVarint(entry.getDetail().overdraftLimit).writeSignedVarint(entry.getDetail().state);
+                }
+                delta = 0;
+            }
+        }
+        out.writeVarint(0).writeSignedVarint(delta + queue.sentinel.delta);
+    }
+
+    private static void decodeQueue(ByteReader in, AccountQueue queue, long[] positions, LegLists checksByOperation) {
+        while (true) {
+            long position = in.readVarint();
+            queue.addCommitted(in.readSignedVarint());
+            if (position == 0) {
+                if (queue.isEmpty()) {
+                    queue.pool.owner.onEmpty(queue);
+                } else {
+                    queue.pool.markDirty(queue);
+                }
+                return;
+            }
+            long amount = in.readSignedVarint();
+            int rank = in.readByte();
+            int code = in.readByte();
+            long minimum = in.readSignedVarint();
+            long maximum = in.readSignedVarint();
+            boolean isUpdate = in.readBoolean();
+            int handle;
+            if (isUpdate) {
+                handle = queue.appendUpdate(
+                        position, code, minimum, maximum, in.readSignedVarint(), (int) in.readSignedVarint());
+            } else if (code == Entry.SETTLED) {
+                handle = requireNonNull(queue.pool.sums).addPassedLeg(queue.tag, 0, position, rank, amount);
+            } else {
+                handle = queue.append(position, amount, rank, code, minimum, maximum);
+            }
+            checksByOperation.addLeg(Arrays.binarySearch(positions, position), handle, rank, amount);
+        }
+    }
+}

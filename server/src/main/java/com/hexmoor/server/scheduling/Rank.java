@@ -1,0 +1,59 @@
+package com.hexmoor.server.scheduling;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+
+/** Numbers an operation's checks in the order in which serial execution makes them. */
+public final class Rank {
+    /** Ranks below this one are the id checks of the participating ledgers. */
+    public static final int EXPIRY = Operation.MAX_PARTICIPANTS;
+
+    public static final int FIRST_LEG = EXPIRY + 1;
+    public static final int FIRST_CONDITION = FIRST_LEG + Operation.MAX_LEGS;
+
+    /** The only check of an operation that opens or updates an account. */
+    public static final int ACCOUNT = FIRST_CONDITION + Operation.MAX_CONDITIONS;
+
+    /** Not a check: its read is the operation's shape, for a relay that has not decoded the operation. */
+    public static final int SHAPE = 127;
+
+    private Rank() {}
+
+    /** Returns the rank of the operation's own leg or condition that outcome names as failed, or -1. */
+    public static int findFailedRank(int outcome) {
+        if (Outcome.isDuplicate(outcome)) {
+            // The failed check is the original's. Histories of format version 1 store such outcomes.
+            return -1;
+        }
+        int legIndex = Outcome.getLegIndex(outcome);
+        int conditionIndex = Outcome.getConditionIndex(outcome);
+        return legIndex >= 0 ? FIRST_LEG + legIndex : conditionIndex >= 0 ? FIRST_CONDITION + conditionIndex : -1;
+    }
+
+    /** Returns the ranks below 64, as a bit set, of the id checks and legs whose indexes are in the given bit sets. */
+    public static long getLowMask(int participants, long legs) {
+        return Integer.toUnsignedLong(participants) | legs << FIRST_LEG;
+    }
+
+    /** Like {@link #getLowMask}, for the ranks from 64 on. */
+    public static long getHighMask(long legs, int conditions) {
+        return legs >>> (Long.SIZE - FIRST_LEG) | (long) conditions << (FIRST_CONDITION - Long.SIZE);
+    }
+
+    /** Returns the ranks below 64 of all checks of an operation; see {@link OperationCodec#getShape}. */
+    public static long getLowMaskOfShape(int shape) {
+        return getLowMask((int) ((1L << OperationCodec.getParticipantCount(shape)) - 1), getAllLegs(shape));
+    }
+
+    public static long getHighMaskOfShape(int shape) {
+        long legs = getAllLegs(shape);
+        return getHighMask(legs, (1 << OperationCodec.getConditionCount(shape)) - 1)
+                | (legs == 0 ? 1L << (ACCOUNT - Long.SIZE) : 0);
+    }
+
+    private static long getAllLegs(int shape) {
+        int legCount = OperationCodec.getLegCount(shape);
+        return legCount == Operation.MAX_LEGS ? -1 : (1L << legCount) - 1;
+    }
+}

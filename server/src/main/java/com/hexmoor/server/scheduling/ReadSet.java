@@ -1,0 +1,125 @@
+package com.hexmoor.server.scheduling;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+
+/** Which reads an undecided operation lacks, and the first failure among those that it has. */
+public class ReadSet {
+    public static final int NO_FAILURE = Integer.MAX_VALUE;
+
+    // The ranks that have no read yet, as a bit set.
+    long pendingLow = -1;
+    long pendingHigh = -1;
+    int failure = NO_FAILURE;
+    int shape;
+
+    /** Orders the failure of the check at rank among an operation's failures: the smallest value counts. */
+    public static int encodeFailure(int rank, long read) {
+        return LegRead.isFailure(read) ? rank << Outcome.CODE_BITS | LegRead.getCode(read) : NO_FAILURE;
+    }
+
+    /** Returns the outcome of an operation whose first failure is failure. */
+    public static int toOutcome(int failure) {
+        if (failure == NO_FAILURE) {
+            return Outcome.COMMITTED;
+        }
+        int rank = failure >> Outcome.CODE_BITS;
+        int code = Outcome.getCode(failure);
+        if (rank < Rank.FIRST_LEG || rank >= Rank.ACCOUNT) {
+            return code;
+        }
+        return rank < Rank.FIRST_CONDITION
+                ? Outcome.encodeLegFailure(code, rank - Rank.FIRST_LEG)
+                : Outcome.encodeConditionFailure(code, rank - Rank.FIRST_CONDITION);
+    }
+
+    /**
+     * The decision function of every replica and relay. Returns the outcome of serial execution, or UNDECIDED while a
+     * missing read could change it.
+     */
+    public static int decide(long pendingLow, long pendingHigh, int failure) {
+        int failedRank = failure >> Outcome.CODE_BITS;
+        int firstPendingRank = pendingLow != 0
+                ? Long.numberOfTrailingZeros(pendingLow)
+                : pendingHigh != 0 ? Long.SIZE + Long.numberOfTrailingZeros(pendingHigh) : Integer.MAX_VALUE;
+        // All id checks fail with one code, so none waits for another.
+        return failedRank < Rank.EXPIRY || failedRank < firstPendingRank ? toOutcome(failure) : Outcome.UNDECIDED;
+    }
+
+    /**
+     * Returns whether an incomplete set of reads, whose first failure is failure, excludes outcome.
+     *
+     * @param hasNamedRead whether the set has the read of the leg or condition that outcome names
+     */
+    public static boolean excludesOutcome(int failure, boolean hasNamedRead, int outcome) {
+        if (outcome == Outcome.COMMITTED) {
+            return failure != NO_FAILURE;
+        }
+        return hasNamedRead
+                ? toOutcome(failure) != outcome
+                : failure >> Outcome.CODE_BITS < Rank.findFailedRank(outcome);
+    }
+
+    public int decide() {
+        return decide(pendingLow, pendingHigh, failure);
+    }
+
+    /** Stops waiting for the checks that an operation of this shape lacks; see {@link OperationCodec#getShape}. */
+    public void setShape(int shape) {
+        this.shape = shape;
+        pendingLow &= Rank.getLowMaskOfShape(shape);
+        pendingHigh &= Rank.getHighMaskOfShape(shape);
+    }
+
+    public int getFailedRank() {
+        return failure >> Outcome.CODE_BITS;
+    }
+
+    public boolean lacksRead(int rank) {
+        return ((rank < Long.SIZE ? pendingLow >>> rank : pendingHigh >>> (rank - Long.SIZE)) & 1) != 0;
+    }
+
+    /** Returns whether this set has a read for every rank for which other has one. */
+    public boolean containsRanks(ReadSet other) {
+        return (pendingLow & ~other.pendingLow) == 0 && (pendingHigh & ~other.pendingHigh) == 0;
+    }
+
+    /** Returns whether one set has another result for the check that fails in the other. Each must end at its first failure. */
+    public boolean contradictsReads(ReadSet other) {
+        return failure != other.failure && (hasReadOfFailure(other) || other.hasReadOfFailure(this));
+    }
+
+    private boolean hasReadOfFailure(ReadSet other) {
+        return other.failure != NO_FAILURE && !lacksRead(other.getFailedRank());
+    }
+
+    public void addRead(int rank, long read) {
+        if (rank == Rank.SHAPE) {
+            setShape((int) read);
+            return;
+        }
+        if (rank < Long.SIZE) {
+            pendingLow &= ~(1L << rank);
+        } else {
+            pendingHigh &= ~(1L << (rank - Long.SIZE));
+        }
+        if (read < 0) {
+            failure = Math.min(failure, encodeFailure(rank, read));
+        }
+    }
+
+    public void addReads(ByteReader reads) {
+        while (reads.hasRemaining()) {
+            addRead(reads.readByte(), reads.readSignedVarint());
+        }
+    }
+
+    /** Waits for every rank again. */
+    public void clearReads() {
+        pendingLow = -1;
+        pendingHigh = -1;
+        failure = NO_FAILURE;
+        shape = 0;
+    }
+}

@@ -1,0 +1,458 @@
+package com.hexmoor.server.sequencer.batching;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.FixedSettings;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.tokens.Token;
+import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.Batch;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.SubmittedChunk;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.sequencer.clock.ClockRounds;
+import com.hexmoor.server.sequencer.log.LogEntry;
+import com.hexmoor.server.sequencer.log.Segment;
+import com.hexmoor.server.sequencer.log.SegmentLog;
+import com.hexmoor.server.sequencer.raft.Raft;
+import com.hexmoor.server.sequencer.state.AdminCommand;
+import com.hexmoor.server.sequencer.state.BatchEntry;
+import com.hexmoor.server.sequencer.state.LogLineage;
+import com.hexmoor.server.sequencer.state.LogSummary;
+import com.hexmoor.server.sequencer.state.SequencerState;
+import com.hexmoor.server.sequencer.state.SessionTable;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the entries of one term's leader: batches, commands and segment boundaries. */
+public final class Proposer {
+    /** Bounds a segment's in-memory index when batches are tiny. */
+    private static final int MAX_ENTRIES_PER_SEGMENT = 1 << 16;
+
+    private static final long MAX_CUTOFF_WAIT_MILLIS = 1000;
+    private static final long[] NO_TOKENS = {};
+
+    /** clockRound is the first that starts after the chunk's arrival. */
+    private record PendingChunk(SubmittedChunk submitted, long clockRound) {}
+
+    private final NodeRuntime runtime;
+    private final Raft raft;
+    private final ClockRounds clockRounds;
+    private final SegmentLog log;
+    private final long term;
+    private final boolean hasStartedBranch;
+    private final int maxBatchBytes;
+    private final long batchIntervalNanos;
+    private final long maxTokenTableBytes;
+
+    /** The state at the last index, including uncommitted entries. */
+    private final SequencerState state;
+
+    private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
+    private final Map<Long, Long> lastPendingNumbers = new HashMap<>();
+    private long pendingBytes;
+    private long bytesSinceClockRound;
+    private long lastClockRoundNanos;
+    private long timeEntryPosition = -1;
+
+    /** The clock round for which the creation of ledgers waits, or 0. */
+    private long ledgerCreationRound;
+
+    private boolean isAdminTokenApplied;
+
+    /** Appends the entries that open the term. They add a branch if isRestart, or if an earlier build has left no {@link LogLineage}. */
+    public Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState, boolean isRestart) {
+        this.runtime = runtime;
+        this.raft = raft;
+        clockRounds = raft.getClockRounds();
+        this.log = log;
+        term = raft.getTerm();
+        maxBatchBytes = runtime.getCluster().settings().getInt("batch_max_bytes", 1 << 20);
+        // A sequencer sends each batch to every relay of its zone.
+        long relaysPerZone = runtime.getCluster().findNodes(Role.RELAY).size() / ClusterConfig.ZONE_COUNT;
+        long defaultIntervalMicros = Math.max(1000, 200 * relaysPerZone);
+        batchIntervalNanos =
+                runtime.getCluster().settings().getLong("batch_interval_micros", defaultIntervalMicros) * 1000;
+        // Every snapshot and every gateway holds the table, and each change sends all of it.
+        maxTokenTableBytes = Math.clamp(runtime.getMemoryBytes() / 128, 256 << 10, 2 << 20);
+        state = committedState.createCopy();
+        for (long index = raft.getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
+            state.applyEntry(log.getUnappliedEntry(index), (_, _) -> {});
+        }
+        boolean isNewLog = log.getLastIndex() == 0;
+        hasStartedBranch = !isNewLog && (isRestart || state.getLineage().equals(LogLineage.EMPTY));
+        boolean needsLogId = state.getLogId() == 0 && runtime.getArchive() != null;
+        appendNoOp(
+                needsLogId ? runtime.getRandom().nextLong(1, Long.MAX_VALUE) : state.getLogId(),
+                raft.wasElectedByTrustedMajority() ? state.getRestartTerm() : term,
+                createLineage(isNewLog),
+                state.getFixedSettings());
+        if (isNewLog || state.getTokens().getVersion() == 0) {
+            applyAdminTokenHash();
+        }
+        createMissingLedgers(false);
+    }
+
+    /**
+     * Creates the token of admin_token_hash, unless it has ever existed. A log with token changes must first have passed the
+     * {@link RollbackCheck}, because the table's new version could hide the loss of one.
+     */
+    public void applyAdminTokenHash() {
+        if (isAdminTokenApplied) {
+            return;
+        }
+        isAdminTokenApplied = true;
+        String adminHash = runtime.getCluster().adminTokenHash();
+        boolean isRecorded = state.getAdminTokenHashes().contains(adminHash);
+        TokenCommand initialCommand = state.getTokens().findInitialCommand(adminHash);
+        if (initialCommand != null && !(isRecorded && initialCommand instanceof TokenCommand.Create)) {
+            ByteWriter buffer = LogEntry.createBuffer(256);
+            initialCommand.encode(buffer);
+            appendEntry(SequencerState.TOKEN_ENTRY, state.getPosition(), buffer);
+        }
+        if (!isRecorded) {
+            appendNoOp(state.getLogId(), state.getRestartTerm(), state.getLineage(), state.getFixedSettings());
+        }
+    }
+
+    public boolean hasStartedBranch() {
+        return hasStartedBranch;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public long getLastIndex() {
+        return log.getLastIndex();
+    }
+
+    /** Returns the state at the last index, which changes with each entry. The caller must not modify it. */
+    public SequencerState getState() {
+        return state;
+    }
+
+    public LogSummary getSummary() {
+        return state.getSummary();
+    }
+
+    /** See {@link SessionTable#getEvictionLimitPosition}. */
+    public long getEvictionLimitPosition() {
+        return state.getSessions().getEvictionLimitPosition();
+    }
+
+    /** Returns whether a batch could be appended now, after the creation of every ledger. */
+    public boolean canAppendBatch() {
+        return ledgerCreationRound == 0 && !raft.isTimeDisputed();
+    }
+
+    /** Returns false until clockRound has given command a time, and likewise the chunks that must precede it. */
+    public boolean canAppendCommand(AdminCommand command, long clockRound) {
+        return command.entryType() == SequencerState.TOKEN_ENTRY
+                ? pendingChunks.isEmpty() || isTimeKnown(pendingChunks.getLast().clockRound)
+                : raft.isTimeDisputed() || isTimeKnown(clockRound);
+    }
+
+    public long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    /**
+     * Queues the chunk if it is its session's next one; any other is already in the log, or will be resent. Returns the
+     * revoked tokens for which the next one is refused.
+     */
+    public long[] offerChunk(SubmittedChunk submitted) {
+        Batch.Chunk chunk = submitted.chunk();
+        long lastNumber = Math.max(
+                lastPendingNumbers.getOrDefault(chunk.session(), 0L),
+                state.getSessions().getLastSequenceNumber(chunk.session()));
+        if (chunk.sequenceNumber() == Math.max(lastNumber + 1, submitted.firstUnplaced())) {
+            TokenTable tokens = state.getTokens();
+            for (long tokenId : submitted.tokenIds()) {
+                if (!tokens.isValid(tokenId)) {
+                    return Arrays.stream(submitted.tokenIds())
+                            .filter(id -> !tokens.isValid(id))
+                            .distinct()
+                            .toArray();
+                }
+            }
+            lastPendingNumbers.put(chunk.session(), chunk.sequenceNumber());
+            pendingChunks.add(new PendingChunk(submitted, clockRounds.getStartedRound() + 1));
+            bytesSinceClockRound += chunk.length();
+            pendingBytes += chunk.length();
+        }
+        return NO_TOKENS;
+    }
+
+    /** Appends command unless it is obsolete, or returns its refusal. It requires {@link #canAppendCommand}. */
+    public Reply.@Nullable Failure executeCommand(AdminCommand command) {
+        if (command.entryType() == SequencerState.TIME_ENTRY) {
+            return advanceTimePast(new ByteReader(command.payload()).readSignedVarint());
+        }
+        if (command.isObsolete(state.getTokens(), getLayout())) {
+            return null;
+        }
+        if (command.entryType() == SequencerState.LAYOUT_ENTRY && runtime.isLayoutDisputed()) {
+            String message = "the leader's cluster.toml has layout_version="
+                    + getLayout().version() + ", which is not known to be committed";
+            return new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
+        }
+        Reply.Failure refusal = command.findRefusal(state.getTokens(), getLayout(), maxTokenTableBytes);
+        if (refusal == null) {
+            boolean isTokenCommand = command.entryType() == SequencerState.TOKEN_ENTRY;
+            appendCommand(command.entryType(), isTokenCommand ? markEvictable(command.payload()) : command.payload());
+        }
+        return refusal;
+    }
+
+    /** Records this node's {@link FixedSettings}, unless the log has some. */
+    public void recordFixedSettings() {
+        if (state.getFixedSettings() == null) {
+            appendNoOp(
+                    state.getLogId(),
+                    state.getRestartTerm(),
+                    state.getLineage(),
+                    FixedSettings.of(runtime.getCluster().settings()));
+        }
+    }
+
+    /** Retires the source of move, unless a change of the layout is still uncommitted. */
+    public void finishMove(Layout.Move move) {
+        if (getLayout().version() == runtime.getCluster().layout().version() && !runtime.isLayoutDisputed()) {
+            appendCommand(
+                    SequencerState.LAYOUT_ENTRY,
+                    LayoutChanges.finishMove(getLayout(), move).toBytes());
+        }
+    }
+
+    /**
+     * Appends the chunks whose time is confirmed, and returns when the next clock round is due. An idle leader does not wait. The interval
+     * grows with the uncommitted entries, so slower disks or links get fewer and larger batches.
+     */
+    public long appendBatches(long nowNanos) {
+        if (raft.isTimeDisputed()) {
+            // Admission has stopped too, and the gateways resend these chunks when it resumes.
+            pendingChunks.clear();
+            lastPendingNumbers.clear();
+            pendingBytes = 0;
+            return Long.MAX_VALUE;
+        }
+        if (ledgerCreationRound != 0 && isTimeKnown(ledgerCreationRound)) {
+            createMissingLedgers(true);
+        }
+        appendConfirmedChunks();
+        if (pendingChunks.isEmpty()) {
+            lastPendingNumbers.clear();
+        } else if (pendingChunks.getLast().clockRound > clockRounds.getStartedRound()) {
+            long uncommittedCount = log.getLastIndex() - raft.getCommitIndex();
+            long dueNanos = lastClockRoundNanos + batchIntervalNanos * Math.clamp(uncommittedCount / 2, 1, 10);
+            if (nowNanos < dueNanos && bytesSinceClockRound < maxBatchBytes) {
+                return dueNanos;
+            }
+            clockRounds.startRound();
+            lastClockRoundNanos = nowNanos;
+            bytesSinceClockRound = 0;
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private boolean isTimeKnown(long clockRound) {
+        return !raft.isTimeDisputed() && clockRounds.getConfirmedRound() >= clockRound;
+    }
+
+    /** The log has no layout before the first change, and may lack the latest after all sequencers lost data. */
+    private Layout getLayout() {
+        Layout logged = state.getLayout();
+        Layout adopted = runtime.getCluster().layout();
+        return logged != null && logged.version() >= adopted.version() ? logged : adopted;
+    }
+
+    /** Only the token of admin_token_hash must stay in the table when it is revoked, since a leader would create it again. */
+    private byte[] markEvictable(byte[] tokenCommand) {
+        Token token = TokenCommand.decode(new ByteReader(tokenCommand)) instanceof TokenCommand.Revoke revoke
+                ? state.getTokens().findById(revoke.id())
+                : null;
+        if (token == null || token.principalNumber() != TokenTable.ADMIN_PRINCIPAL) {
+            return tokenCommand;
+        }
+        // The first token's hash can still be in another sequencer's cluster.toml.
+        boolean isConfigured =
+                token.id() == 1 || token.hash().equals(runtime.getCluster().adminTokenHash());
+        var out = new ByteWriter();
+        new TokenCommand.Revoke(token.id(), !isConfigured, 0).encode(out);
+        return out.toByteArray();
+    }
+
+    /** Refuses with OVERLOADED if a later attempt will succeed. */
+    private Reply.@Nullable Failure advanceTimePast(long cutoffMillis) {
+        long clockMillis = clockRounds.getConfirmedEpochMillis();
+        if (state.getTimeMillis() > cutoffMillis) {
+            return null;
+        }
+        if (raft.isTimeDisputed()) {
+            return new Reply.Failure(ErrorCode.OVERLOADED, "the leader waits for other nodes' clocks");
+        }
+        if (cutoffMillis > clockMillis + MAX_CUTOFF_WAIT_MILLIS) {
+            String message =
+                    "the time is in the future; the sequencers' clock shows " + Instant.ofEpochMilli(clockMillis);
+            return new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
+        }
+        // Readers must not fill an idle log.
+        boolean isTooSoon = timeEntryPosition == state.getPosition()
+                && clockMillis < state.getTimeMillis() + MAX_CUTOFF_WAIT_MILLIS;
+        if (clockMillis <= cutoffMillis || isTooSoon) {
+            return new Reply.Failure(ErrorCode.OVERLOADED, "the log has not passed the time yet");
+        }
+        timeEntryPosition = state.getPosition();
+        appendEntry(
+                SequencerState.TIME_ENTRY,
+                timeEntryPosition,
+                LogEntry.createBuffer(10).writeSignedVarint(clockMillis));
+        return null;
+    }
+
+    private void appendCommand(int entryType, byte[] payload) {
+        // The pending chunks were checked against the tokens before this command.
+        appendConfirmedChunks();
+        appendEntry(
+                entryType,
+                state.getPosition(),
+                LogEntry.createBuffer(payload.length).writeBytes(payload, 0, payload.length));
+        createMissingLedgers(canAppendBatch());
+    }
+
+    private LogLineage createLineage(boolean isNewLog) {
+        if (isNewLog) {
+            return LogLineage.createRoot(state.getPosition());
+        }
+        return hasStartedBranch
+                ? state.getLineage().addBranch(state.getPosition(), runtime.getRandom())
+                : state.getLineage();
+    }
+
+    private void appendNoOp(long logId, long restartTerm, LogLineage lineage, @Nullable FixedSettings settings) {
+        String adminHash = runtime.getCluster().adminTokenHash();
+        var hashes = new ArrayList<>(state.getAdminTokenHashes());
+        if (hashes.isEmpty()) {
+            // An earlier release kept no list, but also evicted no token that could have been configured.
+            state.getTokens().getTokens().stream()
+                    .filter(token ->
+                            token.principalNumber() == TokenTable.ADMIN_PRINCIPAL && token.role() == TokenRole.ADMIN)
+                    .forEach(token -> hashes.add(token.hash()));
+        }
+        if (!hashes.contains(adminHash) && state.getTokens().findByHash(adminHash) != null) {
+            hashes.add(adminHash);
+        }
+        appendEntry(
+                SequencerState.NO_OP_ENTRY,
+                state.getPosition(),
+                state.encodeNoOp(LogEntry.createBuffer(256), logId, restartTerm, lineage, settings, hashes));
+    }
+
+    private void appendConfirmedChunks() {
+        while (hasConfirmedChunk()) {
+            var chunks = new ArrayList<SubmittedChunk>();
+            for (long limit = pendingBytes - maxBatchBytes; hasConfirmedChunk() && pendingBytes > limit; ) {
+                chunks.add(pendingChunks.removeFirst().submitted);
+                pendingBytes -= chunks.getLast().chunk().length();
+            }
+            appendBatch(chunks);
+        }
+    }
+
+    private boolean hasConfirmedChunk() {
+        return !pendingChunks.isEmpty() && isTimeKnown(pendingChunks.getFirst().clockRound);
+    }
+
+    private void appendBatch(List<SubmittedChunk> chunks) {
+        LogCursor start = state.getCursor();
+        long timeMillis = Math.max(state.getTimeMillis(), clockRounds.getConfirmedEpochMillis());
+        long epoch = start.checksum() == 0 ? runtime.getRandom().nextLong() : 0;
+        LogCursor end = BatchEntry.computeEnd(start, epoch, timeMillis, chunks);
+        ByteWriter buffer = BatchEntry.encode(start, end, timeMillis, chunks);
+        Segment segment = log.findLastSegment();
+        // A segment ends only before a batch, so the last two segments hold the newest committed batch.
+        if (segment != null
+                && segment.getEndPosition() > segment.getStartPosition()
+                && !hasRoom(segment, buffer.getLength())) {
+            endSegment();
+        }
+        appendEntry(SequencerState.BATCH_ENTRY, end.position(), buffer);
+    }
+
+    private void appendEntry(int type, long position, ByteWriter buffer) {
+        Segment segment = log.findLastSegment();
+        // Commands and no-ops can fill a segment too, while no batch arrives.
+        if (segment != null && !segment.isSealed() && !hasRoom(segment, 0)) {
+            endSegment();
+        }
+        if (segment == null || segment.isSealed()) {
+            ByteWriter snapshot = state.encodeSnapshot(LogEntry.createBuffer(1024));
+            state.applyEntry(raft.append(LogEntry.SEGMENT_START, state.getPosition(), snapshot), (_, _) -> {});
+            if (type != SequencerState.NO_OP_ENTRY) {
+                ByteWriter noOp = state.encodeNoOp(
+                        LogEntry.createBuffer(256),
+                        state.getLogId(),
+                        state.getRestartTerm(),
+                        state.getLineage(),
+                        state.getFixedSettings(),
+                        state.getAdminTokenHashes());
+                state.applyEntry(raft.append(SequencerState.NO_OP_ENTRY, state.getPosition(), noOp), (_, _) -> {});
+            }
+        }
+        state.applyEntry(raft.append(type, position, buffer), (_, _) -> {});
+    }
+
+    private boolean hasRoom(Segment segment, int entryBytes) {
+        return segment.getByteCount() + entryBytes + LogEntry.HEADER_BYTES <= log.getByteLimit(segment)
+                && segment.getEntryCount() < MAX_ENTRIES_PER_SEGMENT;
+    }
+
+    private void endSegment() {
+        state.applyEntry(
+                raft.append(LogEntry.SEGMENT_END, state.getPosition(), LogEntry.createBuffer(0)), (_, _) -> {});
+    }
+
+    private void createMissingLedgers(boolean isTimeConfirmed) {
+        List<String> codes = getLayout().ledgers();
+        var records = new ByteWriter();
+        var ledgers = new BitSet();
+        var operation = new Operation();
+        operation.type = Operation.CREATE_LEDGER;
+        for (int ledger = 0; ledger < codes.size(); ledger++) {
+            if (state.getSummary().getLastPosition(ledger) == 0) {
+                byte[] code = codes.get(ledger).getBytes(StandardCharsets.UTF_8);
+                System.arraycopy(code, 0, operation.text, 0, code.length);
+                operation.textLength = code.length;
+                operation.ledger = ledger;
+                var record = new ByteWriter().writeVarint(TokenTable.SYSTEM_PRINCIPAL);
+                OperationCodec.encode(operation, record);
+                records.writeVarint(record.getLength()).writeBytes(record);
+                ledgers.set(ledger);
+            }
+        }
+        ledgerCreationRound = ledgers.isEmpty() || isTimeConfirmed ? 0 : clockRounds.startRound();
+        if (!ledgers.isEmpty() && isTimeConfirmed) {
+            long number = state.getSessions().getLastSequenceNumber(0) + 1;
+            var chunk = new Batch.Chunk(0, number, ledgers.cardinality(), records.getArray(), 0, records.getLength());
+            appendBatch(List.of(new SubmittedChunk(number, ledgers, new BitSet(), NO_TOKENS, chunk)));
+        }
+    }
+}

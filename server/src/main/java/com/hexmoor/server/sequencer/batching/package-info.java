@@ -1,0 +1,5 @@
+/** Creates the leader's log entries. */
+@NullMarked
+package com.hexmoor.server.sequencer.batching;
+
+import org.jspecify.annotations.NullMarked;

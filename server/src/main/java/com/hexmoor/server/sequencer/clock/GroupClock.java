@@ -1,0 +1,345 @@
+package com.hexmoor.server.sequencer.clock;
+
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * The median of the sequencers' wall clocks, which one wrong clock cannot move. Every Raft message has its sender's
+ * time, which is a lower bound of that clock, and the reply to a {@link ClockProbe} also gives an upper bound. The
+ * previous median stands in for a silent peer, so it decides between two clocks that disagree. A majority of all
+ * clocks, with those of the {@link ClockWitnesses}, overrules the median if it includes a sequencer's. Each clock is held as
+ * its offset from the monotonic clock, in milliseconds.
+ */
+public final class GroupClock {
+    static final long UNKNOWN_OFFSET = Long.MIN_VALUE / 2;
+    public static final long UNKNOWN_TIME = Long.MIN_VALUE;
+    static final long NO_UPPER_OFFSET = Long.MAX_VALUE / 2;
+    private static final long SAMPLE_LIFETIME_MILLIS = 1000;
+
+    /** Delayed samples lower the time by at most 1 ms in this many, which still outruns the drift of a clock. */
+    private static final long SLEW_INTERVAL_MILLIS = 256;
+
+    /** A clock that leaves the median by this much at once has jumped, and not drifted. */
+    static final long MIN_JUMP_MILLIS = 50;
+
+    /** An offset is the difference of two times that are each rounded to milliseconds. */
+    static final long ROUNDING_ERROR_MILLIS = 2;
+
+    /** A smaller difference between clocks does not stop the log, since a delayed message can look the same. */
+    private static final long MIN_DISPUTE_MILLIS = 1000;
+
+    /** The caller updates this clock at least this often, so that a gap of MIN_JUMP_MILLIS is a pause or a jump. */
+    public static final long MAX_UPDATE_INTERVAL_NANOS = 25_000_000;
+
+    /** After a gap, every clock that runs has answered a probe within this time. */
+    private static final long GAP_TIMEOUT_MILLIS = 500;
+
+    private static final class PeerClock {
+        long lowerOffset = UNKNOWN_OFFSET;
+        long sampleMillis;
+        long upperOffset = NO_UPPER_OFFSET;
+        long probeMillis;
+
+        boolean isSilent(long nowMillis) {
+            return lowerOffset == UNKNOWN_OFFSET || nowMillis - sampleMillis > SAMPLE_LIFETIME_MILLIS;
+        }
+
+        long getUpperOffset(long nowMillis) {
+            return nowMillis - probeMillis > SAMPLE_LIFETIME_MILLIS ? NO_UPPER_OFFSET : upperOffset;
+        }
+    }
+
+    private final ClockWitnesses witnesses;
+
+    private final NodeRuntime runtime;
+    private final List<Integer> peers;
+    private final PeerClock[] peerClocks;
+    private final long[] sortedOffsets;
+    private final long[] lowerBounds;
+    private final long[] upperBounds;
+    private long groupOffset = UNKNOWN_OFFSET;
+    private long lastUpdateMillis;
+    private long lastActiveMillis;
+    private boolean hasSampledAllPeers;
+    private boolean isDisputed;
+
+    /** The value of groupOffset before a gap, to which new samples may return it until gapDeadlineMillis. */
+    private long offsetBeforeGap = UNKNOWN_OFFSET;
+
+    private long gapEndMillis;
+    private long gapDeadlineMillis;
+    private long gapGeneration;
+    private boolean hasProbedSinceGap;
+
+    /** Whether this node's clock had jumped or drifted away from both peers, when neither was silent. */
+    private boolean isOwnClockWrong;
+
+    /** This node's offset when isOwnClockWrong was last computed. */
+    private long classifiedOwnOffset;
+
+    /** The highest offset that both peers have exceeded since this node's clock became the outlier. */
+    private long maxLowerOffset = UNKNOWN_OFFSET;
+
+    /** The lowest offset that both peers have been below since this node's clock became the outlier. */
+    private long minUpperOffset = NO_UPPER_OFFSET;
+
+    /** When groupOffset was last compared with a peer that could correct the drift of the monotonic clock. */
+    private long lastCorrectionMillis;
+
+    public GroupClock(NodeRuntime runtime, List<Integer> peers) {
+        this.runtime = runtime;
+        this.peers = peers;
+        peerClocks = peers.stream().map(_ -> new PeerClock()).toArray(PeerClock[]::new);
+        sortedOffsets = new long[peers.size() + 1];
+        witnesses = new ClockWitnesses(runtime);
+        lowerBounds = new long[sortedOffsets.length + ClockWitnesses.MAX_COUNT];
+        upperBounds = new long[lowerBounds.length];
+    }
+
+    public void addSample(int peer, long epochMillis) {
+        int slot = peers.indexOf(peer);
+        if (slot >= 0) {
+            long nowMillis = getMonotonicMillis();
+            discountGap(nowMillis);
+            if (epochMillis - nowMillis >= peerClocks[slot].getUpperOffset(nowMillis) + MIN_JUMP_MILLIS) {
+                peerClocks[slot].upperOffset = NO_UPPER_OFFSET;
+            }
+            peerClocks[slot].lowerOffset = epochMillis - nowMillis;
+            peerClocks[slot].sampleMillis = nowMillis;
+            updateOffset(nowMillis);
+            hasSampledAllPeers = hasSampledAllPeers
+                    || Arrays.stream(peerClocks).allMatch(clock -> clock.lowerOffset != UNKNOWN_OFFSET);
+        }
+    }
+
+    /** Notes that the clock of peer showed epochMillis no earlier than the monotonic time requestNanos. */
+    public void addUpperBound(int peer, long epochMillis, long requestNanos) {
+        PeerClock clock = peerClocks[peers.indexOf(peer)];
+        clock.upperOffset = epochMillis - requestNanos / 1_000_000;
+        clock.probeMillis = getMonotonicMillis();
+        discountGap(clock.probeMillis);
+        hasProbedSinceGap |= requestNanos / 1_000_000 >= gapEndMillis;
+    }
+
+    /** Returns the group's time, or this node's before any sample. A leader has at least the sample of a vote. */
+    public long getEpochMillis() {
+        long nowMillis = getMonotonicMillis();
+        updateOffset(nowMillis);
+        return groupOffset == UNKNOWN_OFFSET ? runtime.getEpochMillis() : nowMillis + groupOffset;
+    }
+
+    /** Returns whether a sequencer's clock is far from the group's time, and a majority of all clocks may be too. */
+    public boolean isDisputed() {
+        return isDisputed;
+    }
+
+    /**
+     * Returns the group's time, or UNKNOWN_TIME if it is disputed, may be behind by a pause of this node, or lacks the
+     * witnesses' answers of generation.
+     */
+    public long getCurrentEpochMillis(long generation) {
+        long epochMillis = getEpochMillis();
+        boolean isCurrent = !isDisputed
+                && !isGapUnresolved(lastUpdateMillis)
+                && witnesses.haveAnswered(Math.max(generation, gapGeneration));
+        return isCurrent ? epochMillis : UNKNOWN_TIME;
+    }
+
+    /** Returns whether a witness has answered a request of generation with the offset that it had at sinceNanos. */
+    boolean hasUnchangedWitness(long generation, long sinceNanos) {
+        return witnesses.getClocks().stream()
+                .anyMatch(clock -> clock.hasAnswered(generation) && clock.isUnchangedSince(sinceNanos / 1_000_000));
+    }
+
+    /** Makes the witnesses' next requests due now, and returns their generation. */
+    public long expediteWitnessRequests() {
+        return witnesses.expediteRequests();
+    }
+
+    public void onWitnessReply(Link link, long epochMillis) {
+        discountGap(getMonotonicMillis());
+        witnesses.onReply(link, epochMillis);
+    }
+
+    public void doWork(long nowNanos) {
+        discountGap(getMonotonicMillis());
+        witnesses.sendRequestsIfDue(nowNanos);
+    }
+
+    /** Returns the most that two right clocks drift apart between the monotonic times fromMillis and toMillis. */
+    static long computeSlewMillis(long fromMillis, long toMillis) {
+        return toMillis / SLEW_INTERVAL_MILLIS - fromMillis / SLEW_INTERVAL_MILLIS;
+    }
+
+    private boolean isGapUnresolved(long nowMillis) {
+        return groupOffset < offsetBeforeGap - MIN_JUMP_MILLIS / 2
+                && (nowMillis < gapDeadlineMillis || !hasProbedSinceGap);
+    }
+
+    /**
+     * A forward jump of the monotonic clock looks like a pause, and would move every extrapolated time. So the lower bounds
+     * do not advance during a gap; the upper bounds hold in both cases.
+     */
+    private void discountGap(long nowMillis) {
+        long gapMillis = nowMillis - lastActiveMillis;
+        lastActiveMillis = nowMillis;
+        if (gapMillis < MIN_JUMP_MILLIS || groupOffset == UNKNOWN_OFFSET) {
+            return;
+        }
+        if (isGapUnresolved(nowMillis - gapMillis)) {
+            // Only the time between gaps counts, but a new timeout for each could stop the log for good after a jump.
+            gapDeadlineMillis += gapMillis;
+        } else {
+            offsetBeforeGap = groupOffset;
+            gapDeadlineMillis = nowMillis + GAP_TIMEOUT_MILLIS;
+        }
+        gapEndMillis = nowMillis;
+        gapGeneration = witnesses.expediteRequests();
+        hasProbedSinceGap = false;
+        groupOffset -= gapMillis;
+        for (PeerClock clock : peerClocks) {
+            clock.lowerOffset -= clock.lowerOffset == UNKNOWN_OFFSET ? 0 : gapMillis;
+        }
+        witnesses.reduceLowerOffsets(gapMillis);
+    }
+
+    private void updateOffset(long nowMillis) {
+        discountGap(nowMillis);
+        long ownOffset = runtime.getEpochMillis() - nowMillis;
+        correctDrift(nowMillis, ownOffset);
+        // A median can replace a sample only once it has been taken over every clock.
+        long lowerOffset = findMedian(
+                ownOffset, clock -> hasSampledAllPeers && clock.isSilent(nowMillis) ? groupOffset : clock.lowerOffset);
+        // A delayed sample looks like a slow clock, so only the upper bounds make the time step back.
+        long upperOffset = findMedian(ownOffset, clock -> clock.getUpperOffset(nowMillis));
+        long slewMillis = computeSlewMillis(lastUpdateMillis, nowMillis);
+        groupOffset = Math.max(lowerOffset, Math.min(upperOffset, groupOffset - slewMillis));
+        lastUpdateMillis = nowMillis;
+        isDisputed = false;
+        if (groupOffset != UNKNOWN_OFFSET && !witnesses.getClocks().isEmpty()) {
+            applyMajority(nowMillis, ownOffset);
+        }
+    }
+
+    /** Moves groupOffset until no majority of all clocks is certainly on one side, but not past every sequencer's clock. */
+    private void applyMajority(long nowMillis, long ownOffset) {
+        int clockCount = sortBounds(nowMillis, ownOffset);
+        // A majority of the sorted bounds ends at prefixIndex, and one starts at suffixIndex.
+        int prefixIndex = clockCount / 2;
+        int suffixIndex = clockCount - 1 - prefixIndex;
+        long earliestOffset = ownOffset;
+        long latestOffset = ownOffset;
+        for (PeerClock clock : peerClocks) {
+            if (clock.lowerOffset != UNKNOWN_OFFSET) {
+                earliestOffset = Math.min(earliestOffset, clock.lowerOffset);
+                latestOffset = Math.max(latestOffset, clock.lowerOffset);
+            }
+        }
+        groupOffset = Math.min(groupOffset, Math.max(upperBounds[prefixIndex], earliestOffset));
+        groupOffset = Math.max(groupOffset, Math.min(lowerBounds[suffixIndex], latestOffset));
+        isDisputed = Math.max(lowerBounds[prefixIndex], earliestOffset) < groupOffset - MIN_DISPUTE_MILLIS
+                || Math.min(upperBounds[suffixIndex], latestOffset) > groupOffset + MIN_DISPUTE_MILLIS;
+    }
+
+    /** Fills lowerBounds and upperBounds with those of all clocks in ascending order, and returns their count. */
+    private int sortBounds(long nowMillis, long ownOffset) {
+        lowerBounds[0] = ownOffset;
+        upperBounds[0] = ownOffset;
+        int clockCount = 1;
+        for (PeerClock clock : peerClocks) {
+            lowerBounds[clockCount] = clock.isSilent(nowMillis) ? UNKNOWN_OFFSET : clock.lowerOffset;
+            upperBounds[clockCount++] = Math.max(clock.getUpperOffset(nowMillis), clock.lowerOffset);
+        }
+        boolean isOwnClockOutvoted =
+                isOwnClockWrong && !peerClocks[0].isSilent(nowMillis) && !peerClocks[1].isSilent(nowMillis);
+        for (WitnessClock clock : witnesses.getClocks()) {
+            // Old bounds are extrapolated with this node's clock, and would multiply its vote against both peers.
+            boolean isExpired = isOwnClockOutvoted && clock.getSilenceMillis(nowMillis) > SAMPLE_LIFETIME_MILLIS;
+            long lowerOffset = isExpired ? UNKNOWN_OFFSET : clock.getLowerOffset(nowMillis);
+            long upperOffset = isExpired ? NO_UPPER_OFFSET : clock.getUpperOffset(nowMillis);
+            // A witness that agrees with no sequencer is no evidence against the median.
+            boolean agrees = isNearAnySequencer(lowerOffset, upperOffset);
+            lowerBounds[clockCount] = agrees ? lowerOffset : groupOffset;
+            upperBounds[clockCount++] = agrees ? upperOffset : groupOffset;
+        }
+        Arrays.sort(lowerBounds, 0, clockCount);
+        Arrays.sort(upperBounds, 0, clockCount);
+        return clockCount;
+    }
+
+    /** The first elements of lowerBounds and upperBounds must be the sequencers'. */
+    private boolean isNearAnySequencer(long lowerOffset, long upperOffset) {
+        for (int index = 0; index < sortedOffsets.length; index++) {
+            if (lowerOffset <= upperBounds[index] + MIN_DISPUTE_MILLIS
+                    && upperOffset >= lowerBounds[index] - MIN_DISPUTE_MILLIS) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * The previous median drifts with this node's oscillator. If this node's clock was wrong, it is therefore
+     * kept within the bounds of the only peer that is not silent, unless that peer has jumped.
+     */
+    private void correctDrift(long nowMillis, long ownOffset) {
+        PeerClock first = peerClocks[0];
+        PeerClock second = peerClocks[1];
+        PeerClock live = first.isSilent(nowMillis) ? second : first;
+        if (!first.isSilent(nowMillis) && !second.isSilent(nowMillis)) {
+            classifyOwnClock(ownOffset, first, second);
+            lastCorrectionMillis = nowMillis;
+        } else if (isOwnClockWrong
+                && !isOwnJumpCorrected(ownOffset)
+                && live.getUpperOffset(nowMillis) != NO_UPPER_OFFSET) {
+            long maxDriftMillis = (nowMillis - lastCorrectionMillis) / SLEW_INTERVAL_MILLIS;
+            long correctedOffset = Math.max(live.lowerOffset, Math.min(live.upperOffset, groupOffset));
+            if (Math.abs(correctedOffset - groupOffset) < MIN_JUMP_MILLIS + maxDriftMillis) {
+                groupOffset = correctedOffset;
+            }
+            // Also after a rejected jump, which maxDriftMillis would otherwise grow to include.
+            lastCorrectionMillis = nowMillis;
+        }
+    }
+
+    /** Real clocks always differ a little, so an outlier with a small constant offset is not wrong. */
+    private void classifyOwnClock(long ownOffset, PeerClock first, PeerClock second) {
+        long lowerOffset = Math.min(first.lowerOffset, second.lowerOffset);
+        long upperOffset = Math.max(first.upperOffset, second.upperOffset);
+        long ownDistanceMillis = Math.max(ownOffset - upperOffset, lowerOffset - ownOffset);
+        long peerDistanceMillis =
+                Math.max(first.lowerOffset - second.upperOffset, second.lowerOffset - first.upperOffset);
+        boolean isOutlier = ownDistanceMillis > Math.max(ROUNDING_ERROR_MILLIS, peerDistanceMillis);
+        maxLowerOffset = isOutlier ? Math.max(maxLowerOffset, lowerOffset) : UNKNOWN_OFFSET;
+        minUpperOffset = isOutlier ? Math.min(minUpperOffset, upperOffset) : NO_UPPER_OFFSET;
+        isOwnClockWrong = isOutlier && (hasOwnClockDrifted() || ownDistanceMillis >= MIN_JUMP_MILLIS);
+        classifiedOwnOffset = ownOffset;
+    }
+
+    private boolean hasOwnClockDrifted() {
+        return maxLowerOffset > minUpperOffset + ROUNDING_ERROR_MILLIS;
+    }
+
+    /** Whether ownOffset was set close to groupOffset since its classification. That corrects no oscillator drift. */
+    private boolean isOwnJumpCorrected(long ownOffset) {
+        return !hasOwnClockDrifted()
+                && Math.abs(ownOffset - classifiedOwnOffset) > ROUNDING_ERROR_MILLIS
+                && Math.abs(ownOffset - groupOffset) < MIN_JUMP_MILLIS;
+    }
+
+    private long findMedian(long ownOffset, ToLongFunction<PeerClock> getOffset) {
+        for (int slot = 0; slot < peerClocks.length; slot++) {
+            sortedOffsets[slot] = getOffset.applyAsLong(peerClocks[slot]);
+        }
+        sortedOffsets[peerClocks.length] = ownOffset;
+        Arrays.sort(sortedOffsets);
+        return sortedOffsets[peerClocks.length / 2];
+    }
+
+    public long getMonotonicMillis() {
+        return runtime.getNanoTime() / 1_000_000;
+    }
+}

@@ -1,0 +1,105 @@
+package com.hexmoor.server.sequencer.raft;
+
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.sequencer.clock.ClockRounds;
+import com.hexmoor.server.sequencer.clock.GroupClock;
+import com.hexmoor.server.sequencer.clock.OffsetMonitor;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one peer's clock for each of the {@link ClockRounds}, and periodically, since followers exchange no other Raft
+ * messages. It sends only TermQuery on a link of its own, so each message on that link answers the oldest request.
+ */
+public final class ClockProbe {
+    public static final long INTERVAL_NANOS = 200_000_000;
+    private static final int MAX_REQUEST_COUNT = 64;
+
+    /** epochMillis is the result of {@link GroupClock#getCurrentEpochMillis} at sendNanos. */
+    private record Request(long round, long sendNanos, long epochMillis, long generation) {}
+
+    private final RaftState state;
+    private final ClockRounds rounds;
+    private final int peer;
+    private final PeerLinks links;
+    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private final OffsetMonitor offsetMonitor = new OffsetMonitor();
+    private @Nullable Link requestLink;
+    private long requestNanos;
+    private long requestedRound;
+    private long answeredRequestNanos = Long.MIN_VALUE;
+
+    /** The generation of the witnesses' requests that started when the peer's offset last changed. */
+    private long generation;
+
+    ClockProbe(RaftState state, ClockRounds rounds, int peer) {
+        this.state = state;
+        this.rounds = rounds;
+        this.peer = peer;
+        links = new PeerLinks(state.runtime);
+    }
+
+    void sendRequestIfDue(long nowNanos) {
+        boolean isIntervalOver = nowNanos - requestNanos >= INTERVAL_NANOS;
+        if (!isIntervalOver && rounds.getConfirmedRound() == rounds.getStartedRound()) {
+            return;
+        }
+        Link link = links.getLink(peer);
+        if (!link.equals(requestLink)) {
+            requestLink = link;
+            requestedRound = 0;
+            requests.clear();
+        }
+        if ((isIntervalOver && requests.isEmpty())
+                || (requestedRound < rounds.getStartedRound() && requests.size() < MAX_REQUEST_COUNT)) {
+            long epochMillis = state.clock.getCurrentEpochMillis(generation);
+            requestNanos = state.runtime.getNanoTime();
+            requestedRound = rounds.getStartedRound();
+            requests.add(new Request(requestedRound, requestNanos, epochMillis, generation));
+            // Term 0 cannot change the peer's term.
+            state.send(link, new RaftMessage.TermQuery(0));
+        }
+    }
+
+    public long getGeneration() {
+        return generation;
+    }
+
+    public long getAnsweredRequestNanos() {
+        return answeredRequestNanos;
+    }
+
+    int getPeer() {
+        return peer;
+    }
+
+    /** Returns whether the peer has answered a request that was sent at or after timeNanos. */
+    boolean hasAnsweredSince(long timeNanos) {
+        return answeredRequestNanos >= timeNanos;
+    }
+
+    /** Handles the sender's time in a Raft message from any link. */
+    void onTimestamp(Link link, long epochMillis) {
+        Request request = link.equals(requestLink) ? requests.pollFirst() : null;
+        if (request == null) {
+            return;
+        }
+        answeredRequestNanos = request.sendNanos;
+        state.clock.addUpperBound(peer, epochMillis, request.sendNanos);
+        long nowMillis = state.runtime.getNanoTime() / 1_000_000;
+        if (!offsetMonitor.intersectBounds(epochMillis, request.sendNanos / 1_000_000, nowMillis)) {
+            // The other clocks decide which of the two has moved.
+            generation = state.clock.expediteWitnessRequests();
+        }
+        if (request.generation == generation && request.epochMillis != GroupClock.UNKNOWN_TIME) {
+            // The reply may have raised a time that delayed samples had left behind.
+            long groupMillis = state.clock.getEpochMillis();
+            long elapsedMillis = state.clock.getMonotonicMillis() - request.sendNanos / 1_000_000;
+            long raisedMillis = state.clock.isDisputed() ? GroupClock.UNKNOWN_TIME : groupMillis - elapsedMillis;
+            rounds.confirmRound(request.round, Math.max(request.epochMillis, raisedMillis));
+        } else {
+            rounds.deferRound(request.round, generation);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package com.hexmoor.server.sequencer.raft;
+
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.sequencer.raft.RaftMessage.VoteReply;
+import com.hexmoor.server.sequencer.raft.RaftMessage.VoteRequest;
+import java.util.BitSet;
+
+/** Pre-votes and votes. A candidate needs a majority of trusted votes, or the vote of every node. */
+final class Election {
+    private static final int NO_VOTE = -1;
+
+    private enum Phase {
+        IDLE,
+        PRE_VOTE,
+        VOTE,
+        WON
+    }
+
+    private final RaftState state;
+    private final RestartRule restartRule;
+    private final BitSet votes = new BitSet();
+    private final BitSet trustedVotes = new BitSet();
+    private Phase phase = Phase.IDLE;
+    private int votedFor = NO_VOTE;
+    private long phaseStartNanos;
+    private long deadlineNanos;
+
+    Election(RaftState state, RestartRule restartRule) {
+        this.state = state;
+        this.restartRule = restartRule;
+        deadlineNanos = state.timeout.drawDeadline();
+    }
+
+    /** Returns whether a pre-vote has succeeded, so that the caller should start a term and call startVote. */
+    boolean hasWonPreVote() {
+        return phase == Phase.PRE_VOTE && hasQuorum();
+    }
+
+    /** Returns true once for each election that this node wins. */
+    boolean claimVictory() {
+        boolean hasWon = phase == Phase.VOTE && hasQuorum();
+        phase = hasWon ? Phase.WON : phase;
+        return hasWon;
+    }
+
+    /** Describes the votes of this node's last candidacy. */
+    boolean hasTrustedMajority() {
+        return trustedVotes.cardinality() >= state.getMajority();
+    }
+
+    void onNewTerm() {
+        votedFor = NO_VOTE;
+        postpone();
+    }
+
+    /** Ends this node's own candidacy and restarts its timer. */
+    void postpone() {
+        phase = Phase.IDLE;
+        deadlineNanos = state.timeout.drawDeadline();
+    }
+
+    /** Starts a pre-vote soon, because the leader's link has closed. */
+    void expedite() {
+        long delayNanos = state.runtime.getRandom().nextLong(state.timeout.getHeartbeatIntervalNanos() / 2);
+        deadlineNanos = Math.min(deadlineNanos, state.runtime.getNanoTime() + delayNanos);
+    }
+
+    /** Starts a pre-vote if the timer has expired, and returns the next deadline. */
+    long checkTimer(long nowNanos) {
+        // Time spent saving the term is not the peers' silence.
+        if (!state.isTermDurable() || !restartRule.isTermConfirmed()) {
+            deadlineNanos = state.timeout.drawDeadline();
+        } else if (nowNanos >= deadlineNanos) {
+            requestVotes(Phase.PRE_VOTE);
+        }
+        return deadlineNanos;
+    }
+
+    /** Votes for this node in the term that it has just started. */
+    void startVote() {
+        votedFor = state.self;
+        requestVotes(Phase.VOTE);
+    }
+
+    void onVoteRequest(Link link, VoteRequest request, boolean hasLiveLeader) {
+        int logOrder = request.lastTerm() != state.log.getLastTerm()
+                ? Long.compare(request.lastTerm(), state.log.getLastTerm())
+                : Long.compare(request.lastIndex(), state.log.getLastIndex());
+        boolean isGranted = request.term() == state.getTerm()
+                && (request.isPreVote()
+                        ? !hasLiveLeader && decidePreVote(link.getPeer(), logOrder)
+                        : decideVote(link.getPeer(), logOrder));
+        state.send(link, new VoteReply(state.getTerm(), request.isPreVote(), isGranted, restartRule.isTrusted()));
+    }
+
+    void onVoteReply(int peer, VoteReply reply) {
+        if (reply.isGranted()
+                && reply.term() == state.getTerm()
+                && phase == (reply.isPreVote() ? Phase.PRE_VOTE : Phase.VOTE)) {
+            countVote(peer, reply.isTrusted());
+        }
+    }
+
+    private boolean decidePreVote(int candidate, int logOrder) {
+        long nowNanos = state.runtime.getNanoTime();
+        if (logOrder < 0) {
+            // The candidate cannot get this vote, but would give its own.
+            deadlineNanos = phase == Phase.VOTE ? deadlineNanos : nowNanos;
+            return false;
+        }
+        if (phase == Phase.PRE_VOTE) {
+            // Of two simultaneous candidates exactly one withdraws, which avoids a split vote.
+            if (logOrder == 0 && state.self < candidate && nowNanos - phaseStartNanos < state.timeout.getNanos() / 4) {
+                return false;
+            }
+            phase = Phase.IDLE;
+        }
+        return restartRule.mayVoteIn(state.getTerm() + 1);
+    }
+
+    private boolean decideVote(int candidate, int logOrder) {
+        if (logOrder < 0 || !restartRule.mayVoteIn(state.getTerm()) || (votedFor != NO_VOTE && votedFor != candidate)) {
+            return false;
+        }
+        votedFor = candidate;
+        postpone();
+        return true;
+    }
+
+    private void requestVotes(Phase newPhase) {
+        phase = newPhase;
+        phaseStartNanos = state.runtime.getNanoTime();
+        deadlineNanos = state.timeout.drawDeadline();
+        votes.clear();
+        trustedVotes.clear();
+        countVote(state.self, restartRule.isTrusted());
+        var request = new VoteRequest(
+                state.getTerm(), newPhase == Phase.PRE_VOTE, state.log.getLastIndex(), state.log.getLastTerm());
+        state.peers.forEach(peer -> state.send(state.links.getLink(peer), request));
+    }
+
+    private void countVote(int voter, boolean isTrusted) {
+        votes.set(voter);
+        trustedVotes.set(voter, isTrusted);
+    }
+
+    private boolean hasQuorum() {
+        return hasTrustedMajority() || votes.cardinality() == state.getGroupSize();
+    }
+}

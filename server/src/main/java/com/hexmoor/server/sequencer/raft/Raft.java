@@ -1,0 +1,400 @@
+package com.hexmoor.server.sequencer.raft;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.sequencer.clock.ClockRounds;
+import com.hexmoor.server.sequencer.clock.GroupClock;
+import com.hexmoor.server.sequencer.log.DiskSpace;
+import com.hexmoor.server.sequencer.log.LogEntry;
+import com.hexmoor.server.sequencer.log.LogWriter;
+import com.hexmoor.server.sequencer.log.SegmentLog;
+import com.hexmoor.server.sequencer.raft.RaftMessage.Append;
+import com.hexmoor.server.sequencer.raft.RaftMessage.AppendReply;
+import com.hexmoor.server.sequencer.raft.RaftMessage.TermQuery;
+import com.hexmoor.server.sequencer.raft.RaftMessage.TermReply;
+import com.hexmoor.server.sequencer.raft.RaftMessage.TimeoutNow;
+import com.hexmoor.server.sequencer.raft.RaftMessage.VoteReply;
+import com.hexmoor.server.sequencer.raft.RaftMessage.VoteRequest;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of the sequencers' Raft group. It routes messages and owns the transitions between roles. A duty cycle
+ * calls {@link #updateState}, then {@link #append} for new entries, then {@link #sendOutput}.
+ */
+public final class Raft {
+    /** Message types up to this one belong to the group. */
+    public static final int LAST_MESSAGE_TYPE = 19;
+
+    private static final long MAX_ROUND_TRIP_AGE_NANOS = 5 * ClockProbe.INTERVAL_NANOS;
+
+    /** Receives the committed entries in order. After a gap, the next entry is a SEGMENT_START with a snapshot. */
+    @FunctionalInterface
+    public interface StateMachine {
+        void applyEntry(LogEntry entry);
+    }
+
+    /** Sends the messages that carry entries. */
+    @FunctionalInterface
+    public interface AppendSender {
+        /** message ends with the bytes of entries. */
+        void sendAppend(Link link, ByteWriter message, List<LogEntry> entries);
+    }
+
+    /** The indexes from fromIndex up to, but not including, toIndex. */
+    public record IndexRange(long fromIndex, long toIndex) {}
+
+    private final SegmentLog log;
+    private final RaftState state;
+    private final RestartRule restartRule;
+    private final Election election;
+    private final BackgroundQueue readQueue;
+    private final SegmentRepair repair;
+    private final ClockRounds clockRounds;
+    private final List<ClockProbe> clockProbes;
+    private @Nullable Leader leader;
+    private @Nullable Follower follower;
+
+    /** Applies the entries that the recovered log knows to be committed. */
+    public Raft(NodeRuntime runtime, SegmentLog log, StateMachine stateMachine, AppendSender appendSender) {
+        this.log = log;
+        state = new RaftState(runtime, log, stateMachine, appendSender);
+        restartRule = new RestartRule(state);
+        election = new Election(state, restartRule);
+        readQueue = runtime.createBackgroundQueue("log-read");
+        repair = new SegmentRepair(state, readQueue);
+        clockRounds = new ClockRounds(state.clock);
+        clockProbes = state.peers.stream()
+                .map(peer -> new ClockProbe(state, clockRounds, peer))
+                .toList();
+        state.commitThrough(log.getRecoveredCommitIndex());
+        registerMetrics(runtime);
+    }
+
+    public long getTerm() {
+        return state.getTerm();
+    }
+
+    public long getCommitIndex() {
+        return state.getCommitIndex();
+    }
+
+    /** Returns whether too few clocks have answered to decide between sequencers' clocks that disagree. */
+    public boolean isTimeDisputed() {
+        return state.clock.isDisputed();
+    }
+
+    public ClockRounds getClockRounds() {
+        return clockRounds;
+    }
+
+    /** Handles a reply to FETCH_CLOCK. */
+    public void onClock(Link link, long epochMillis) {
+        state.clock.onWitnessReply(link, epochMillis);
+    }
+
+    public boolean isLeader() {
+        return leader != null;
+    }
+
+    /** Returns whether this node's votes and acknowledgements count toward a majority. */
+    public boolean isTrusted() {
+        return restartRule.isTrusted();
+    }
+
+    /** Returns whether this leader had two trusted votes. Otherwise a majority of the disks may have lost entries. */
+    public boolean wasElectedByTrustedMajority() {
+        return election.hasTrustedMajority();
+    }
+
+    /** Returns whether this node is a leader with recent replies, or has caught up with a live one. */
+    public boolean isCurrent() {
+        return leader != null
+                ? leader.hasCommittedInTerm() && leader.hasRecentQuorum()
+                : follower != null && follower.hasLiveLeader() && follower.isCaughtUp();
+    }
+
+    /**
+     * Returns whether a peer, which for a follower must be its leader, has reported its term in answer to a request of the last
+     * second. {@link #isCurrent} also counts messages that have waited out a pause of this node.
+     */
+    public boolean hasRecentRoundTrip() {
+        long sinceNanos = state.runtime.getNanoTime() - MAX_ROUND_TRIP_AGE_NANOS;
+        return clockProbes.stream()
+                .filter(probe -> follower == null
+                        || probe.getPeer() == follower.getLeaderLink().getPeer())
+                .anyMatch(probe -> probe.hasAnsweredSince(sinceNanos));
+    }
+
+    /** Returns whether this node leads and has applied everything that any earlier leader committed. */
+    public boolean hasCommittedInTerm() {
+        return leader != null && leader.hasCommittedInTerm();
+    }
+
+    /** Returns whether this node leads enough trusted followers with disk space to commit new entries. */
+    public boolean hasHealthyQuorum() {
+        return leader != null && leader.hasHealthyQuorum();
+    }
+
+    /** Returns whether a leadership transfer is under way, during which nothing should be appended. */
+    public boolean isTransferring() {
+        return leader != null && leader.isTransferring();
+    }
+
+    public void transferLeadership() {
+        getLeader().startTransfer();
+    }
+
+    /** Starts a ReadIndex check on the leader, and returns the round to pass to {@link #isRoundConfirmed}. */
+    public long requestRound() {
+        return getLeader().requestRound();
+    }
+
+    /** Returns whether the applied state includes everything committed before round was requested in this term. */
+    public boolean isRoundConfirmed(long round) {
+        return hasCommittedInTerm() && getLeader().getConfirmedRound() >= round;
+    }
+
+    /** Appends an entry on the leader. buffer comes from {@link LogEntry#createBuffer} and is not copied. */
+    public LogEntry append(int type, long position, ByteWriter buffer) {
+        getLeader();
+        LogEntry entry = LogEntry.create(
+                buffer, type, log.getLastIndex() + 1, getTerm(), getCommitIndex(), position, log.getLastChecksum());
+        log.append(entry);
+        return entry;
+    }
+
+    /**
+     * Returns the index below which whole segments may be dropped. The segment after a gap must start with an entry
+     * that the durable log itself proves committed, or recovery would discard it.
+     */
+    public long getDropLimitIndex() {
+        long stableIndex = Math.min(getCommitIndex(), log.getWriter().getDurableIndex());
+        var stable = log.getSegments().floorEntry(stableIndex);
+        Long limitIndex = stable == null
+                ? null
+                : log.getSegments().floorKey(stable.getValue().getCommitIndexAtStart());
+        return limitIndex == null ? 0 : limitIndex;
+    }
+
+    /** Sets the gaps of the log that should be filled from the peers. */
+    public void setNeededGaps(List<IndexRange> gaps) {
+        repair.setNeededGaps(gaps);
+    }
+
+    /** Returns whether every needed gap is filled, or every peer has answered that it cannot fill it. */
+    public boolean isRepairSettled() {
+        return repair.isSettled();
+    }
+
+    public boolean hasDamagedSegment() {
+        return !repair.findDamagedSegments().isEmpty();
+    }
+
+    /** Handles a message whose first byte, type, has already been read. */
+    public void onMessage(Link link, int type, ByteReader message) {
+        switch (type) {
+            case SegmentRepair.FETCH_SEGMENT -> repair.onFetchSegment(link, message);
+            case SegmentRepair.SEGMENT -> repair.onSegment(link, message);
+            case RaftState.TIMESTAMPED_MESSAGE -> {
+                long epochMillis = message.readLong();
+                state.clock.addSample(link.getPeer(), epochMillis);
+                clockProbes.forEach(probe -> probe.onTimestamp(link, epochMillis));
+                decodeOrClose(link, message).ifPresent(decoded -> onRaftMessage(link, decoded));
+            }
+            default -> throw new MalformedDataException("unknown message type=" + type + " between sequencers");
+        }
+    }
+
+    /** Reports a message that cannot be handled yet. It shows only that its sender is running. */
+    public void onMessageQueued(Link link) {
+        if (follower != null && link.equals(follower.getLeaderLink())) {
+            election.postpone();
+        }
+    }
+
+    public void onClosed(Link link) {
+        if (follower != null && link.equals(follower.getLeaderLink())) {
+            election.expedite();
+        }
+    }
+
+    /** Advances the role and the commit index. A new leader must append an entry before {@link #sendOutput}. */
+    public void updateState() {
+        clockRounds.updateRounds();
+        if (election.hasWonPreVote()) {
+            startElection();
+        }
+        if (election.claimVictory()) {
+            // The votes prove that this log has every committed entry.
+            restartRule.onCaughtUp();
+            leader = new Leader(state, readQueue);
+            state.timeout.startDecay();
+            state.runtime.log(Level.INFO, "leader_elected", "term", getTerm(), "last_index", log.getLastIndex());
+        }
+        if (follower != null) {
+            follower.advanceCommitIndex();
+        }
+        if (leader != null) {
+            leader.advanceCommitIndex();
+            if (leader.hasLostQuorum()) {
+                stepDown("no reply from a majority");
+                election.postpone();
+            }
+        }
+    }
+
+    /** Starts disk writes and sends messages, and returns the time of the next duty cycle at the latest. */
+    public long sendOutput(long nowNanos, boolean expectsAppend) {
+        repair.requestSegment(nowNanos);
+        log.getWriter().flush(nowNanos);
+        log.evictEntries(getCommitIndex());
+        state.sendHeldMessages();
+        restartRule.sendQueries(nowNanos);
+        clockProbes.forEach(probe -> probe.sendRequestIfDue(nowNanos));
+        long clockDeadlineNanos = Math.min(
+                clockRounds.askWitnessesIfDue(clockProbes, nowNanos), nowNanos + GroupClock.MAX_UPDATE_INTERVAL_NANOS);
+        state.clock.doWork(nowNanos);
+        if (leader != null) {
+            return Math.min(clockDeadlineNanos, leader.replicate(nowNanos, expectsAppend));
+        }
+        if (follower != null) {
+            follower.acknowledge();
+        }
+        // An election should not have to wait for a handshake.
+        state.peers.forEach(state.links::getLink);
+        return Math.min(
+                Math.min(clockDeadlineNanos, election.checkTimer(nowNanos)),
+                nowNanos + 2 * state.timeout.getHeartbeatIntervalNanos());
+    }
+
+    /** Adds one sentence for each fault, and each condition that this node waits for. */
+    public void addProblems(List<String> problems) {
+        restartRule.addProblems(problems);
+        if (leader != null && !leader.hasHealthyQuorum()) {
+            problems.add("Cannot commit: no follower is connected, trusted since its restart and has disk space.");
+        } else if (leader == null && (follower == null || !follower.hasLiveLeader())) {
+            problems.add("No leader: an election needs two trusted sequencers, or all three.");
+        }
+        if (leader != null && isTimeDisputed()) {
+            problems.add(
+                    "Admits nothing: the sequencers' clocks differ by over 1 s, and too few relays and ledger nodes"
+                            + " answer to decide between them.");
+        }
+        String diskProblem = log.getWriter().syncTimer.getProblem(state.runtime.getNanoTime());
+        if (diskProblem != null) {
+            problems.add("The log " + diskProblem + ".");
+        }
+        if (log.getDiskSpace() != DiskSpace.SUFFICIENT) {
+            problems.add("The disk has less free space than log_minimum_free_bytes.");
+        }
+        for (IndexRange damaged : repair.findDamagedSegments()) {
+            problems.add(
+                    "The log segment at index " + damaged.fromIndex() + " is damaged and waits for a peer's copy.");
+        }
+    }
+
+    /** An entry that fails its checksum has changed no state, and the leader resends it on the next link. */
+    private Optional<RaftMessage> decodeOrClose(Link link, ByteReader message) {
+        try {
+            return Optional.of(RaftMessage.decode(message.readByte(), message));
+        } catch (MalformedDataException e) {
+            state.runtime.log(
+                    Level.ERROR, "raft_message_malformed", "peer", state.getNodeId(link.getPeer()), "cause", e);
+            link.close();
+            return Optional.empty();
+        }
+    }
+
+    private void onRaftMessage(Link link, RaftMessage message) {
+        if (message.term() > getTerm()) {
+            startTerm(message.term());
+        }
+        boolean isCurrentTerm = message.term() == getTerm();
+        switch (message) {
+            case TermQuery _ -> state.send(link, new TermReply(getTerm()));
+            case TermReply _ -> restartRule.onTermReply(link.getPeer());
+            case VoteRequest request ->
+                election.onVoteRequest(link, request, leader != null || (follower != null && follower.hasLiveLeader()));
+            case VoteReply reply -> election.onVoteReply(link.getPeer(), reply);
+            case Append append when isCurrentTerm -> onAppend(link, append);
+            case Append _ -> state.send(link, new TermReply(getTerm()));
+            case AppendReply reply -> {
+                if (leader != null && isCurrentTerm) {
+                    leader.onAppendReply(link, reply);
+                }
+            }
+            case TimeoutNow _ -> {
+                if (isCurrentTerm && isTrusted()) {
+                    startElection();
+                }
+            }
+        }
+    }
+
+    private void onAppend(Link link, Append append) {
+        if (leader != null) {
+            throw new IllegalStateException(state.getNodeId(link.getPeer()) + " also leads term=" + getTerm());
+        }
+        if (follower == null) {
+            follower = new Follower(state, restartRule, link, append.lastIndex());
+            state.timeout.startDecay();
+        }
+        election.postpone();
+        follower.onAppend(link, append);
+    }
+
+    private void startElection() {
+        startTerm(getTerm() + 1);
+        election.startVote();
+    }
+
+    private void startTerm(long term) {
+        stepDown("a higher term exists");
+        follower = null;
+        state.saveTerm(term);
+        state.timeout.lengthen();
+        election.onNewTerm();
+    }
+
+    private void stepDown(String reason) {
+        if (leader != null) {
+            state.runtime.log(Level.INFO, "leader_stepped_down", "term", getTerm(), "reason", reason);
+            leader = null;
+        }
+    }
+
+    private Leader getLeader() {
+        return Objects.requireNonNull(leader, "this sequencer is not the leader");
+    }
+
+    private void registerMetrics(NodeRuntime runtime) {
+        LogWriter writer = log.getWriter();
+        runtime.registerMetric("hexmoor_raft_term", "The current term.", this::getTerm);
+        runtime.registerMetric("hexmoor_raft_leader", "1 on the leader.", () -> isLeader() ? 1 : 0);
+        runtime.registerMetric(
+                "hexmoor_raft_trusted", "1 once caught up since the restart.", () -> isTrusted() ? 1 : 0);
+        runtime.registerMetric("hexmoor_raft_commit_index", "The last committed entry.", this::getCommitIndex);
+        runtime.registerMetric("hexmoor_raft_last_index", "The last appended entry.", log::getLastIndex);
+        runtime.registerMetric(
+                "hexmoor_raft_election_timeout_seconds", "The adaptive timeout.", () -> state.timeout.getNanos() / 1e9);
+        runtime.registerMetric(
+                "hexmoor_raft_clock_offset_seconds",
+                "This node's wall clock minus the time that it would give to a batch.",
+                () -> (runtime.getEpochMillis() - state.clock.getEpochMillis()) / 1e3);
+        runtime.registerMetric("hexmoor_log_appended_bytes_total", "Bytes appended.", writer::getAppendedBytes);
+        runtime.registerMetric("hexmoor_log_unwritten_bytes", "Bytes not yet durable.", writer::getUnwrittenBytes);
+        runtime.registerMetric("hexmoor_log_syncs_total", "Groups of writes made durable.", writer::getGroupCount);
+        runtime.registerMetric(
+                "hexmoor_log_segments",
+                "Retained segments.",
+                () -> log.getSegments().size());
+    }
+}

@@ -1,0 +1,87 @@
+package com.hexmoor.server.sequencer.raft;
+
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * A restarted sequencer distrusts its disk, because an old copy of it looks intact. It votes only after every peer has
+ * reported its term, and never in the term reached by then. Its votes and acknowledgements count toward a majority only
+ * after it has also caught up with a leader. model/restart.pml checks this rule.
+ */
+final class RestartRule {
+    /** The ids of the sequencers, separated by commas, that the operator declares to have a current disk. */
+    static final String OVERRIDE_SETTING = "trusted_sequencers";
+
+    private final RaftState state;
+    private final boolean isOverridden;
+    private final TreeSet<Integer> unconfirmedPeers = new TreeSet<>();
+    private boolean isTrusted;
+    private long lastNonVotingTerm;
+    private long nextQueryNanos;
+
+    RestartRule(RaftState state) {
+        this.state = state;
+        // An empty log is certainly not the disk that the operator has vouched for.
+        isOverridden = state.log.getLastIndex() > 0
+                && state.runtime.getCluster().settings().getTrustedSequencers().contains(state.getNodeId(state.self));
+        isTrusted = isOverridden;
+        lastNonVotingTerm = state.getTerm();
+        if (!isOverridden) {
+            unconfirmedPeers.addAll(state.peers);
+        }
+    }
+
+    boolean isTrusted() {
+        return isTrusted;
+    }
+
+    boolean isTermConfirmed() {
+        return unconfirmedPeers.isEmpty();
+    }
+
+    /** Returns whether this node certainly cast no vote in term before it restarted. */
+    boolean mayVoteIn(long term) {
+        return isTermConfirmed() && term > lastNonVotingTerm;
+    }
+
+    /** Handles a peer's reply, whose term the caller has already adopted if it was higher. */
+    void onTermReply(int peer) {
+        if (unconfirmedPeers.remove(peer)) {
+            lastNonVotingTerm = state.getTerm();
+        }
+    }
+
+    /** Reports that the log holds everything that the current term's leader had after this node restarted. */
+    void onCaughtUp() {
+        if (!isTrusted && isTermConfirmed()) {
+            isTrusted = true;
+            state.runtime.log(Level.INFO, "sequencer_trusted", "term", state.getTerm());
+        }
+    }
+
+    void sendQueries(long nowNanos) {
+        if (!isTermConfirmed() && nowNanos >= nextQueryNanos) {
+            nextQueryNanos = nowNanos + state.timeout.getHeartbeatIntervalNanos();
+            for (int peer : unconfirmedPeers) {
+                state.send(state.links.getLink(peer), new RaftMessage.TermQuery(state.getTerm()));
+            }
+        }
+    }
+
+    void addProblems(List<String> problems) {
+        if (isOverridden) {
+            problems.add("The setting " + OVERRIDE_SETTING + " makes this sequencer trust its disk after a restart;"
+                    + " remove it once all sequencers run.");
+        } else if (!isTermConfirmed()) {
+            problems.add("Restarted, and neither votes nor counts toward a commit until it hears from "
+                    + String.join(
+                            " and ",
+                            unconfirmedPeers.stream().map(state::getNodeId).toList())
+                    + ". Start or replace the missing sequencer, or override with the setting " + OVERRIDE_SETTING
+                    + ".");
+        } else if (!isTrusted) {
+            problems.add("Restarted, and does not count toward a majority until it has caught up with a leader.");
+        }
+    }
+}

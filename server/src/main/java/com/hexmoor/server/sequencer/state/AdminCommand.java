@@ -1,0 +1,74 @@
+package com.hexmoor.server.sequencer.state;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change of the replicated state as a gateway sends it, and the rules that the leader checks against the end of its
+ * log. A gateway's own checks see an older state, and do not see other gateways' commands.
+ *
+ * @param knownRevocationCount that of the gateway's token table when it created this command
+ * @param entryType TOKEN_ENTRY or LAYOUT_ENTRY of {@link SequencerState}, whose entry would hold payload; or TIME_ENTRY, with
+ *     the time that the log must pass
+ */
+public record AdminCommand(long callerTokenId, long knownRevocationCount, int entryType, byte[] payload) {
+    public void encode(ByteWriter out) {
+        out.writeVarint(callerTokenId)
+                .writeVarint(knownRevocationCount)
+                .writeByte(entryType)
+                .writeSizedBytes(payload);
+    }
+
+    public static AdminCommand decode(ByteReader in) {
+        return new AdminCommand(in.readVarint(), in.readVarint(), in.readByte(), in.readSizedBytes());
+    }
+
+    /** Returns whether this is a repeat, or a layout that another change has preceded. Its caller sees the result. */
+    public boolean isObsolete(TokenTable tokens, Layout layout) {
+        return entryType == SequencerState.TOKEN_ENTRY
+                ? applyTo(tokens).equals(tokens)
+                : Layout.decode(new ByteReader(payload)).version() <= layout.version();
+    }
+
+    public Reply.@Nullable Failure findRefusal(TokenTable tokens, Layout layout, long maxTokenTableBytes) {
+        if (!tokens.isValid(callerTokenId)) {
+            return new Reply.Failure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+        }
+        if (entryType == SequencerState.TOKEN_ENTRY) {
+            return findTokenRefusal(tokens, maxTokenTableBytes);
+        }
+        try {
+            LayoutChanges.validateSuccessor(layout, Layout.decode(new ByteReader(payload)));
+            return null;
+        } catch (IllegalArgumentException e) {
+            return new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Reply.@Nullable Failure findTokenRefusal(TokenTable tokens, long maxTableBytes) {
+        TokenTable changed = applyTo(tokens);
+        if (changed.getRevocationCount() > tokens.getRevocationCount()) {
+            String message = "this is the last unscoped admin token; create another first";
+            return changed.hasAdministrator() ? null : new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
+        }
+        if (tokens.getRevocationCount() - knownRevocationCount > TokenTable.RETAINED_REVOCATION_COUNT) {
+            return new Reply.Failure(
+                    ErrorCode.TIMEOUT, "the creation was delayed, and its token may have been revoked since");
+        }
+        int byteCount = changed.encode(new ByteWriter()).getLength();
+        String message = "the tokens would take " + byteCount + " bytes, above the limit of " + maxTableBytes
+                + "; revoke unused tokens or use fewer ranges";
+        return byteCount <= maxTableBytes ? null : new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
+    }
+
+    private TokenTable applyTo(TokenTable tokens) {
+        return TokenCommand.decode(new ByteReader(payload)).applyTo(tokens);
+    }
+}

@@ -1,0 +1,272 @@
+package com.hexmoor.server.sequencer.state;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.cluster.FixedSettings;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.Batch;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.sequencer.log.LogEntry;
+import com.hexmoor.server.sequencer.state.SessionTable.Placement;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state machine. Every node keeps it at its commit index, and a leader also at its last index. */
+public final class SequencerState {
+    /** Opens a term, or follows a snapshot. Its payload is a prefix of what {@link #encodeNoOp} writes. */
+    public static final int NO_OP_ENTRY = 3;
+
+    public static final int BATCH_ENTRY = 4;
+    public static final int TOKEN_ENTRY = 5;
+    public static final int LAYOUT_ENTRY = 6;
+
+    /** A signed varint time, which no later batch precedes. */
+    public static final int TIME_ENTRY = 7;
+
+    /** Tells a snapshot's optional log id from its optional layout, which starts with a positive version. */
+    private static final int LOG_ID_TAG = 0;
+
+    /** Takes the place of a no-op's fixed settings, which start with a positive size, until they are recorded. */
+    private static final int NO_SETTINGS_TAG = 0;
+
+    /** Receives the placement of each chunk of an applied batch. */
+    @FunctionalInterface
+    public interface PlacementListener {
+        void onPlacement(long session, Placement placement);
+    }
+
+    private LogSummary summary = new LogSummary();
+    private long timeMillis;
+    private SessionTable sessions = new SessionTable();
+    private TokenTable tokens = TokenTable.EMPTY;
+    private @Nullable Layout layout;
+    private long logId;
+    private long lastIndex;
+    private long restartTerm;
+    private LogLineage lineage = LogLineage.EMPTY;
+
+    /** By ledger, the time of the last batch that names it; 0 or absent if that is unknown. */
+    private long[] lastBatchTimes = {};
+
+    private @Nullable FixedSettings fixedSettings;
+    private List<String> adminTokenHashes = List.of();
+
+    /** Returns the state before the first entry of a log that continues after position. */
+    public static SequencerState createRestored(
+            long position, long timeMillis, int ledgerCount, TokenTable tokens, List<String> adminTokenHashes) {
+        var state = new SequencerState();
+        var ledgers = new BitSet();
+        ledgers.set(0, ledgerCount);
+        state.summary.addBatch(new LogCursor(position, 0), ledgers);
+        state.tokens = tokens;
+        state.adminTokenHashes = adminTokenHashes;
+        state.timeMillis = timeMillis;
+        return state;
+    }
+
+    /** Returns the layout, or null before the log's first change of it. */
+    public @Nullable Layout getLayout() {
+        return layout;
+    }
+
+    /** Returns the version of {@link #getLayout()}, or 0. */
+    public long getLayoutVersion() {
+        return layout == null ? 0 : layout.version();
+    }
+
+    /** Returns {@link ArchivedState#logId()}, or 0 until a leader with an archive has opened a term. */
+    public long getLogId() {
+        return logId;
+    }
+
+    /** Returns the last term whose leader was elected without two trusted votes, or 0 if that is unknown. */
+    public long getRestartTerm() {
+        return restartTerm;
+    }
+
+    public LogLineage getLineage() {
+        return lineage;
+    }
+
+    /** Returns null until a leader has recorded the values that a replica with data uses. */
+    public @Nullable FixedSettings getFixedSettings() {
+        return fixedSettings;
+    }
+
+    /** Returns each hash that may have been admin_token_hash and has had a token, which the table may have evicted since. */
+    public List<String> getAdminTokenHashes() {
+        return adminTokenHashes;
+    }
+
+    public LogSummary getSummary() {
+        return summary;
+    }
+
+    public LogCursor getCursor() {
+        return summary.getCursor();
+    }
+
+    public long getPosition() {
+        return getCursor().position();
+    }
+
+    public long getTimeMillis() {
+        return timeMillis;
+    }
+
+    public SessionTable getSessions() {
+        return sessions;
+    }
+
+    public TokenTable getTokens() {
+        return tokens;
+    }
+
+    public void applyEntry(LogEntry entry, PlacementListener listener) {
+        switch (entry.getType()) {
+            case LogEntry.SEGMENT_START -> {
+                if (entry.getIndex() != lastIndex + 1 || lastIndex == 0) {
+                    restoreSnapshot(entry.readPayload());
+                }
+            }
+            case LogEntry.SEGMENT_END -> {}
+            case NO_OP_ENTRY -> applyNoOp(entry.readPayload());
+            case BATCH_ENTRY -> applyBatch(BatchEntry.decode(entry), listener);
+            case TOKEN_ENTRY ->
+                tokens = TokenCommand.decode(entry.readPayload()).applyTo(tokens);
+            case LAYOUT_ENTRY -> layout = Layout.decode(entry.readPayload());
+            case TIME_ENTRY -> timeMillis = entry.readPayload().readSignedVarint();
+            default -> throw new MalformedDataException("unknown log entry type=" + entry.getType());
+        }
+        lastIndex = entry.getIndex();
+    }
+
+    /** Writes a snapshot, which begins with the {@link LogSummary}. */
+    public ByteWriter encodeSnapshot(ByteWriter out) {
+        summary.encode(out);
+        sessions.encode(out.writeVarint(timeMillis));
+        tokens.encode(out);
+        if (logId != 0) {
+            out.writeByte(LOG_ID_TAG).writeLong(logId);
+        }
+        return layout == null ? out : layout.encode(out);
+    }
+
+    /**
+     * Writes the payload of a no-op: long log id, varint restart term, the count and varint time of each ledger's last batch,
+     * the fixed settings or NO_SETTINGS_TAG, hashes, the new {@link #getAdminTokenHashes}, and the lineage. The snapshot has only
+     * the first, because the previous release cannot read a longer one.
+     */
+    public ByteWriter encodeNoOp(
+            ByteWriter out,
+            long newLogId,
+            long newRestartTerm,
+            LogLineage newLineage,
+            @Nullable FixedSettings settings,
+            List<String> hashes) {
+        out.writeLong(newLogId).writeVarint(newRestartTerm).writeVarint(lastBatchTimes.length);
+        Arrays.stream(lastBatchTimes).forEach(out::writeVarint);
+        encodeHashes(hashes, settings == null ? out.writeByte(NO_SETTINGS_TAG) : settings.encode(out));
+        return newLineage.encode(out);
+    }
+
+    public static ByteWriter encodeHashes(List<String> hashes, ByteWriter out) {
+        out.writeVarint(hashes.size());
+        hashes.forEach(out::writeString);
+        return out;
+    }
+
+    /** Returns no hash at the end of in, where the data of an earlier release stops. */
+    public static List<String> decodeHashes(ByteReader in) {
+        return Stream.generate(in::readString)
+                .limit(in.hasRemaining() ? in.readCount() : 0)
+                .toList();
+    }
+
+    /** Returns the time of the last batch of ledger before entry, or 0 if entry does not record it. */
+    public static long readLastBatchTime(LogEntry entry, int ledger) {
+        var state = new SequencerState();
+        if (entry.getType() == NO_OP_ENTRY) {
+            state.applyNoOp(entry.readPayload());
+        }
+        return ledger < state.lastBatchTimes.length ? state.lastBatchTimes[ledger] : 0;
+    }
+
+    public SequencerState createCopy() {
+        var copy = new SequencerState();
+        copy.restoreSnapshot(new ByteReader(encodeSnapshot(new ByteWriter()).toByteArray()));
+        copy.lastBatchTimes = lastBatchTimes.clone();
+        copy.fixedSettings = fixedSettings;
+        copy.adminTokenHashes = adminTokenHashes;
+        copy.restartTerm = restartTerm;
+        copy.lineage = lineage;
+        copy.lastIndex = lastIndex;
+        return copy;
+    }
+
+    private void applyNoOp(ByteReader in) {
+        logId = in.hasRemaining() ? in.readLong() : logId;
+        if (in.hasRemaining()) {
+            restartTerm = in.readVarint();
+            lastBatchTimes = new long[in.readCount()];
+            Arrays.setAll(lastBatchTimes, _ -> in.readVarint());
+        }
+        if (in.hasRemaining() && !skipTag(in, NO_SETTINGS_TAG)) {
+            fixedSettings = FixedSettings.decode(in);
+        }
+        adminTokenHashes = in.hasRemaining() ? decodeHashes(in) : adminTokenHashes;
+        lineage = in.hasRemaining() ? LogLineage.decode(in) : lineage;
+    }
+
+    /** Returns whether the next byte of in is tag, and skips it if so. */
+    private static boolean skipTag(ByteReader in, int tag) {
+        boolean isPresent = in.hasRemaining() && in.getArray()[in.getOffset()] == tag;
+        in.skip(isPresent ? 1 : 0);
+        return isPresent;
+    }
+
+    private void restoreSnapshot(ByteReader in) {
+        lastBatchTimes = new long[0];
+        // The skipped entries may have started a branch, and a leader of an earlier build does not repeat the lineage.
+        lineage = LogLineage.EMPTY;
+        summary = LogSummary.decode(in);
+        timeMillis = in.readVarint();
+        sessions = SessionTable.decode(in);
+        tokens = TokenTable.decode(in);
+        logId = skipTag(in, LOG_ID_TAG) ? in.readLong() : 0;
+        layout = in.hasRemaining() ? Layout.decode(in) : null;
+    }
+
+    private void applyBatch(BatchEntry entry, PlacementListener listener) {
+        Batch batch = entry.batch();
+        if (!batch.start().equals(getCursor())) {
+            throw new IllegalStateException(
+                    "batch has start=" + batch.start() + ", but the log ends at " + getCursor());
+        }
+        long firstPosition = batch.start().position() + 1;
+        for (int index = 0; index < batch.chunks().size(); index++) {
+            Batch.Chunk chunk = batch.chunks().get(index);
+            var placement = new Placement(chunk.sequenceNumber(), firstPosition, batch.timeMillis());
+            sessions.addPlacement(
+                    chunk.session(), placement, entry.firstUnplacedNumbers().get(index));
+            listener.onPlacement(chunk.session(), placement);
+            firstPosition += chunk.operationCount();
+        }
+        summary.addBatch(batch.end(), entry.ledgers());
+        timeMillis = batch.timeMillis();
+        lineage = lineage.addBatch(batch.start().position(), timeMillis);
+        BitSet ledgers = entry.ledgers();
+        if (ledgers.length() > lastBatchTimes.length) {
+            lastBatchTimes = Arrays.copyOf(lastBatchTimes, ledgers.length());
+        }
+        for (int ledger = ledgers.nextSetBit(0); ledger >= 0; ledger = ledgers.nextSetBit(ledger + 1)) {
+            lastBatchTimes[ledger] = timeMillis;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package com.hexmoor.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LayoutChangesTest {
+    private static final ClusterConfig CLUSTER =
+            new Topology(List.of("USD", "EUR"), 2, 1, 1).createCluster(new UUID(0, 1), "hash", new Settings(Map.of()));
+    private static final Layout LAYOUT = CLUSTER.layout()
+            .withNodes(CLUSTER.nodes().stream()
+                    .map(node -> node.withAddress("host", 1000 + 10 * node.index()))
+                    .toList());
+    private static final Layout MOVING = LayoutChanges.moveReplica(LAYOUT, "usd", "ledger-usd-0", "ledger-eur-0");
+
+    @Test
+    void newLedgerGoesToTheLeastLoadedNodes() {
+        Layout layout = LayoutChanges.addLedger(LAYOUT, "chf", List.of("ledger-usd-1"));
+        assertThat(CLUSTER.withLayout(layout).findReplicas(2))
+                .extracting(NodeConfig::id)
+                .containsExactly("ledger-usd-1", "ledger-eur-0", "ledger-eur-2", "standby-0");
+        assertThat(LayoutChanges.addLedger(layout, "CHF", List.of())).isSameAs(layout);
+    }
+
+    @Test
+    void moveCanBeRepeatedOrCancelled() {
+        Layout finished = LayoutChanges.finishMove(MOVING, MOVING.moves().getFirst());
+        for (Layout layout : List.of(MOVING, finished)) {
+            assertThat(LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"))
+                    .isSameAs(layout);
+            assertThat(CLUSTER.withLayout(layout)
+                            .isVoter(LAYOUT.getNode("ledger-eur-0").index(), 0))
+                    .isEqualTo(layout.equals(finished));
+        }
+        Layout cancelled = LayoutChanges.moveReplica(MOVING, "USD", "ledger-eur-0", "ledger-usd-0");
+        assertThat(cancelled).isEqualTo(new Layout(2, LAYOUT.ledgers(), LAYOUT.nodes(), List.of(), List.of()));
+    }
+
+    @Test
+    void unsafeChangesAreRefused() {
+        Map.<String, ThrowingCallable>of(
+                        "is in zone 1", () -> LayoutChanges.moveReplica(LAYOUT, "USD", "ledger-usd-0", "ledger-eur-1"),
+                        "has role standby", () -> LayoutChanges.moveReplica(LAYOUT, "USD", "ledger-usd-0", "standby-0"),
+                        "is moving", () -> LayoutChanges.moveReplica(MOVING, "USD", "ledger-usd-1", "ledger-eur-1"),
+                        "still has a replica of USD", () -> LayoutChanges.removeNode(MOVING, "ledger-usd-0"),
+                        "needs a gateway", () -> LayoutChanges.removeNode(LAYOUT, "gateway-0"),
+                        "first relay", () -> LayoutChanges.removeNode(LAYOUT, "relay-0"),
+                        "sequencers are fixed",
+                                () -> LayoutChanges.addNode(LAYOUT, "new", Role.SEQUENCER, 0, "host", 2000),
+                        "host:1001 is used twice",
+                                () -> LayoutChanges.addNode(LAYOUT, "new", Role.GATEWAY, 0, "host", 1001),
+                        "has 2 replicas in zone 0",
+                                () -> LayoutChanges.addLedger(LAYOUT, "CHF", List.of("ledger-usd-0", "ledger-eur-0")),
+                        "only by a move",
+                                () -> LayoutChanges.validateSuccessor(
+                                        MOVING,
+                                        LayoutChanges.finishMove(
+                                                MOVING, MOVING.moves().getFirst())))
+                .forEach((message, change) -> assertThatThrownBy(change)
+                        .isInstanceOf(IllegalArgumentException.class)
+                        .hasMessageContaining(message));
+    }
+
+    @Test
+    void changedLayoutSurvivesBothEncodings(@TempDir Path directory) {
+        Layout layout = LayoutChanges.addNode(MOVING, "old", Role.LEDGER, 0, "host", 2000);
+        layout = LayoutChanges.addNode(LayoutChanges.removeNode(layout, "old"), "new", Role.LEDGER, 0, "host", 2000);
+        Path file = directory.resolve("cluster.toml");
+        ClusterToml.write(file, CLUSTER.withLayout(layout));
+
+        assertThat(ClusterToml.read(file).layout()).isEqualTo(layout);
+        assertThat(Layout.decode(new ByteReader(layout.toBytes()))).isEqualTo(layout);
+    }
+}

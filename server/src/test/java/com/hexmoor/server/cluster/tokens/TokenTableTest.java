@@ -1,0 +1,117 @@
+package com.hexmoor.server.cluster.tokens;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.simulation.ExpectedFailure;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+class TokenTableTest {
+    private static final Scope SCOPE = new Scope(Collections.nCopies(100, new ScopeRange(0, 1L << 62, 1L << 62)));
+
+    @Test
+    void rotationsDoNotGrowTheTable() {
+        TokenTable table = TokenTable.EMPTY
+                .addToken("first", "admin", TokenRole.ADMIN, Scope.UNRESTRICTED)
+                .revokeToken(1, false);
+        for (int id = 2; id <= 1500; id++) {
+            table = table.addToken("hash" + id, id == 2 ? "early" : "late", TokenRole.READ, SCOPE)
+                    .revokeToken(id, false);
+        }
+        byte[] bytes = table.encode(new ByteWriter()).toByteArray();
+        TokenTable decoded = TokenTable.decode(new ByteReader(bytes)).addToken("next", "early", TokenRole.READ, SCOPE);
+
+        assertThat(bytes.length).isLessThan(32 * TokenTable.RETAINED_REVOCATION_COUNT);
+        assertThat(decoded.findByHash("hash2")).isNull();
+        assertThat(decoded.findByHash("first").revoked()).isTrue();
+        assertThat(decoded.findValidToken("next"))
+                .isEqualTo(new Token(1501, "next", "early", 2, TokenRole.READ, SCOPE, false));
+        assertThat(decoded.getVersion()).isEqualTo(3001);
+    }
+
+    @Test
+    void droppedLedgerLeavesNoAccessToItsIndex() {
+        var kept = new ScopeRange(1, 0, 9);
+        var dropped = new ScopeRange(2, 0, 9);
+
+        TokenTable table = TokenTable.EMPTY
+                .addToken("all", "admin", TokenRole.ADMIN, Scope.UNRESTRICTED)
+                .addToken("both", "first", TokenRole.READ, new Scope(List.of(kept, dropped)))
+                .addToken("dropped", "second", TokenRole.READ, new Scope(List.of(dropped)))
+                .retainLedgers(2);
+
+        assertThat(table.findValidToken("all").scope()).isEqualTo(Scope.UNRESTRICTED);
+        assertThat(table.findValidToken("both").scope().ranges()).containsExactly(kept);
+        assertThat(table.findValidToken("dropped")).isNull();
+    }
+
+    @Test
+    void tableOfFormatVersion1LosesItsRevokedScopes() {
+        var out = new ByteWriter().writeVarint(2000);
+        for (int id = 1; id <= 2000; id++) {
+            new Token(id, "hash" + id, "member" + id % 2, 3 - id % 2, TokenRole.READ, SCOPE, id < 2000).encode(out);
+        }
+        TokenTable table = TokenTable.decode(new ByteReader(out.toByteArray()));
+
+        assertThat(table.encode(new ByteWriter()).getLength()).isLessThan(out.getLength() / 100);
+        assertThat(table.findValidToken("hash2000").scope()).isEqualTo(SCOPE);
+        assertThat(table.findValidToken("hash1999")).isNull();
+        assertThat(table.findPrincipalName(3)).isEqualTo("member0");
+        assertThat(table.getVersion()).isEqualTo(3999);
+    }
+
+    @Test
+    @ExpectedFailure("the table's growth")
+    void principalsWithoutTokensDoNotGrowTheTable() {
+        requireNoGrowth("member%04d"::formatted, true);
+    }
+
+    /** Earlier releases mark no revocation as evictable. */
+    @Test
+    void adminTokensRevokedByAnEarlierReleaseDoNotGrowTheTable() {
+        TokenTable table = requireNoGrowth(_ -> "admin", false);
+
+        assertThat(table.findByHash("hash0001").revoked()).isTrue();
+        assertThat(table.findByHash("hash0002").revoked()).isTrue();
+        assertThat(table.findByHash("hash0003")).isNull();
+        assertThat(table.findInitialCommand("hash0002")).isNull();
+    }
+
+    @Test
+    void evictableAdminTokensDoNotGrowTheTable() {
+        requireNoGrowth(_ -> "admin", true);
+    }
+
+    /** Compares the sizes after 1,200 and 1,500 rotations, when the retained revocations are at their limit. */
+    private static TokenTable requireNoGrowth(IntFunction<String> principalById, boolean isEvictable) {
+        TokenTable table = TokenTable.EMPTY;
+        int expectedBytes = 0;
+        for (int id = 1; id <= 1500; id++) {
+            table = table.addToken(
+                            "hash%04d".formatted(id), principalById.apply(id), TokenRole.ADMIN, Scope.UNRESTRICTED)
+                    .revokeToken(id, isEvictable);
+            if (!isEvictable && (id == 1200 || id == 1500)) {
+                table = startTerm(table, "hash0002");
+            }
+            if (id == 1200) {
+                expectedBytes = table.encode(new ByteWriter()).getLength();
+            }
+        }
+        assertThat(table.encode(new ByteWriter()).getLength() - expectedBytes)
+                .as("the table's growth")
+                .isZero();
+        return table;
+    }
+
+    private static TokenTable startTerm(TokenTable table, String configuredHash) {
+        var entry = new ByteWriter();
+        table.findInitialCommand(configuredHash).encode(entry);
+        return TokenCommand.decode(new ByteReader(entry.toByteArray())).applyTo(table);
+    }
+}

@@ -1,0 +1,120 @@
+package com.hexmoor.server.ledger.engine;
+
+import static com.hexmoor.server.ledger.engine.EngineHarness.createExchange;
+import static com.hexmoor.server.ledger.engine.EngineHarness.createOpening;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.scheduling.LegRead;
+import com.hexmoor.server.scheduling.Rank;
+import com.hexmoor.server.scheduling.ReadSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LedgerEngineTest {
+    @Test
+    void repeatsOfAnUndecidedTransferTakeNoMemory() {
+        var harness = new EngineHarness(Map.of());
+        harness.executeSlice(List.of(createOpening(1, 100), createOpening(2, 0), createExchange(3, 60)));
+        long byteCount = harness.engine.estimateUndecidedBytes();
+
+        harness.executeSlice(Collections.nCopies(1000, createExchange(3, 60)));
+
+        assertThat(harness.engine.getUndecidedCount()).isEqualTo(1);
+        assertThat(harness.engine.estimateUndecidedBytes()).isEqualTo(byteCount);
+        harness.executeSlice(List.of(), 3);
+        assertThat(harness.engine.getDecidedPosition()).isEqualTo(1003);
+        assertThat(harness.engine.estimateUndecidedBytes()).isZero();
+    }
+
+    /** A repeat of an id conflict reaches the other replicas as a conflict. */
+    @Test
+    void resultRightAfterAnIdCheckDoesNotDecideItsRepeatAgain() {
+        var harness = new EngineHarness(Map.of());
+        harness.executeSlice(
+                List.of(createOpening(1, 100), createOpening(2, 0), createExchange(3, 1), createExchange(4, 1)));
+        long decidedCount = harness.engine.getDecidedCount();
+        var results = new ResultStream();
+        results.addOutcome(4, Outcome.ID_CONFLICT, 0, 0);
+        var resultBytes = new ByteWriter();
+        results.drainTo(resultBytes);
+
+        harness.engine.getIdCheckListener().onRepeat(4, 3, 1, Outcome.ID_CONFLICT, true);
+        harness.engine.applyResults(new ByteReader(resultBytes.toByteArray()));
+
+        assertThat(harness.engine.getDecidedCount()).isEqualTo(decidedCount + 1);
+        assertThat(harness.readStoredOutcome(4)).isEqualTo(Outcome.REPEAT);
+    }
+
+    /** The other ledger needs the result of this ledger's debit, which settles only just before the decision. */
+    @Test
+    void readsThatDecideATransferArePublishedWithItsOutcome() {
+        var harness = new EngineHarness(Map.of());
+        harness.executeSlice(
+                List.of(createOpening(1, 100), createOpening(2, 0), createExchange(3, 60), createExchange(4, 60)));
+        harness.engine.collectPublication(false).clear();
+        var idRead = new ByteWriter().writeByte(1).writeSignedVarint(LegRead.PASSED);
+        var results = new ResultStream();
+        results.addReads(4, 1, idRead.getArray(), 0, idRead.getLength());
+        results.addOutcome(3, Outcome.COMMITTED, 0, 0);
+        var bytes = new ByteWriter();
+        results.drainTo(bytes);
+
+        harness.engine.applyResults(new ByteReader(bytes.toByteArray()));
+
+        assertThat(harness.engine.getUndecidedCount()).isZero();
+        harness.engine.collectPublication(false).drainTo(bytes.clear());
+        var published = new ReadSet();
+        ResultStream.decode(new ByteReader(bytes.toByteArray()), new ResultStream.Handler() {
+            @Override
+            public void onReads(long position, int ledger, byte[] reads, int offset, int length) {
+                published.addReads(new ByteReader().wrap(reads, offset, length));
+            }
+        });
+        assertThat(published.getFailedRank()).isEqualTo(Rank.FIRST_LEG);
+    }
+
+    @Test
+    void boundaryListenerSeesExactlyTheOperationsThroughItsPosition() {
+        var harness = new EngineHarness(Map.of());
+        var accountCounts = new TreeMap<Long, Long>();
+        harness.engine.addBoundaryListener(
+                4, position -> accountCounts.put(position, harness.engine.getAccountCount()));
+
+        harness.executeSlice(LongStream.rangeClosed(1, 12)
+                .mapToObj(account -> createOpening(account, 0))
+                .toList());
+
+        assertThat(accountCounts).isEqualTo(Map.of(4L, 4L, 8L, 8L, 12L, 12L));
+    }
+
+    /** With hashRangeBits=2, the last slice starts a hash range; with 1, it also contains the start of one. */
+    @ParameterizedTest
+    @CsvSource({"1, 20", "1, 2", "1, 1", "1024, 20", "1024, 1"})
+    void appliesTheFollowingResultsToEarlierSlicesAndToTheSliceItself(String parallelThreshold, String hashRangeBits) {
+        var harness =
+                new EngineHarness(Map.of("parallel_threshold", parallelThreshold, "hash_range_bits", hashRangeBits));
+
+        harness.executeSlice(List.of(createOpening(1, 100), createOpening(2, 0), createExchange(3, 60)));
+
+        // Position 5 repeats position 3, so it reads the outcome that the same results have stored.
+        harness.executeSlice(List.of(createExchange(4, 30), createExchange(3, 60), createExchange(6, 10)), 4, 3, 6);
+
+        assertThat(harness.engine.getUndecidedCount()).isZero();
+        assertThat(List.of(3, 4, 6)).map(id -> harness.readStoredOutcome(id)).containsOnly(Outcome.COMMITTED);
+        assertThat(harness.accounts.getHash())
+                .isEqualTo(AccountTable.hashValues(1, 0, 0, Operation.STATE_OPEN)
+                        + AccountTable.hashValues(2, 100, 0, Operation.STATE_OPEN));
+    }
+}

@@ -1,0 +1,428 @@
+package com.hexmoor.server.ledger.history;
+
+import static com.hexmoor.server.ledger.history.ArchivingReplicas.RECORDS_PER_SEGMENT;
+import static com.hexmoor.server.ledger.history.ArchivingReplicas.REPLICA_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.files.ChecksummedBlock;
+import com.hexmoor.server.files.SnapshotFile;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.LogEvent;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Upload, deletion, scrub and repair of sealed segments. */
+class HistoryArchiveTest {
+    private static final int SEGMENT_COUNT = 10;
+    private static final int FULL_SEGMENTS_POSITION = SEGMENT_COUNT * RECORDS_PER_SEGMENT;
+    private static final int LAST_POSITION = SEGMENT_COUNT * RECORDS_PER_SEGMENT + 20;
+    private static final Map<String, String> KEEP_NOTHING = Map.of("history_local_bytes", "0");
+    private static final Map<String, String> SCRUB_OFTEN = Map.of("history_scrub_pause_millis", "5000");
+
+    @Test
+    void uploadsEachSegmentOnceAndKeepsTheConfiguredSize() {
+        var replicas = new ArchivingReplicas(1, Map.of("history_local_bytes", "16384"));
+        var writtenKeys = new ArrayList<String>();
+        replicas.cluster.getArchive().setWriteListener(writtenKeys::add);
+        fill(replicas);
+        assertThat(writtenKeys)
+                .filteredOn(key -> key.matches(".*\\.(segment|summary|marks)"))
+                .hasSize(3 * SEGMENT_COUNT)
+                .doesNotHaveDuplicates();
+        for (int replica = 0; replica < REPLICA_COUNT; replica++) {
+            assertThat(replicas.listLocalSegments(replica).stream()
+                            .mapToInt(replicas.machines.get(replica).getDisk()::getSize)
+                            .sum())
+                    .isBetween(11_000, 16_384);
+            assertThat(replicas.countRecords(replica, 1)).isEqualTo(LAST_POSITION);
+        }
+    }
+
+    @Test
+    void oneReplicaUploadsButDeletesNothing() {
+        var replicas = new ArchivingReplicas(2, KEEP_NOTHING);
+        replicas.machines.get(0).crash();
+        replicas.machines.get(1).crash();
+        fill(replicas);
+        assertThat(replicas.openArchive().findEnd()).isEqualTo(new LogCursor(LAST_POSITION, ~LAST_POSITION));
+        assertThat(replicas.listLocalSegments(2)).hasSize(SEGMENT_COUNT + 1);
+    }
+
+    @Test
+    void archiveReachesALogThatEndsWithASegment() {
+        var replicas = new ArchivingReplicas(2, KEEP_NOTHING);
+        for (int segmentCount = 1; segmentCount <= 5; segmentCount++) {
+            replicas.appendToAll((long) segmentCount * RECORDS_PER_SEGMENT);
+            replicas.runFor(10);
+            assertThat(replicas.openArchive().findEnd().position()).isEqualTo(replicas.histories[0].getEndPosition());
+        }
+    }
+
+    @Test
+    void divergedUploaderIsOverruledAndDeletesOnlyRepairedSegments() {
+        var replicas = new ArchivingReplicas(3, KEEP_NOTHING);
+        replicas.append(0, LAST_POSITION, Outcome.EXPIRED);
+        fill(replicas);
+        assertThat(replicas.listLocalSegments(1)).hasSize(1);
+        assertThat(replicas.countRecords(1, 1)).isEqualTo(LAST_POSITION);
+        assertThat(replicas.readMetric(0, "replica_segment_repairs_total")).isEqualTo(SEGMENT_COUNT);
+        assertThat(replicas.readMetric(1, "replica_segment_repairs_total")).isZero();
+        assertThat(replicas.listLocalSegments(0)).hasSize(1);
+        assertThat(replicas.cluster.getLogEvents()).map(LogEvent::name).contains("archive_conflict");
+    }
+
+    @Test
+    void objectDamagedAfterItsConfirmationIsUploadedAgainBeforeTheDeletion() {
+        var replicas = new ArchivingReplicas(4, KEEP_NOTHING);
+        Stream.of(replicas.histories).forEach(history -> history.retainAfter(0));
+        fill(replicas);
+        assertThat(replicas.listLocalSegments(0)).hasSize(SEGMENT_COUNT + 1);
+        replicas.cluster.getArchive().getObjects().remove(replicas.getSegmentKey(2));
+        replicas.cluster.getArchive().getObjects().get(replicas.getSegmentKey(5))[100] ^= 1;
+        Stream.of(replicas.histories).forEach(history -> history.retainAfter(LAST_POSITION));
+        replicas.runFor(20);
+        assertThat(replicas.listLocalSegments(0)).hasSize(1);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostLastCopyIsAnErrorThatTheScrubReports(boolean isMissing) {
+        var replicas =
+                new ArchivingReplicas(5, Map.of("history_local_bytes", "0", "history_scrub_pause_millis", "5000"));
+        fill(replicas);
+        Map<String, byte[]> objects = replicas.cluster.getArchive().getObjects();
+        byte[] intact = objects.remove(replicas.getSegmentKey(3));
+        if (!isMissing) {
+            objects.put(replicas.getSegmentKey(3), objects.get(replicas.getSegmentKey(4)));
+        }
+        replicas.runFor(10);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(-1);
+        assertThat(replicas.countRecords(0, 4 * RECORDS_PER_SEGMENT + 1))
+                .isEqualTo(LAST_POSITION - 4 * RECORDS_PER_SEGMENT);
+        assertThat(replicas.readMetric(0, "replica_archive_damaged_objects_total"))
+                .isPositive();
+        objects.put(replicas.getSegmentKey(3), intact);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    /** The segments arrive after the background task has found one missing, and before the node thread gets that result. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scrubReportsAMissingSegmentUnlessItsCopyWasPending(boolean wasCopyPending) {
+        var replicas = new ArchivingReplicas(15, KEEP_NOTHING);
+        fill(replicas);
+        Map<String, byte[]> objects = replicas.cluster.getArchive().getObjects();
+        Map<String, byte[]> previousObjects = Map.copyOf(objects);
+        objects.clear();
+        History history = replicas.histories[0];
+        history.store.isCopyPending = _ -> wasCopyPending;
+        var context = new ArchiveContext(
+                replicas.machines.getFirst().getRunningProcess(), 0, history, replicas.openArchive());
+        var completions = new ArrayList<Runnable>();
+        var scrubber = new ArchiveScrubber(context, (task, onCompleted) -> {
+            task.run();
+            completions.add(onCompleted);
+        });
+        long firstStepNanos = scrubber.doWork(0);
+        scrubber.doWork(firstStepNanos);
+        assertThat(completions).hasSize(1);
+
+        objects.putAll(previousObjects);
+        history.store.isCopyPending = _ -> false;
+        completions.getFirst().run();
+
+        assertThat(context.failureCount).isZero();
+        assertThat(scrubber.getDamagedCount()).isEqualTo(wasCopyPending ? 0 : 1);
+    }
+
+    @Test
+    void scrubUploadsALostObjectAgain() {
+        var replicas = new ArchivingReplicas(6, SCRUB_OFTEN);
+        fill(replicas);
+        byte[] intact = replicas.cluster.getArchive().getObjects().remove(replicas.getSegmentKey(7));
+        replicas.runFor(10);
+        assertThat(replicas.cluster.getArchive().readAll(replicas.getSegmentKey(7)))
+                .isEqualTo(intact);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptiedStoreIsFilledAgainOrReported(boolean hasDeleted) {
+        var replicas = new ArchivingReplicas(10, hasDeleted ? Map.of("history_local_bytes", "16384") : Map.of());
+        fill(replicas);
+        Map<String, byte[]> objects = replicas.cluster.getArchive().getObjects();
+        Set<String> keys = Set.copyOf(objects.keySet());
+        objects.clear();
+        replicas.runFor(10);
+        assertThat(replicas.histories[0].getArchivedPosition()).isEqualTo(SEGMENT_COUNT * RECORDS_PER_SEGMENT);
+        assertThat(replicas.readMetric(0, "replica_archive_damaged_objects_total") > 0)
+                .isEqualTo(hasDeleted);
+        assertThat(keys.stream().filter(key -> key.contains("/history/")).allMatch(objects::containsKey))
+                .isEqualTo(!hasDeleted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaConfirmsAloneWhatItsSiblingsHaveDeleted(boolean isStoreEmptied) {
+        var replicas = new ArchivingReplicas(12, KEEP_NOTHING);
+        replicas.histories[0].retainAfter(0);
+        fill(replicas);
+        assertThat(replicas.listLocalSegments(1)).hasSize(1);
+        if (isStoreEmptied) {
+            replicas.cluster.getArchive().getObjects().clear();
+        }
+        replicas.cluster.getArchive().setDamagedResponses(_ -> !isStoreEmptied);
+        replicas.runFor(5);
+        replicas.cluster.getArchive().setDamagedResponses(_ -> false);
+        replicas.histories[0].retainAfter(LAST_POSITION);
+        replicas.runFor(20);
+        assertThat(replicas.listLocalSegments(0)).hasSize(1);
+        assertThat(replicas.countRecords(1, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    @Test
+    void laggingReplicaDoesNotUndoConfirmationsAfterDamagedResponses() {
+        var replicas = new ArchivingReplicas(13, KEEP_NOTHING);
+        replicas.machines.get(0).crash();
+        fill(replicas);
+        replicas.startReplica(0);
+        replicas.cluster.getArchive().setDamagedResponses(_ -> true);
+        fill(replicas);
+        replicas.cluster.getArchive().setDamagedResponses(_ -> false);
+        replicas.runFor(20);
+        assertThat(replicas.listLocalSegments(0)).hasSize(1);
+    }
+
+    @Test
+    void restartedReplicaDeletesTheSegmentsBeforeItsCheckpoint() {
+        var replicas = new ArchivingReplicas(14, KEEP_NOTHING);
+        replicas.histories[0].retainAfter(0);
+        fill(replicas);
+        replicas.machines.get(0).crash();
+        replicas.startReplica(0);
+        replicas.histories[0].retainAfter(7 * RECORDS_PER_SEGMENT + 1);
+        replicas.runFor(20);
+        assertThat(replicas.listLocalSegments(0)).hasSize(SEGMENT_COUNT + 1 - 7);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    @Test
+    void outageShowsAsLagAndDeletesNothing() {
+        var replicas = new ArchivingReplicas(7, KEEP_NOTHING);
+        replicas.cluster.getArchive().setFailureProbability(1);
+        fill(replicas);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+        assertThat(replicas.readMetric(0, "replica_archive_lag_seconds")).isGreaterThan(25);
+        assertThat(replicas.readMetric(0, "disk_days_left")).isBetween(1000.0, 10_000.0);
+        replicas.cluster.getArchive().setFailureProbability(0);
+        replicas.runFor(20);
+        assertThat(replicas.readMetric(0, "replica_archive_lag_seconds")).isZero();
+        assertThat(replicas.listLocalSegments(0)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void archiveStaysLessThanAMinuteBehindWhileTheUploaderIsReplaced(int seed) {
+        var replicas = new ArchivingReplicas(seed, Map.of("archive_interval_millis", "15000"));
+        for (int second = 1; second <= 300; second++) {
+            replicas.appendToAll(second);
+            replicas.runFor(1);
+            if (second == 100) {
+                replicas.machines.get(0).crash();
+            }
+            assertThat(replicas.openArchive().findEnd().position()).isGreaterThan(second - 60);
+        }
+        assertThat(replicas.openArchive().listTails()).hasSizeLessThan(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedSegmentsAreRepairedAlone(boolean hasArchive) {
+        var replicas = new ArchivingReplicas(
+                8, Map.of("archive_url", hasArchive ? "file:/archive" : "", "history_scrub_pause_millis", "5000"));
+        replicas.cluster.getNetwork().setMaxMessageBytes(2048);
+        fill(replicas);
+        List<String> paths = replicas.listLocalSegments(0);
+        replicas.machines.get(0).getDisk().flipBit(paths.get(2), 1000, 0);
+        replicas.machines.get(0).getDisk().delete(paths.get(6));
+        // The first sibling's copy is damaged too.
+        replicas.machines.get(1).getDisk().flipBit(paths.get(2), 2000, 0);
+        if (hasArchive) {
+            replicas.machines.get(1).crash();
+            replicas.machines.get(2).crash();
+        }
+        replicas.runFor(30);
+        assertThat(replicas.readMetric(0, "replica_segment_repairs_total")).isEqualTo(2);
+        assertThat(replicas.listLocalSegments(0)).isEqualTo(paths);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void powerLossAtAnyStepLosesNoRecordAndLeavesNoSegment(int seed) {
+        var replicas = new ArchivingReplicas(seed, KEEP_NOTHING);
+        var random = new Random(seed);
+        SimulatedMachine machine = replicas.machines.get(seed % REPLICA_COUNT);
+        machine.setFailureHandler(failure -> assertThat(failure).isInstanceOf(SimulatedDisk.InjectedCrash.class));
+        for (int round = 1; round <= 30; round++) {
+            machine.getDisk().crashAfterOperations(random.nextInt(1, 60));
+            replicas.appendToAll(100L * round);
+            replicas.runFor(4);
+            machine.losePower();
+            machine.getDisk().cancelPendingFaults();
+            replicas.startReplica(seed % REPLICA_COUNT);
+        }
+        replicas.appendToAll(3000);
+        replicas.runFor(30);
+        assertThat(replicas.countRecords(seed % REPLICA_COUNT, 1)).isEqualTo(3000);
+        assertThat(replicas.listLocalSegments(seed % REPLICA_COUNT)).hasSize(1);
+    }
+
+    @Test
+    void snapshotOmitsArchivedSegments() {
+        var replicas = new ArchivingReplicas(9, Map.of());
+        fill(replicas);
+        SimulatedDisk disk = copySnapshot(replicas);
+        replicas.machines.get(1).crash();
+        replicas.machines.get(1).setDisk(disk);
+        replicas.startReplica(1);
+        assertThat(replicas.listLocalSegments(1)).hasSize(1);
+        assertThat(replicas.countRecords(1, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    /** A round of tail uploads uses one scanner, and ends each object at a mark. */
+    @Test
+    void scannerFindsNearMarksAfterItsSegmentHasFilled() {
+        var replicas = new ArchivingReplicas(11, Map.of());
+        replicas.appendToAll(RECORDS_PER_SEGMENT - 4);
+        var scanner = new HistoryScanner(replicas.histories[0].store, replicas.histories[0].tail, Long.MAX_VALUE);
+        assertThat(scanner.findMark(1).position()).isLessThanOrEqualTo(10);
+
+        fill(replicas);
+
+        assertThat(scanner.findMark(11).position()).isBetween(11L, 20L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedTipKeepsItsTimeWithoutACatalog(boolean hasJournalWithoutTimes) {
+        ArchivingReplicas replicas = archiveFullSegments(KEEP_NOTHING);
+        if (hasJournalWithoutTimes) {
+            removeJournalTimes(replicas);
+            runUntilFirstSync(replicas);
+        }
+        replicas.machines.get(1).crash();
+        requireTipTimeWithoutACatalog(replicas);
+    }
+
+    @Test
+    @ExpectedFailure("the tip without a catalog")
+    void deletedTipKeepsItsTimeIfTheCatalogWasLostBeforeTheUpgrade() {
+        ArchivingReplicas replicas = archiveFullSegments(KEEP_NOTHING);
+        removeJournalTimes(replicas);
+        requireTipTimeWithoutACatalog(replicas);
+    }
+
+    /** The source has deleted nothing, so only the snapshot's base has the prefix that its receiver lacks. */
+    @Test
+    void tipThatASnapshotOmitsKeepsItsTimeWithoutACatalog() {
+        ArchivingReplicas replicas = archiveFullSegments(Map.of());
+        replicas.machines.get(0).crash();
+        replicas.machines.get(0).getDisk().loseFile("history/catalog");
+        replicas.startReplica(0);
+        replicas.machines.get(1).crash();
+        replicas.machines.get(1).setDisk(copySnapshot(replicas));
+        requireTipTimeWithoutACatalog(replicas);
+    }
+
+    private static ArchivingReplicas archiveFullSegments(Map<String, String> settings) {
+        var replicas = new ArchivingReplicas(12, settings);
+        replicas.appendToAll(FULL_SEGMENTS_POSITION);
+        replicas.runFor(30);
+        return replicas;
+    }
+
+    /** Crashes replica 1, and gives it the journal of an earlier build. */
+    private static void removeJournalTimes(ArchivingReplicas replicas) {
+        // A process's first sync replaces the journal with one frame, which ends with two times of 2 bytes each.
+        replicas.machines.get(1).crash();
+        runUntilFirstSync(replicas);
+        SimulatedDisk disk = replicas.machines.get(1).getDisk();
+        byte[] block = disk.readFile("history/journal");
+        var frame = new ByteWriter()
+                .writeBytes(block, ChecksummedBlock.HEADER_BYTES, block.length - ChecksummedBlock.HEADER_BYTES - 4);
+        disk.replaceFile("history/journal", HistoryFormat.encodeBlock(0, frame));
+        assertThat(new HistoryJournal(new HistoryDirectory(disk, "history"))
+                        .readState(0)
+                        .deleted
+                        .lastTimeMillis())
+                .isZero();
+    }
+
+    /** Starts replica 1, and crashes it after its first sync. */
+    private static void runUntilFirstSync(ArchivingReplicas replicas) {
+        replicas.startReplica(1);
+        var isDurable = new AtomicBoolean();
+        replicas.machines
+                .get(1)
+                .getRunningProcess()
+                .execute(() -> replicas.histories[1].sync(() -> isDurable.set(true)));
+        replicas.cluster.getScheduler().runUntil(isDurable::get, Scheduler.SECOND);
+        replicas.machines.get(1).crash();
+    }
+
+    /** Starts replica 1 during an outage of the archive. Each record's time equals its position. */
+    private static void requireTipTimeWithoutACatalog(ArchivingReplicas replicas) {
+        replicas.cluster.getArchive().setFailureProbability(1);
+        replicas.machines.get(1).getDisk().loseFile("history/catalog");
+        replicas.startReplica(1);
+        assertThat(replicas.listLocalSegments(1)).isEmpty();
+
+        History history = replicas.histories[1];
+        long position = FULL_SEGMENTS_POSITION;
+        HistoryTip tip = HistoryTip.readTip(history);
+        assertThat(tip).as("the tip without a catalog").isEqualTo(new HistoryTip(position, position, position));
+        var scanner = new HistoryScanner(history.store, history.tail, Long.MAX_VALUE);
+        assertThat(tip.isContradictedBy(scanner)).isFalse();
+        assertThat(new HistoryTip(position, position - 1, position).isContradictedBy(scanner))
+                .isTrue();
+    }
+
+    /** Returns a disk with the snapshot files of replica 0. */
+    private static SimulatedDisk copySnapshot(ArchivingReplicas replicas) {
+        var disk = new SimulatedDisk(new Random(0));
+        for (SnapshotFile source : replicas.histories[0].openSnapshotFiles()) {
+            long byteCount = source.byteCount() == SnapshotFile.WHOLE_FILE
+                    ? source.file().getSize()
+                    : source.byteCount();
+            var bytes = new byte[(int) byteCount];
+            source.file().read(0, bytes, 0, bytes.length);
+            try (DiskFile copy = disk.open("history/" + source.name())) {
+                copy.write(0, bytes, 0, bytes.length);
+                History.verifySnapshotFile(copy, source.name(), source.isCanonical());
+            }
+        }
+        return disk;
+    }
+
+    private static void fill(ArchivingReplicas replicas) {
+        replicas.appendToAll(LAST_POSITION);
+        replicas.runFor(30);
+    }
+}

@@ -1,0 +1,145 @@
+package com.hexmoor.server.ledger.ids;
+
+import static com.hexmoor.server.ledger.ids.IdIndexFixture.DIRECTORY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.recovery.ReplicaPart;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage after which every block of a file still has a valid checksum. */
+class IdFileDamageTest {
+    private final IdIndexFixture fixture = new IdIndexFixture(1, 1 << 20, Map.of("id_partition_positions", "1000"));
+    private final SimulatedDisk disk = fixture.harness.getDisk();
+
+    @Test
+    void aStaleOpenSummaryIsDetectedByALookupASnapshotAndOpening() {
+        addIds(1500);
+        byte[] stale = readFile(fixture.listFiles(".open-0").getFirst());
+        addIds(2000);
+        String path = fixture.listFiles(".open-0").getFirst();
+        writeFile(path, stale);
+        assertThatThrownBy(() -> fixture.lookUp(fixture.log.get(2500))).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> verifyCopy(path)).isInstanceOf(CorruptDataException.class);
+        assertIndexIsRefused();
+    }
+
+    /** After eight more partitions, the stale summary has as many ids as the current one. */
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 8000})
+    void aStaleOpenSummaryWithoutAHashInItsNameIsDetectedByOpening(int laterIdCount) {
+        addIds(1500);
+        byte[] stale = readFile(fixture.listFiles(".open-0").getFirst());
+        addIds(laterIdCount);
+        String path = fixture.listFiles(".open-0").getFirst();
+        String name = path.substring(DIRECTORY.length() + 1);
+        disk.rename(path, path.replace('-', '_'));
+        byte[] manifest = new String(fixture.confirmed.manifest(), StandardCharsets.ISO_8859_1)
+                .replace(name, name.replace('-', '_'))
+                .getBytes(StandardCharsets.ISO_8859_1);
+        fixture.harness.restartAfterCrash();
+        fixture.openIndex(
+                new IdIndexFixture.Checkpoint(manifest, fixture.log.size(), fixture.confirmed.pendingPositions()));
+        writeFile(path.replace('-', '_'), stale);
+        assertIndexIsRefused();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".run", ".partition", ".summary", ".open-0", ".open-1"})
+    void everyTruncatedOrMissingFileIsDetected(String extension) {
+        addIds(9500);
+        assertThat(fixture.listFiles(extension)).isNotEmpty();
+        for (String path : fixture.listFiles(extension)) {
+            verifyCopy(path);
+            verifySnapshot();
+            byte[] intact = readFile(path);
+            for (int size = 0; size < intact.length; size += IdLayout.PAGE_BYTES) {
+                writeFile(path, Arrays.copyOf(intact, size));
+                assertThatThrownBy(() -> verifyCopy(path)).isInstanceOf(CorruptDataException.class);
+                assertIndexIsRefused();
+            }
+            disk.delete(path);
+            assertIndexIsRefused();
+            writeFile(path, intact);
+        }
+    }
+
+    @Test
+    void aRunWithTheContentOfAnEquallyLargeOneIsDetected() {
+        addIds(100);
+        addIds(100);
+        List<String> paths = fixture.listFiles(".run");
+        assertThat(paths).hasSize(2);
+        writeFile(paths.getFirst(), readFile(paths.getLast()));
+        assertThatThrownBy(() -> verifyCopy(paths.getFirst())).isInstanceOf(CorruptDataException.class);
+        assertIndexIsRefused();
+    }
+
+    @Test
+    void theScrubFindsDamageInsideAPartitionThatIsOnlyLocal() {
+        addIds(9500);
+        disk.flipBit(fixture.listFiles(".partition").get(3), 3 * IdLayout.PAGE_BYTES, 0);
+        assertThatThrownBy(() -> fixture.harness.runFor(400 * Scheduler.SECOND))
+                .hasMessageContaining("does not match its hash");
+    }
+
+    @Test
+    void aSealedOriginalWithoutAnOutcomeIsCorruption() {
+        addIds(100);
+        fixture.recordOutcome = Outcome.UNDECIDED;
+        fixture.submit(fixture.log.getFirst());
+        assertThatThrownBy(() -> fixture.harness.runFor(10 * Scheduler.SECOND))
+                .hasMessageContaining("position=1 has no outcome");
+    }
+
+    private void addIds(int count) {
+        fixture.submitSteadily(IdPattern.COUNTER, count);
+        // The first checkpoint's flush lets the partitions be sealed.
+        for (int round = 0; round < 2; round++) {
+            fixture.completeCheckpoint();
+            fixture.harness.runFor(30 * Scheduler.SECOND);
+        }
+    }
+
+    private void assertIndexIsRefused() {
+        fixture.harness.restartAfterCrash();
+        assertThatThrownBy(() -> fixture.openIndex(fixture.confirmed)).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(this::verifySnapshot).isInstanceOf(CorruptDataException.class);
+    }
+
+    private void verifySnapshot() {
+        IdIndex.verifySnapshot(
+                fixture.confirmed.manifest(),
+                name -> disk.exists(DIRECTORY + "/" + name) ? disk.open(DIRECTORY + "/" + name) : null);
+    }
+
+    private void verifyCopy(String path) {
+        try (DiskFile file = disk.open(path)) {
+            ReplicaPart.IDS.verifyFile(file, path, false);
+        }
+    }
+
+    private byte[] readFile(String path) {
+        try (DiskFile file = disk.open(path)) {
+            return new IdFile(path, file).readAll();
+        }
+    }
+
+    private void writeFile(String path, byte[] content) {
+        try (DiskFile file = disk.open(path)) {
+            file.truncate(0);
+            file.write(0, content, 0, content.length);
+        }
+    }
+}

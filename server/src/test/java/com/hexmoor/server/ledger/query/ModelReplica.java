@@ -1,0 +1,154 @@
+package com.hexmoor.server.ledger.query;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.ledger.accounts.AccountVisitor;
+import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.ids.IdIndex;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** A replica with a real history and real queries, whose execution is copied from a {@link ModelLog}. */
+final class ModelReplica implements ReplicaView {
+    final ReplicaQueries queries;
+    int captureCount;
+    long snapshotBytes = 1 << 20;
+    /** The position whose outcome is never stored, as after a flipped bit. */
+    long lostOutcomePosition;
+    /** Whether a duplicate's outcome must be read from its original's record. */
+    boolean storesRepeats;
+
+    private final ModelLog log;
+    private final int ledger;
+    private final History history;
+    private final Set<Long> positions = new HashSet<>();
+    /** The operations that were decided before an earlier one. */
+    private final Set<Long> earlyPositions = new HashSet<>();
+
+    private long executedPosition;
+    private long decidedPosition;
+
+    ModelReplica(NodeRuntime runtime, ModelLog log, int ledger, QueryQueues queues) {
+        this.log = log;
+        this.ledger = ledger;
+        history = new History(runtime, "history-" + ledger, 0);
+        queries = new ReplicaQueries(runtime, this, runtime.getArchive(), queues);
+    }
+
+    void advance(long newExecutedPosition, long newDecidedPosition) {
+        while (executedPosition < newExecutedPosition) {
+            ModelLog.Item item = log.items.get((int) executedPosition++);
+            if (item.operation().findParticipant(ledger) >= 0) {
+                ByteWriter payload = item.encodePayload();
+                history.write(
+                        history.reserve(item.position(), item.timeMillis(), payload.getLength()),
+                        payload.getArray(),
+                        0);
+                history.setPreviousTermsAt(item.position(), item.auxiliary());
+                history.setOriginalAt(item.position(), item.originalPosition(), 0);
+                positions.add(item.position());
+            }
+            if (executedPosition % 37 == 0 || executedPosition == newExecutedPosition) {
+                history.appendMark(new LogCursor(executedPosition, 0));
+            }
+        }
+        while (decidedPosition < newDecidedPosition) {
+            ModelLog.Item item = log.items.get((int) decidedPosition++);
+            if (positions.contains(item.position())
+                    && item.position() != lostOutcomePosition
+                    && !earlyPositions.contains(item.position())) {
+                boolean isRepeat = storesRepeats && item.originalPosition() != 0;
+                history.setOutcomeAt(item.position(), isRepeat ? Outcome.REPEAT : item.outcome());
+            }
+        }
+    }
+
+    /** Decides the executed operations after position, and leaves the decided position as it is. */
+    void decideOperationsAfter(long position) {
+        for (ModelLog.Item item : log.items.subList((int) position, (int) executedPosition)) {
+            if (positions.contains(item.position())) {
+                history.setOutcomeAt(item.position(), item.outcome());
+                earlyPositions.add(item.position());
+            }
+        }
+    }
+
+    long doWork(long nowNanos) {
+        return Math.min(queries.doWork(nowNanos), history.doWork(nowNanos, decidedPosition));
+    }
+
+    @Override
+    public int getLedger() {
+        return ledger;
+    }
+
+    @Override
+    public History getHistory() {
+        return history;
+    }
+
+    @Override
+    public long getExecutedPosition() {
+        return executedPosition;
+    }
+
+    @Override
+    public long getDecidedPosition() {
+        return decidedPosition;
+    }
+
+    @Override
+    public boolean isUndecided(long position) {
+        return position > decidedPosition && !earlyPositions.contains(position);
+    }
+
+    /** The model's ids are the positions of their first use. */
+    @Override
+    public void lookUpId(long principal, long idHigh, long idLow, BooleanSupplier isCancelled, LongConsumer onResult) {
+        onResult.accept(principal == ModelLog.PRINCIPAL && positions.contains(idLow) ? idLow : IdIndex.NOT_FOUND);
+    }
+
+    @Override
+    public void captureAccounts(AccountVisitor visitor, Consumer<CaptureExtent> onCaptured) {
+        var accounts = new ArrayList<>(log.computeAccounts(ledger, executedPosition, position -> !isUndecided(position))
+                .values());
+        Collections.shuffle(accounts, new Random(++captureCount));
+        for (Reply.Account account : accounts) {
+            visitor.visitAccount(account.number(), account.balance(), account.overdraftLimit(), account.state());
+        }
+        onCaptured.accept(new CaptureExtent(
+                executedPosition,
+                positions.stream()
+                        .mapToLong(Long::longValue)
+                        .filter(this::isUndecided)
+                        .sorted()
+                        .toArray()));
+    }
+
+    @Override
+    public long getAccountCount() {
+        return log.computeAccounts(ledger, executedPosition).size();
+    }
+
+    @Override
+    public long getSnapshotBytes() {
+        return snapshotBytes;
+    }
+
+    @Override
+    public BigInteger getIssued() {
+        return log.computeAccounts(ledger, executedPosition, position -> !isUndecided(position)).values().stream()
+                .map(account -> BigInteger.valueOf(account.balance()))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+    }
+}

@@ -1,0 +1,22 @@
+package com.hexmoor.server.process.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class TurnQueueTest {
+    @Test
+    void aTaskWaitsOnlyForEarlierOnesOfItsOwner() {
+        var queue = new TurnQueue(2);
+        var first = new CompletableFuture<Boolean>();
+        assertThat(queue.addTask("busy", first)).isDone();
+        assertThat(queue.addTask("busy", new CompletableFuture<>())).isDone();
+        CompletableFuture<?> third = queue.addTask("busy", new CompletableFuture<>());
+
+        assertThat(third).isNotDone();
+        assertThat(queue.addTask("quiet", new CompletableFuture<>())).isDone();
+        first.complete(true);
+        assertThat(third).isDone();
+    }
+}

@@ -1,0 +1,239 @@
+package com.hexmoor.server.ledger.lifecycle;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.hexmoor.cli.bench.Population;
+import com.hexmoor.cli.bench.TransferGenerator;
+import com.hexmoor.cli.bench.Workload;
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.server.ledger.input.Inbox;
+import com.hexmoor.server.ledger.recovery.ConservationCheck;
+import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.Slice;
+import com.hexmoor.server.scheduling.LegRead;
+import com.hexmoor.server.scheduling.Rank;
+import com.hexmoor.server.scheduling.rules.IdKeys;
+import com.hexmoor.testing.benchmark.BenchmarkRuntime;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Measures one replica, with its id index, history and checkpoints, on the busiest ledger's part of a workload. The
+ * benchmark answers as a relay would if the other ledgers' reads all pass, one slice later. Generating the input and
+ * the answers is not timed. The state hash is the same for every worker count and slice size.
+ *
+ * <p>Arguments: data directory, worker count, workload, ledger count, account count of all ledgers, operations per
+ * slice, millions of transfers, and any settings as NAME=VALUE.
+ * With one ledger there is no FX. Two more NAME=VALUE arguments imitate a cluster: answer_delay_slices spreads the answers over
+ * that many later slices, out of order, and pause_micros is an untimed pause before each slice, in which the workers park.
+ */
+public final class ReplicaBenchmark implements ResultStream.Handler {
+    private static final int ROUND_OPERATIONS = 2_000_000;
+    private static final long ROUND_TIMEOUT_NANOS = 60_000_000_000L;
+    private static final long TIME_MILLIS = 1_800_000_000_000L;
+
+    private final BenchmarkRuntime runtime;
+    private final Replica replica;
+    private final int sliceOperations;
+    private final Operation operation = new Operation();
+    private final ByteWriter scratch = new ByteWriter();
+    private final ByteWriter record = new ByteWriter();
+    private final Slice slice = new Slice(LogCursor.START);
+    private final long pauseNanos;
+
+    /** The answers that accompany the next slices, in order. */
+    private final List<ResultStream> delayedAnswers;
+
+    private final List<byte[]> slices = new ArrayList<>();
+
+    /** The legs on other ledgers, as bit sets, of the operations in slices; indexed by position modulo its length. */
+    private final long[] remoteLegs = new long[ROUND_OPERATIONS];
+
+    private final byte[] localIdRanks = new byte[ROUND_OPERATIONS];
+
+    private final LongArrayList sliceNanos = new LongArrayList();
+
+    private long position;
+
+    private ReplicaBenchmark(BenchmarkRuntime runtime, int sliceOperations, int answerDelaySlices, long pauseNanos) {
+        this.runtime = runtime;
+        this.sliceOperations = sliceOperations;
+        this.pauseNanos = pauseNanos;
+        delayedAnswers = Stream.generate(ResultStream::new)
+                .limit(answerDelaySlices)
+                .collect(Collectors.toCollection(ArrayList::new));
+        var replicaDirectory = new ReplicaDirectory(runtime.getDisk(), "USD");
+        replica = new Replica(
+                runtime,
+                0,
+                replicaDirectory,
+                NodeServices.create(runtime),
+                LoadedCheckpoint.load(runtime, replicaDirectory.getCurrentGeneration(), false),
+                new ConservationCheck());
+        runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), () -> !replica.isRecovering());
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        runBenchmark(arguments);
+    }
+
+    /** Returns the final state hash. */
+    static long runBenchmark(String... arguments) throws IOException {
+        Map<String, String> settings = Arrays.stream(arguments)
+                .skip(7)
+                .map(argument -> argument.split("=", 2))
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+        int answerDelaySlices = Integer.parseInt(requireNonNullElse(settings.remove("answer_delay_slices"), "1"));
+        long pauseNanos = 1000 * Long.parseLong(requireNonNullElse(settings.remove("pause_micros"), "0"));
+        var runtime = new BenchmarkRuntime(Path.of(arguments[0]), Integer.parseInt(arguments[1]), settings);
+        var population = new Population(
+                Workload.parseName(arguments[2]), Integer.parseInt(arguments[3]), Long.parseLong(arguments[4]));
+        var benchmark = new ReplicaBenchmark(runtime, Integer.parseInt(arguments[5]), answerDelaySlices, pauseNanos);
+        benchmark.openAccounts(population);
+        benchmark.runTransfers(population, Long.parseLong(arguments[6]) * 1_000_000);
+        benchmark.replica.close();
+        return benchmark.replica.engine.getStateHash();
+    }
+
+    @Override
+    public void onPassed(long passedPosition, int participantIndex, long tightestRead) {
+        selectAnswers(passedPosition).addPassed(passedPosition, ResultStream.ALL_PARTICIPANTS, tightestRead);
+    }
+
+    @Override
+    public void onReads(long readPosition, int ledger, byte[] bytes, int offset, int length) {
+        int index = (int) (readPosition % ROUND_OPERATIONS);
+        if (remoteLegs[index] == 0) {
+            return;
+        }
+        scratch.clear();
+        // Each other ledger has two legs.
+        for (int rank = 0; rank <= Long.bitCount(remoteLegs[index]) / 2; rank++) {
+            if (rank != localIdRanks[index]) {
+                scratch.writeByte(rank).writeSignedVarint(LegRead.PASSED);
+            }
+        }
+        for (long legs = remoteLegs[index]; legs != 0; legs &= legs - 1) {
+            scratch.writeByte(Rank.FIRST_LEG + Long.numberOfTrailingZeros(legs)).writeSignedVarint(LegRead.PASSED);
+        }
+        selectAnswers(readPosition).addReads(readPosition, 1, scratch.getArray(), 0, scratch.getLength());
+    }
+
+    private ResultStream selectAnswers(long answeredPosition) {
+        return delayedAnswers.get(Math.floorMod(IdKeys.mix(answeredPosition), delayedAnswers.size()));
+    }
+
+    private void openAccounts(Population population) {
+        long nanos = 0;
+        for (int index = 0; index < population.getAccountCount(0); index++) {
+            population.fillOpening(0, index, operation);
+            addOperation();
+            nanos += position % ROUND_OPERATIONS == 0 ? executeInputs() : 0;
+        }
+        nanos += executeInputs();
+        System.out.printf("opened %,d accounts: %,.0f/s%n", position, position * 1e9 / nanos);
+    }
+
+    private void runTransfers(Population population, long transferCount) {
+        var generator = new TransferGenerator(population, 1, 1);
+        sliceNanos.clear();
+        long transferNumber = 0;
+        long totalNanos = 0;
+        long reportNanos = 0;
+        long reportCount = Math.max(1, transferCount / ROUND_OPERATIONS / 10) * ROUND_OPERATIONS;
+        for (long count = 1; count <= transferCount; count++) {
+            do {
+                generator.fillTransfer(transferNumber++, operation);
+                operation.collectParticipants();
+            } while (operation.findParticipant(0) < 0);
+            addOperation();
+            if (count % ROUND_OPERATIONS == 0 || count == transferCount) {
+                long nanos = executeInputs();
+                totalNanos += nanos;
+                reportNanos += nanos;
+            }
+            if (count % reportCount == 0) {
+                System.out.printf("through %,d transfers: %,.0f/s%n", count, reportCount * 1e9 / reportNanos);
+                reportNanos = 0;
+            }
+        }
+        long[] sortedNanos = sliceNanos.toLongArray();
+        Arrays.sort(sortedNanos);
+        System.out.printf(
+                "slice time: p50 %.2f ms, p99 %.2f ms, maximum %.2f ms%n",
+                sortedNanos[sortedNanos.length / 2] / 1e6,
+                sortedNanos[sortedNanos.length * 99 / 100] / 1e6,
+                sortedNanos[sortedNanos.length - 1] / 1e6);
+        System.out.printf(
+                "%.0f transfers/s; state hash %016x; history %.1f B per operation%n",
+                transferCount * 1e9 / totalNanos,
+                replica.engine.getStateHash(),
+                replica.getHistory().getByteCount() / (double) position);
+    }
+
+    private void addOperation() {
+        OperationCodec.encode(operation, scratch.clear().writeVarint(1));
+        record.clear().writeVarint(scratch.getLength()).writeBytes(scratch);
+        slice.addRecord(++position, TIME_MILLIS, record.getArray(), 0, record.getLength());
+        int index = (int) (position % ROUND_OPERATIONS);
+        localIdRanks[index] = (byte) operation.findParticipant(0);
+        remoteLegs[index] = 0;
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            remoteLegs[index] |= operation.legLedgers[leg] == 0 ? 0 : 1L << leg;
+        }
+        if (position % sliceOperations == 0) {
+            finishSlice();
+        }
+    }
+
+    private void finishSlice() {
+        slice.drainTo(new LogCursor(position, 0), scratch.clear());
+        slices.add(scratch.toByteArray());
+    }
+
+    /** Returns the time taken. */
+    private long executeInputs() {
+        // The second, empty slice is followed by the last answers.
+        finishSlice();
+        finishSlice();
+        long totalNanos = 0;
+        // A cold id check may outlast the input, and its operation then needs another exchange.
+        for (int index = 0;
+                index < slices.size() || (replica.engine.getUndecidedCount() > 0 && totalNanos < ROUND_TIMEOUT_NANOS);
+                index++) {
+            byte[] sliceBytes = slices.get(Math.min(index, slices.size() - 1));
+            delayedAnswers.getFirst().drainTo(scratch.clear());
+            Collections.rotate(delayedAnswers, -1);
+            byte[] answers = scratch.toByteArray();
+            LockSupport.parkNanos(pauseNanos);
+            long startNanos = System.nanoTime();
+            var in = new ByteReader(sliceBytes);
+            replica.inbox.addSlice(LogCursor.decode(in), LogCursor.decode(in), in.readSection(), true);
+            replica.inbox.add(new Inbox.ResultsItem(new ByteReader(answers), answers.length));
+            runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), replica.inbox::isEmpty);
+            replica.engine.collectPublication(true).drainTo(record.clear());
+            sliceNanos.addLong(System.nanoTime() - startNanos);
+            totalNanos += sliceNanos.getLong(sliceNanos.size() - 1);
+            ResultStream.decode(new ByteReader().wrap(record.getArray(), 0, record.getLength()), this);
+        }
+        slices.clear();
+        if (replica.engine.getUndecidedCount() != 0) {
+            throw new IllegalStateException("undecidedCount=" + replica.engine.getUndecidedCount());
+        }
+        return totalNanos;
+    }
+}
