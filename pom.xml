@@ -17,6 +17,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <protobuf.version>4.36.2</protobuf.version>
     <!-- The launcher and the checks each build into their own directory, so neither reuses the other's classes. -->
     <hexmoor.buildDirectory>target</hexmoor.buildDirectory>
     <!-- Records carry byte arrays and are never compared; Netty reports failed writes through the pipeline. -->
