@@ -2,6 +2,7 @@ package com.hexmoor.server.cluster;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * One node's description of its cluster. The layout is replicated; the rest comes from the node's cluster.toml.
@@ -66,9 +67,22 @@ public record ClusterConfig(UUID clusterId, Layout layout, String adminTokenHash
         return nodes().stream().filter(node -> node.ledgers().contains(ledger)).toList();
     }
 
+    /** Returns every peer that may compute ledger: its replicas, and then their shadows, which run only on demand. */
+    public List<NodeConfig> findComputations(int ledger) {
+        List<NodeConfig> replicas = findReplicas(ledger);
+        return Stream.concat(replicas.stream(), replicas.stream().map(NodeConfig::toShadow))
+                .toList();
+    }
+
+    /** Returns the node or shadow with peerIndex. */
+    public NodeConfig getPeer(int peerIndex) {
+        NodeConfig node = nodes().get(NodeConfig.toNodeIndex(peerIndex));
+        return NodeConfig.isShadow(peerIndex) ? node.toShadow() : node;
+    }
+
     /** Returns whether nodeIndex has one of the three replicas that count toward ledger's majority. */
     public boolean isVoter(int nodeIndex, int ledger) {
-        NodeConfig node = nodes().get(nodeIndex);
+        NodeConfig node = getPeer(nodeIndex);
         return node.role() == Role.LEDGER && node.ledgers().contains(ledger) && !layout.isMoveTarget(nodeIndex, ledger);
     }
 }

@@ -23,6 +23,9 @@ public record NodeConfig(
         int httpPort,
         int clientPort,
         List<Integer> ledgers) {
+    /** The peer index of a node's shadow, its second computation of a ledger, exceeds the node's index by this. */
+    public static final int SHADOW_INDEX_OFFSET = 1 << 16;
+
     private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.[0-9]{1,3}){3}|::1");
 
     public List<Integer> getPorts() {
@@ -37,6 +40,21 @@ public record NodeConfig(
 
     public NodeConfig withLedgers(List<Integer> newLedgers) {
         return new NodeConfig(index, id, role, zone, host, port, httpPort, clientPort, newLedgers);
+    }
+
+    /** Describes this node's shadow, which its peers treat as a standby. */
+    public NodeConfig toShadow() {
+        return new NodeConfig(
+                index + SHADOW_INDEX_OFFSET, id + "-shadow", Role.STANDBY, zone, host, port, httpPort, 0, ledgers);
+    }
+
+    public static boolean isShadow(int peerIndex) {
+        return peerIndex >= SHADOW_INDEX_OFFSET;
+    }
+
+    /** Returns the index of the node whose process runs the peer with peerIndex. */
+    public static int toNodeIndex(int peerIndex) {
+        return peerIndex % SHADOW_INDEX_OFFSET;
     }
 
     /** Returns which copy of a ledger this node holds: its zone's, or 3 for the standby. */
