@@ -1,9 +1,5 @@
 package com.hexmoor.server.rpc;
 
-import static com.hexmoor.server.cluster.ClusterConfig.ZONE_COUNT;
-
-import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.cluster.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,17 +10,13 @@ import org.jspecify.annotations.Nullable;
  * The rule of two computations: a value is accepted once two independent computations have produced it. The class has no
  * clock, because a timeout may choose which computation to ask, but never how many must agree.
  *
- * <p>A computation is an int. A zone's replica has the zone's number, and the standby has {@link #STANDBY}. Each of those four
- * copies also has a {@linkplain #getRecomputation recomputation}. Two nodes of one zone, as during a move, are one computation.
+ * <p>A computation is identified by the peer index of its replica, standby or shadow.
  *
- * <p>An instance collects the votes on one value. Code that must not allocate keeps the voters for each value in an int, with
- * a bit for each computation, and uses {@link #addVoter} and {@link #isReached}.
+ * <p>An instance collects the votes on one value. Code that must not allocate gives each computation a voter index below 32,
+ * keeps the voters for each value in an int, and uses {@link #addVoter} and {@link #isReached}.
  */
 public final class Quorum<V> {
     public static final int REQUIRED_COUNT = 2;
-    public static final int STANDBY = ZONE_COUNT;
-    public static final int COPY_COUNT = ZONE_COUNT + 1;
-    public static final int COMPUTATION_COUNT = 2 * COPY_COUNT;
 
     private record Vote<V>(int computation, V value) {}
 
@@ -41,19 +33,9 @@ public final class Quorum<V> {
         this.isConfirmedBy = isConfirmedBy;
     }
 
-    /** Returns the computation of the copies that node hosts, or of the zone whose results it relays. */
-    public static int getComputation(NodeConfig node) {
-        return node.role() == Role.STANDBY ? STANDBY : node.zone();
-    }
-
-    /** Returns the computation in which copy executes its input again, from a state that two computations agreed on. */
-    public static int getRecomputation(int copy) {
-        return COPY_COUNT + Objects.checkIndex(copy, COPY_COUNT);
-    }
-
-    /** Returns the bit set voters with computation added. The empty set is 0. */
-    public static int addVoter(int voters, int computation) {
-        return voters | (1 << Objects.checkIndex(computation, COMPUTATION_COUNT));
+    /** Returns the bit set voters with voterIndex added. The empty set is 0. */
+    public static int addVoter(int voters, int voterIndex) {
+        return voters | (1 << Objects.checkIndex(voterIndex, Integer.SIZE));
     }
 
     /** Returns whether a value is accepted that each computation in the bit set voters has produced. */
@@ -63,7 +45,7 @@ public final class Quorum<V> {
 
     /** Replaces any earlier vote of computation, and returns {@link #findAgreedValue}. */
     public @Nullable V addVote(int computation, V value) {
-        removeVote(Objects.checkIndex(computation, COMPUTATION_COUNT));
+        removeVote(computation);
         votes.add(new Vote<>(computation, value));
         return findAgreedValue();
     }
@@ -75,7 +57,13 @@ public final class Quorum<V> {
     /** Returns the earliest value that two computations support, or null. */
     public @Nullable V findAgreedValue() {
         for (Vote<V> vote : votes) {
-            if (isReached(findVoters(vote.value))) {
+            int supporterCount = 1;
+            for (Vote<V> other : votes) {
+                if (other.computation != vote.computation && isConfirmedBy.test(vote.value, other.value)) {
+                    supporterCount++;
+                }
+            }
+            if (supporterCount >= REQUIRED_COUNT) {
                 return vote.value;
             }
         }
@@ -85,23 +73,28 @@ public final class Quorum<V> {
     /** Returns the bit set of the computations that support value. */
     @SuppressWarnings(
             "ReferenceEquality") // A vote supports its own value without a comparison, which can be expensive.
-    public int findVoters(V value) {
-        int voters = 0;
-        for (Vote<V> vote : votes) {
-            if (vote.value == value || isConfirmedBy.test(value, vote.value)) {
-                voters = addVoter(voters, vote.computation);
-            }
-        }
-        return voters;
+    /** Returns the computations whose votes support value. */
+    public List<Integer> findSupporters(V value) {
+        return votes.stream()
+                .filter(vote -> isConfirmedBy.test(value, vote.value))
+                .map(Vote::computation)
+                .toList();
     }
 
-    /** Returns the bit set of the computations that have voted. */
-    public int getVoters() {
-        int voters = 0;
-        for (Vote<V> vote : votes) {
-            voters = addVoter(voters, vote.computation);
-        }
-        return voters;
+    /** Returns the computations whose votes do not support value. */
+    public List<Integer> findDissenters(V value) {
+        return votes.stream()
+                .filter(vote -> !isConfirmedBy.test(value, vote.value))
+                .map(Vote::computation)
+                .toList();
+    }
+
+    public boolean hasVoted(int computation) {
+        return votes.stream().anyMatch(vote -> vote.computation == computation);
+    }
+
+    public int getVoteCount() {
+        return votes.size();
     }
 
     /** Returns each computation's value, in the order of the votes. */

@@ -3,6 +3,7 @@ package com.hexmoor.server.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.server.cluster.NodeConfig;
 import org.junit.jupiter.api.Test;
 
 class QuorumTest {
@@ -21,9 +22,10 @@ class QuorumTest {
         assertThat(quorum.addVote(1, "right")).isNull();
         assertThat(quorum.isDisputed()).isTrue();
 
-        assertThat(quorum.addVote(Quorum.STANDBY, "right")).isEqualTo("right");
+        assertThat(quorum.addVote(2, "right")).isEqualTo("right");
         assertThat(quorum.isDisputed()).isFalse();
-        assertThat(quorum.getVoters() & ~quorum.findVoters("right")).isEqualTo(Quorum.addVoter(0, 0));
+        assertThat(quorum.findSupporters("right")).containsExactly(1, 2);
+        assertThat(quorum.findDissenters("right")).containsExactly(0);
     }
 
     @Test
@@ -31,7 +33,7 @@ class QuorumTest {
         quorum.addVote(0, "old");
         quorum.addVote(0, "new");
         assertThat(quorum.addVote(1, "old")).isNull();
-        assertThat(quorum.addVote(Quorum.getRecomputation(0), "new")).isEqualTo("new");
+        assertThat(quorum.addVote(NodeConfig.SHADOW_INDEX_OFFSET, "new")).isEqualTo("new");
     }
 
     @Test
@@ -49,7 +51,7 @@ class QuorumTest {
     void bitSetNeedsTwoDifferentComputations() {
         int voters = Quorum.addVoter(Quorum.addVoter(0, 2), 2);
         assertThat(Quorum.isReached(voters)).isFalse();
-        assertThat(Quorum.isReached(Quorum.addVoter(voters, Quorum.STANDBY))).isTrue();
+        assertThat(Quorum.isReached(Quorum.addVoter(voters, 3))).isTrue();
         assertThatThrownBy(() -> Quorum.addVoter(voters, -1)).isInstanceOf(IndexOutOfBoundsException.class);
     }
 }
