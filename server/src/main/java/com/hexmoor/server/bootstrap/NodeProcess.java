@@ -43,7 +43,6 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
-import com.hexmoor.server.runtime.PeerSupport;
 import com.hexmoor.server.runtime.WorkerPool;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
@@ -326,18 +325,8 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     }
 
     @Override
-    public PeerSupport getClockSupport(Link link) {
-        return membership.getClockSupport(link);
-    }
-
-    @Override
     public long getPeerLayoutVersion(Link link) {
         return membership.getPeerLayoutVersion(link);
-    }
-
-    @Override
-    public int getProtocolVersion(Link link) {
-        return membership.getProtocolVersion(link);
     }
 
     @Override

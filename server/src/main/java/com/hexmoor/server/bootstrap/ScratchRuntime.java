@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.process.ThreadedWorkerPool;
-import com.hexmoor.server.rpc.handshake.Membership;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;
@@ -115,11 +114,6 @@ final class ScratchRuntime implements NodeRuntime {
     @Override
     public ClusterConfig getCluster() {
         return group.cluster;
-    }
-
-    @Override
-    public int getProtocolVersion(Link link) {
-        return Membership.NEWEST_PROTOCOL;
     }
 
     @Override

@@ -121,8 +121,8 @@ public final class GatewayNode implements Node {
         }
         switch (type) {
             case MessageType.RESULTS -> events.handleResults(getZone(link), message);
-            case MessageType.HEALTH, MessageType.HEALTH_WITH_CREDITS, MessageType.HEALTH_WITH_VOTING -> {
-                RelayHealth health = RelayHealth.decode(type, message);
+            case MessageType.HEALTH -> {
+                RelayHealth health = RelayHealth.decode(message);
                 relayViews.onHealth(link, health);
                 sequencer.getCopier().setServedLedgers(link.getPeer(), health.servedLedgers());
             }

@@ -12,7 +12,7 @@ public final class FeedProtocol {
 
     /**
      * Feed: whether the relay is live, the varint start of its window, its varint evicted position, and the varint ledgers
-     * that must attach to the root too, which an earlier release ignores. Root to leaf: the first and the third.
+     * that must attach to the root too. Root to leaf: the first and the third.
      */
     public static final int STATUS = 0;
 
@@ -37,10 +37,10 @@ public final class FeedProtocol {
     /** Feed: varint position at which two other replicas agree on a state hash that differs from this one's. */
     public static final int DIVERGED = 7;
 
-    /** Feed, from protocol version 4: the {@link InputChecksum}s of consecutive ranges. */
+    /** Feed: the {@link InputChecksum}s of consecutive ranges. */
     public static final int INPUT_CHECKSUMS = 8;
 
-    /** Publication, from protocol version 4: no body. The relay sends {@link #INPUT_CHECKSUMS} to all of the ledger's replicas. */
+    /** Publication: no body. The relay sends {@link #INPUT_CHECKSUMS} to all of the ledger's replicas. */
     public static final int REQUEST_INPUT_CHECKSUMS = 9;
 
     /** Publication: varint subscription number, {@link LogCursor}. Without a body, a leaf's first section. */
@@ -51,19 +51,19 @@ public final class FeedProtocol {
     public static final int PUBLISH = 13;
     /** Publication: a {@link ResultStream} of balances. */
     public static final int BALANCES = 14;
-    /** Publication: a {@link ReplicaReport}, then the varint account count, which a loading replica or an earlier release omits. */
+    /** Publication: a {@link ReplicaReport}, then the varint account count, which a loading replica omits. */
     public static final int REPORT = 15;
 
     /** Publication: no body. The relay forgets the replica, which any other section attaches. */
     public static final int DETACH = 16;
     /** Publication: the varint number of the next publication, which can continue only the one numbered 1 lower. */
     public static final int PUBLICATION_NUMBER = 17;
-    /** Publication, from protocol version 3: a {@link HeapCredit}, after each report. */
+    /** Publication: a {@link HeapCredit}, after each report. */
     public static final int HEAP_CREDIT = 18;
 
     /**
      * To a root: the sized bytes of a bit set of the ledgers whose only publisher is the zone's own replica. A leaf sends those
-     * that it serves, and a root those of its zone. An earlier release ignores it, and so has no vote.
+     * that it serves, and a root those of its zone.
      */
     public static final int VOTING_LEDGERS = 19;
 

@@ -10,7 +10,7 @@ public final class GatewayProtocol {
     /**
      * Sequencer to gateway, on each change and as the leader's heartbeat: varint term, boolean leader, varint
      * admission epoch, varint committed position. The epoch is 0 while the leader drops chunks; a new non-zero value
-     * asks the gateway to resend. From protocol version 3 on, a sized bit set of the ledgers to refuse may follow.
+     * asks the gateway to resend. A sized bit set of the ledgers to refuse may follow.
      */
     public static final int LEADER_STATE = 21;
 
@@ -45,8 +45,8 @@ public final class GatewayProtocol {
     public static final int TOKEN_VERSION = 30;
 
     /**
-     * Leader to gateway: varint sequence number of a chunk, the ids of its tokens whose revocation is committed, and from
-     * protocol version 3 on the varint {@link SessionTable#getEvictionLimitPosition}.
+     * Leader to gateway: varint sequence number of a chunk, the ids of its tokens whose revocation is committed, and
+     * the varint {@link SessionTable#getEvictionLimitPosition}.
      */
     public static final int CHUNK_REFUSED = 31;
 

@@ -9,8 +9,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
  * @param hasUndecided whether an operation through position is undecided
  */
 public record HeapCredit(long position, long byteCount, boolean hasUndecided) {
-    /** The first version of the link protocol that has credits and wait probes. */
-    public static final int PROTOCOL_VERSION = 3;
 
     /** Stands for a replica or relay that reports no credit. */
     public static final HeapCredit UNKNOWN = new HeapCredit(0, Long.MAX_VALUE, false);

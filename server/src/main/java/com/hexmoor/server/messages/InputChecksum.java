@@ -11,8 +11,6 @@ import java.util.zip.CRC32C;
  * @param lastTimeMillis the batch time of that operation, or -1
  */
 public record InputChecksum(long afterPosition, long endPosition, int value, long lastPosition, long lastTimeMillis) {
-    /** The first protocol version with the feed sections that request and carry these. */
-    public static final int PROTOCOL_VERSION = 4;
 
     public static final int MAX_ENCODED_BYTES = 44;
 

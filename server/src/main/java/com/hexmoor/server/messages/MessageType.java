@@ -5,7 +5,7 @@ public final class MessageType {
     /** Types 1-19 are private to the sequencers, and 20-39 are between a gateway and a sequencer. */
     public static final int LAST_SEQUENCER_TYPE = 39;
 
-    /** Relay to sequencer: varint afterPosition, or {@code -1} for the newest committed batch, the selection of records, and an optional boolean: whether a sequencer that is not current may send its newest batch. */
+    /** Relay to sequencer: varint afterPosition, or {@code -1} for the newest committed batch, the selection of records, and a boolean: whether a sequencer that is not current may send its newest batch. */
     public static final int SUBSCRIBE_BATCHES = 40;
 
     /** Sequencer to relay: varint committed position, then zero or more {@link Batch}es. Also sent as a heartbeat. */
@@ -45,10 +45,7 @@ public final class MessageType {
      */
     public static final int READ_BALANCES = 53;
 
-    /** Relay to gateway, from protocol version 3: a {@link RelayHealth} with each ledger's {@link HeapCredit}. */
-    public static final int HEALTH_WITH_CREDITS = 54;
-
-    /** Gateway to ledger node, from protocol version 3: varint ledger, varint request id, then varint indexes with sized operations. */
+    /** Gateway to ledger node: varint ledger, varint request id, then varint indexes with sized operations. */
     public static final int PROBE_WAITS = 55;
 
     /**
@@ -58,16 +55,13 @@ public final class MessageType {
     public static final int WAITS = 56;
 
     /**
-     * Gateway to ledger node, from protocol version 4: varint ledger, then the longs idHigh, idLow and account of each probed debit
+     * Gateway to ledger node: varint ledger, then the longs idHigh, idLow and account of each probed debit
      * that will not be admitted without another probe.
      */
     public static final int RELEASE_DEBITS = 57;
 
     /** Gateway to gateway: the varint number of a principal that has just made a call. */
     public static final int ACTIVE_PRINCIPAL = 58;
-
-    /** Relay to gateway, from protocol version 5: HEALTH_WITH_CREDITS with nonVotingLedgers after servedLedgers. */
-    public static final int HEALTH_WITH_VOTING = 59;
 
     /** Relay to ledger node. */
     public static final int FEED = 60;
@@ -99,7 +93,7 @@ public final class MessageType {
     /** Reply to FETCH_POSITION: varint ledger, boolean isReady, varint history size, a {@link ReplicaReport}. */
     public static final int POSITION = 68;
 
-    /** Replica to sibling, from protocol version 3: varint ledger, then the nodes that contradict an outcome of the receiver. */
+    /** Replica to sibling: varint ledger, then the nodes that contradict an outcome of the receiver. */
     public static final int OUTCOME_CONFLICT = 69;
 
     /** Gateway to ledger node: varint ledger, varint request id, then a query. */
@@ -174,7 +168,7 @@ public final class MessageType {
     /** Replica to sibling: varint ledger. */
     public static final int CLOSE_SNAPSHOT = 96;
 
-    /** Sequencer to any node whose greeting offers it: no body. Types 118-122 are private to the membership layer. */
+    /** Sequencer to any node: no body. Types 118-122 are private to the membership layer. */
     public static final int FETCH_CLOCK = 125;
 
     /** Reply to FETCH_CLOCK: long wall-clock time in milliseconds. */

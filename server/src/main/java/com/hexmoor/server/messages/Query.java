@@ -20,7 +20,7 @@ public sealed interface Query {
     /** The position that the replica must reach before it answers. */
     long position();
 
-    /** Whether the client has named the replica's node. A gateway of the previous release omits the field. */
+    /** Whether the client has named the replica's node. */
     default boolean namesNode() {
         return false;
     }
@@ -40,21 +40,15 @@ public sealed interface Query {
                         in.readSignedVarint(),
                         StatementCursor.decode(in),
                         in.readVarintAsInt(),
-                        in.hasRemaining() ? in.readVarint() : 0);
+                        in.readVarint());
             case Accounts.KIND ->
-                new Accounts(
-                        position,
-                        ScopeRange.decodeList(in),
-                        in.readVarintAsInt(),
-                        in.hasRemaining() && in.readBoolean());
-            case Totals.KIND -> new Totals(position, in.hasRemaining() && in.readBoolean());
-            case PositionAt.KIND ->
-                new PositionAt(position, in.readSignedVarint(), in.hasRemaining() ? in.readVarint() : 0);
+                new Accounts(position, ScopeRange.decodeList(in), in.readVarintAsInt(), in.readBoolean());
+            case Totals.KIND -> new Totals(position, in.readBoolean());
+            case PositionAt.KIND -> new PositionAt(position, in.readSignedVarint(), in.readVarint());
             case LogPositionAt.KIND ->
                 new LogPositionAt(
                         position, in.readSignedVarint(), in.readVarint(), BitSet.valueOf(in.readSizedBytes()));
-            case Log.KIND ->
-                new Log(position, in.readVarint(), in.hasRemaining() ? in.readVarintAsInt() : Log.MAX_PART_BYTES);
+            case Log.KIND -> new Log(position, in.readVarint(), in.readVarintAsInt());
             default -> throw new MalformedDataException("unknown query kind=" + kind);
         };
     }
@@ -72,7 +66,7 @@ public sealed interface Query {
 
     /**
      * An account's entries after cursor with times in [fromTimeMillis, toTimeMillis), as of position or later. Unless endPosition is 0,
-     * the page ends with a cursor at that position or before. Earlier releases omit and ignore that field.
+     * the page ends with a cursor at that position or before.
      */
     record Statement(
             long position,
@@ -132,7 +126,7 @@ public sealed interface Query {
 
     /**
      * The ledger's last position, at most position, whose time is at most timeMillis. If the ledger has an operation at
-     * probedPosition, the answer is that instead; 0 means none. Earlier releases omit and ignore that field.
+     * probedPosition, the answer is that instead; 0 means none.
      */
     record PositionAt(long position, long timeMillis, long probedPosition) implements Query {
         private static final int KIND = 6;
@@ -151,8 +145,6 @@ public sealed interface Query {
      * position outside lostLedgers.
      */
     record LogPositionAt(long position, long timeMillis, long minPosition, BitSet lostLedgers) implements Query {
-        /** The first version of the link protocol in which sequencers take queries. */
-        public static final int PROTOCOL_VERSION = 4;
 
         private static final int KIND = 7;
 
@@ -166,7 +158,7 @@ public sealed interface Query {
     /**
      * The operations from fromPosition through position whose first participant is this ledger, so that each is sent
      * by one ledger only. The answer's position says how far it is complete, which is at least fromPosition. It
-     * ends with the record that reaches maxPartBytes, which a gateway of the previous release omits.
+     * ends with the record that reaches maxPartBytes.
      */
     record Log(long position, long fromPosition, int maxPartBytes) implements Query {
         public static final int MAX_PART_BYTES = 4 << 20;

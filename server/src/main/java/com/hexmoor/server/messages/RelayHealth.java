@@ -20,40 +20,22 @@ public record RelayHealth(
         BitSet servedLedgers,
         BitSet nonVotingLedgers,
         SortedMap<Integer, ClusterHealth.Ledger> ledgers) {
-    private static final int VOTING_PROTOCOL_VERSION = 5;
 
     /** Creates the report of a relay that votes on all of servedLedgers. */
     public RelayHealth(long position, BitSet servedLedgers, SortedMap<Integer, ClusterHealth.Ledger> ledgers) {
         this(position, servedLedgers, new BitSet(), ledgers);
     }
 
-    /** Returns the newest message type that a gateway of protocolVersion decodes. */
-    public static int chooseMessageType(int protocolVersion) {
-        if (protocolVersion >= VOTING_PROTOCOL_VERSION) {
-            return MessageType.HEALTH_WITH_VOTING;
-        }
-        return protocolVersion >= HeapCredit.PROTOCOL_VERSION ? MessageType.HEALTH_WITH_CREDITS : MessageType.HEALTH;
-    }
-
     /** Passes consumer one or more HEALTH messages of at most maxBytes. */
     public void encodeMessages(int maxBytes, Consumer<ByteWriter> consumer) {
-        encodeMessages(MessageType.HEALTH, maxBytes, consumer);
-    }
-
-    /** type is a result of {@link #chooseMessageType}. */
-    public void encodeMessages(int type, int maxBytes, Consumer<ByteWriter> consumer) {
-        var message = new ByteWriter().writeByte(type).writeVarint(position);
+        var message = new ByteWriter().writeByte(MessageType.HEALTH).writeVarint(position);
         message.writeSizedBytes(servedLedgers.toByteArray());
-        if (type == MessageType.HEALTH_WITH_VOTING) {
-            message.writeSizedBytes(nonVotingLedgers.toByteArray());
-        }
+        message.writeSizedBytes(nonVotingLedgers.toByteArray());
         int headerBytes = message.getLength();
         var entry = new ByteWriter();
         ledgers.forEach((index, ledger) -> {
             entry.clear().writeVarint(index);
-            if (type != MessageType.HEALTH) {
-                ledger.credit().encode(entry);
-            }
+            ledger.credit().encode(entry);
             ledger.encode(entry);
             if (message.getLength() + entry.getLength() > maxBytes) {
                 consumer.accept(message);
@@ -66,20 +48,14 @@ public record RelayHealth(
 
     /** Decodes a HEALTH message after its type. */
     public static RelayHealth decode(ByteReader in) {
-        return decode(MessageType.HEALTH, in);
-    }
-
-    /** Decodes a message after its type, which is a result of {@link #chooseMessageType}. */
-    public static RelayHealth decode(int type, ByteReader in) {
-        boolean hasVoting = type == MessageType.HEALTH_WITH_VOTING;
         var health = new RelayHealth(
                 in.readVarint(),
                 BitSet.valueOf(in.readSizedBytes()),
-                hasVoting ? BitSet.valueOf(in.readSizedBytes()) : new BitSet(),
+                BitSet.valueOf(in.readSizedBytes()),
                 new TreeMap<>());
         while (in.hasRemaining()) {
             int index = in.readVarintAsInt();
-            HeapCredit credit = type != MessageType.HEALTH ? HeapCredit.decode(in) : HeapCredit.UNKNOWN;
+            HeapCredit credit = HeapCredit.decode(in);
             health.ledgers.put(index, ClusterHealth.Ledger.decode(in, credit));
         }
         return health;

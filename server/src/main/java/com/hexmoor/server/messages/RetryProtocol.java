@@ -27,12 +27,10 @@ public final class RetryProtocol {
     public static final int BUSY = 4;
 
     /**
-     * The first item of a request's replies, from POSITION_PROTOCOL_VERSION. Its index is 0, and it applies to all operations.
+     * The first item of a request's replies. Its index is 0, and it applies to all operations.
      * The varint position follows through which the replica had executed when the request arrived. ADMIT omits later originals.
      */
     public static final int EXECUTED_POSITION = 5;
-
-    public static final int POSITION_PROTOCOL_VERSION = 4;
 
     /** An unfinished request gets a reply, possibly empty, at least this often. */
     public static final long REPLY_INTERVAL_NANOS = 20_000_000;

@@ -7,8 +7,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
  * requests that have a timeout.
  */
 public record ForwardedLink(Link carrier, int getPeer) implements Link {
-    /** The first protocol version with these messages. */
-    public static final int PROTOCOL_VERSION = 4;
 
     /** To the forwarding node: varint index of the target, then a message. */
     public static final int FORWARD = 118;

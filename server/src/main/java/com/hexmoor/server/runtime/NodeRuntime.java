@@ -34,19 +34,9 @@ public interface NodeRuntime {
         return getCluster().layout().version();
     }
 
-    /** Returns the protocol version to send on link: the newest that both nodes speak, once the peer has answered. */
-    default int getProtocolVersion(Link link) {
-        throw new UnsupportedOperationException("this runtime has no peers");
-    }
-
-    /** Returns whether the node with index peer had archive_url in its latest greeting. Thread-safe. */
+    /** Returns whether the node with index peer had archive_url in its latest handshake. Thread-safe. */
     default boolean hasPeerArchive(int peer) {
         return false;
-    }
-
-    /** Returns whether the peer of link answers FETCH_CLOCK. */
-    default PeerSupport getClockSupport(Link link) {
-        return PeerSupport.UNSUPPORTED;
     }
 
     /** Returns monotonic time, which is positive and never wraps. */

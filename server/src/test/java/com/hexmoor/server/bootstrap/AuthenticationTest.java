@@ -57,17 +57,17 @@ class AuthenticationTest {
         CertificateAuthority.create(sameNames, nodes.readCluster().clusterId()).issueNodeKey(nodes.getNode(1));
         RecordingNode node = nodes.start(0);
         int port = nodes.getNode(0).port();
-        byte[] greeting = LinkPurpose.NODE.encodeGreeting();
+        byte[] preamble = LinkPurpose.NODE.encodePreamble();
 
         assertClosed(nodes.connectWithTls(port, null), encodeHello(), MESSAGE);
-        assertClosed(nodes.connectWithTls(port, null), greeting, MESSAGE);
-        assertClosed(nodes.connectWithTls(port, foreign.files.getNodeKeyFile("sequencer-1")), greeting, MESSAGE);
-        assertClosed(nodes.connectWithTls(port, sameNames.getNodeKeyFile("sequencer-1")), greeting, MESSAGE);
+        assertClosed(nodes.connectWithTls(port, null), preamble, MESSAGE);
+        assertClosed(nodes.connectWithTls(port, foreign.files.getNodeKeyFile("sequencer-1")), preamble, MESSAGE);
+        assertClosed(nodes.connectWithTls(port, sameNames.getNodeKeyFile("sequencer-1")), preamble, MESSAGE);
         assertClosed(nodes.connectWithTls(port, nodes.files.getNodeKeyFile("sequencer-1")), new byte[] {1, 0}, MESSAGE);
         assertThat(node.callOnNodeThread(node.events::size)).isZero();
 
         try (Socket socket = nodes.connectWithTls(port, nodes.files.getNodeKeyFile("sequencer-1"))) {
-            TestNodes.writeFrames(socket, greeting, MESSAGE);
+            TestNodes.writeFrames(socket, preamble, MESSAGE);
             assertThat(node.takeEvent().link().getPeer()).isEqualTo(1);
         }
     }
@@ -111,7 +111,7 @@ class AuthenticationTest {
         assertThat(gateway.takeEvent().link().getPeer()).isEqualTo(Link.CLIENT);
         assertThat(gateway.takeEvent().bytes()).isNull();
 
-        // A truncated greeting makes the node throw MalformedDataException, which must close only this link.
+        // A truncated preamble makes the node throw MalformedDataException, which must close only this link.
         assertClosed(nodes.connectWithTls(port, null), new byte[] {FrameType.HELLO});
     }
 

@@ -39,8 +39,6 @@ class WireFuzzTest {
                         out -> batch.encode(out.writeByte(MessageType.BATCHES)),
                         out -> results.copyTo(out.writeByte(MessageType.RESULTS)),
                         out -> health.encodeMessages(100, out::writeBytes),
-                        out -> health.encodeMessages(MessageType.HEALTH_WITH_CREDITS, 100, out::writeBytes),
-                        out -> health.encodeMessages(MessageType.HEALTH_WITH_VOTING, 100, out::writeBytes),
                         out -> report.encode(out.writeByte(FeedProtocol.REPORT), 100))
                 .flatMap(Fuzzing::listVariants);
     }
@@ -53,8 +51,6 @@ class WireFuzzTest {
                 case MessageType.BATCHES -> new Slice(LogCursor.START).addBatch(Batch.decode(in), 0);
                 case MessageType.RESULTS -> ResultStream.decode(in, new ResultStream.Handler() {});
                 case MessageType.HEALTH -> RelayHealth.decode(in);
-                case MessageType.HEALTH_WITH_CREDITS -> RelayHealth.decode(MessageType.HEALTH_WITH_CREDITS, in);
-                case MessageType.HEALTH_WITH_VOTING -> RelayHealth.decode(MessageType.HEALTH_WITH_VOTING, in);
                 case FeedProtocol.REPORT -> ReplicaReport.decode(in);
                 default -> {}
             }

@@ -12,7 +12,6 @@ import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.runtime.PeerSupport;
 import com.hexmoor.server.runtime.WorkerPool;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -95,16 +94,6 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     @Override
     public boolean hasPeerArchive(int peer) {
         return getMembership().hasPeerArchive(peer);
-    }
-
-    @Override
-    public PeerSupport getClockSupport(Link link) {
-        return getMembership().getClockSupport(link);
-    }
-
-    @Override
-    public int getProtocolVersion(Link link) {
-        return getMembership().getProtocolVersion(link);
     }
 
     @Override

@@ -3,7 +3,6 @@ package com.hexmoor.server.relay;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.rpc.handshake.Membership;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;
@@ -92,11 +91,6 @@ public final class RelayBenchmark implements NodeRuntime {
     @Override
     public ClusterConfig getCluster() {
         return RelayRecorder.CLUSTER;
-    }
-
-    @Override
-    public int getProtocolVersion(Link link) {
-        return Membership.NEWEST_PROTOCOL;
     }
 
     @Override

@@ -128,12 +128,6 @@ class OldRetryTest {
     }
 
     @Test
-    void retryAtTheStartOfAnOutageDuringAnUpgradeStallsNoFreshTransfer() {
-        EmptyIdCovers.restartWithVersion2Covers(cluster);
-        checkDebitAfterRetry(2000, 0);
-    }
-
-    @Test
     void retryOfAnUnsealedIdAtTheStartOfAnOutageStallsNoFreshTransfer() {
         checkDebitAfterRetry(400, 0);
     }
@@ -210,16 +204,6 @@ class OldRetryTest {
 
     @Test
     void laggingReplicaAdmitsNoArchivedRetry() {
-        checkRetryWithLaggingReplica(false);
-    }
-
-    @Test
-    @ExpectedFailure(FRESH_PROMISE)
-    void laggingReplicaOfProtocolVersion2AdmitsNoArchivedRetry() {
-        checkRetryWithLaggingReplica(true);
-    }
-
-    private void checkRetryWithLaggingReplica(boolean usesProtocolVersion2) {
         SimulatedMachine lagging = cluster.getMachine("ledger-usd-0");
         lagging.crash();
         checkDebitAfterRetry(2000, 3 * SECOND, () -> {
@@ -228,9 +212,6 @@ class OldRetryTest {
             // The replica stays behind, because each reply to its catch-up becomes a message without effect.
             List<Integer> droppedTypes = List.of(MessageType.SLICE, MessageType.HISTORY, MessageType.SNAPSHOT_MANIFEST);
             lagging.getRunningProcess().setMessageInterceptor(message -> {
-                if (usesProtocolVersion2) {
-                    Greetings.limitToProtocolVersion2(message);
-                }
                 if (droppedTypes.contains((int) message.getArray()[message.getOffset()])) {
                     message.getArray()[message.getOffset()] = MessageType.CLOSE_SNAPSHOT;
                 }

@@ -80,22 +80,6 @@ class SnapshotTest {
         requireOnlyCopyComplete();
     }
 
-    /** A node of that version cannot read the id files, and stops if it receives them. */
-    @Test
-    void replicaOfProtocolVersion2GetsNoSnapshotAndExecutesTheHistory() {
-        commitTransfers(30);
-        for (String id : List.of("ledger-usd-1", "ledger-usd-2")) {
-            cluster.getMachine(id).getRunningProcess().setMessageInterceptor(Greetings::limitToProtocolVersion2);
-        }
-
-        restartWithEmptyDisk();
-        requireReady();
-
-        assertThat(rangeCount).isZero();
-        assertThat(readMetric(machine, "replica_decided_total")).isPositive();
-        requireOnlyCopyComplete();
-    }
-
     @Test
     void powerLossDuringACopyKeepsTheEarlierFiles() {
         commitTransfers(2);

@@ -7,7 +7,6 @@ import com.hexmoor.protocol.frame.SubmitFrame;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.submission.QueuedFrame;
 import com.hexmoor.server.gateway.submission.RetryFilter;
-import com.hexmoor.server.messages.HeapCredit;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReservationIds;
 import com.hexmoor.server.runtime.Link;
@@ -41,7 +40,6 @@ public final class WaitProbes {
 
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_REQUEST_COUNT = 16_384;
-    private static final int RELEASE_PROTOCOL_VERSION = 4;
 
     /** The answers for the items of one frame, by item index. */
     public final class Probe {
@@ -184,10 +182,9 @@ public final class WaitProbes {
             requests.remove(requestId);
         }
         BitSet waitingItems = BitSet.valueOf(message.readSizedBytes());
-        // A replica of an earlier build omits the other fields.
-        BitSet uncertainItems = message.hasRemaining() ? BitSet.valueOf(message.readSizedBytes()) : new BitSet();
+        BitSet uncertainItems = BitSet.valueOf(message.readSizedBytes());
         long nowNanos = runtime.getNanoTime();
-        if (message.hasRemaining() && message.readBoolean()) {
+        if (message.readBoolean()) {
             strictEndNanos.put(request.ledger, nowNanos + VALIDITY_NANOS);
         }
         if (!request.items.isEmpty()) {
@@ -243,8 +240,8 @@ public final class WaitProbes {
                         .writeLong(debit.key.account);
             }
         }
-        messagesByLedger.forEach((ledger, message) -> findUsableLinks(ledger, RELEASE_PROTOCOL_VERSION)
-                .forEach(link -> MessageFragments.sendMessage(link, message)));
+        messagesByLedger.forEach((ledger, message) ->
+                findUsableLinks(ledger).forEach(link -> MessageFragments.sendMessage(link, message)));
     }
 
     private static void assignReservationId(ClientConnection connection, Operation operation) {
@@ -302,17 +299,13 @@ public final class WaitProbes {
                 .writeByte(MessageType.PROBE_WAITS)
                 .writeVarint(ledger)
                 .writeVarint(++lastRequestId);
-        return new UnsentRequest(
-                lastRequestId, new BitSet(), message, findUsableLinks(ledger, HeapCredit.PROTOCOL_VERSION));
+        return new UnsentRequest(lastRequestId, new BitSet(), message, findUsableLinks(ledger));
     }
 
-    private List<Link> findUsableLinks(int ledger, int minProtocolVersion) {
-        // A new link has its protocol version only after the peer's greeting.
+    private List<Link> findUsableLinks(int ledger) {
         return relayViews.findLiveNodes(ledger).stream()
                 .map(links::getLink)
-                .filter(link -> link.isOpen()
-                        && link.getQueuedBytes() <= MAX_QUEUED_BYTES
-                        && runtime.getProtocolVersion(link) >= minProtocolVersion)
+                .filter(link -> link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES)
                 .toList();
     }
 }

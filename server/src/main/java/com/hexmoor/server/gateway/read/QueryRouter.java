@@ -77,7 +77,7 @@ final class QueryRouter {
     private final Supplier<@Nullable ClusterHealth> health;
     private final PeerLinks links;
 
-    /** Has the links to the sequencers, whose protocol versions are already known. */
+    /** Has the links to the sequencers. */
     private final PeerLinks sharedLinks;
 
     /** By ledger, the node that answered last: it is responsive and holds the cached snapshot. */
@@ -233,9 +233,7 @@ final class QueryRouter {
             NodeConfig node = call.untriedNodes.remove();
             boolean isSequencer = node.role() == Role.SEQUENCER;
             Link link = (isSequencer ? sharedLinks : links).getLink(node.index());
-            boolean takesQueries =
-                    !isSequencer || runtime.getProtocolVersion(link) >= Query.LogPositionAt.PROTOCOL_VERSION;
-            if (takesQueries && link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+            if (link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
                 message.clear().writeByte(MessageType.QUERY).writeVarint(call.ledger);
                 message.writeVarint(requestId)
                         .writeVarint(Math.max(0, call.caller.deadlineNanos() - nowNanos) / 1_000_000 + 1);

@@ -16,8 +16,7 @@ final class ArchivedIds {
     /** False from the start of a gateway with an archive until it has a cover, or a report that it needs none. */
     private boolean isCoverKnown;
 
-    /** The reports and covers of an earlier release omit unordered ids. An upgraded replica has every id outside its cover. */
-    private boolean hasUpgradedReplica;
+    private boolean hasReceivedCover;
 
     private int unansweredFetchCount;
     private long nextFetchNanos;
@@ -28,7 +27,7 @@ final class ArchivedIds {
 
     void applyHealth(ClusterHealth.Ledger health) {
         status = health.load().ids();
-        if (hasUpgradedReplica
+        if (hasReceivedCover
                 && status.coverPosition() == 0
                 && health.available()
                 && !health.load().equals(ClusterHealth.Load.NONE)) {
@@ -54,7 +53,7 @@ final class ArchivedIds {
         return !isCoverKnown || cover.intervals().contains(domain, high, low);
     }
 
-    /** A replica of an earlier release may have deleted more than the cover has, so every id counts during an outage. */
+    /** The cover can be older than a replica's deletions, so every id counts during an outage. */
     boolean mayNeedArchive(long domain, long high, long low) {
         return status.isArchiveStalled() || coversId(domain, high, low);
     }
@@ -62,7 +61,7 @@ final class ArchivedIds {
     /** Returns whether the caller must request the intervals now. */
     boolean startFetchIfDue(long nowNanos) {
         boolean isDue =
-                (!hasUpgradedReplica || (status.coverPosition() > 0 && status.coverPosition() != cover.position()))
+                (!hasReceivedCover || (status.coverPosition() > 0 && status.coverPosition() != cover.position()))
                         && nowNanos >= nextFetchNanos;
         unansweredFetchCount += isDue ? 1 : 0;
         nextFetchNanos = isDue ? nowNanos + FETCH_INTERVAL_NANOS : nextFetchNanos;
@@ -77,7 +76,7 @@ final class ArchivedIds {
     void onIntervals(ByteReader message) {
         IdCover received = IdCover.decode(message);
         unansweredFetchCount = 0;
-        hasUpgradedReplica |= received.position() != IdCover.UNKNOWN_POSITION;
+        hasReceivedCover = true;
         boolean isReported = received.position() > 0 && received.position() == status.coverPosition();
         if (isReported || received.position() > cover.position()) {
             cover = received;

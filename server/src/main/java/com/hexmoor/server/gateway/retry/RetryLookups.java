@@ -351,9 +351,7 @@ public final class RetryLookups {
         Link link = route.isForwarded
                 ? relayLinks.getLink(route.replica.zone(), ledger)
                 : links.getLink(route.replica.index());
-        if (!link.isOpen()
-                || link.getQueuedBytes() > MAX_QUEUED_BYTES
-                || (route.isForwarded && runtime.getProtocolVersion(link) < ForwardedLink.PROTOCOL_VERSION)) {
+        if (!link.isOpen() || link.getQueuedBytes() > MAX_QUEUED_BYTES) {
             return null;
         }
         return route.isForwarded ? new ForwardedLink(link, route.replica.index()) : link;

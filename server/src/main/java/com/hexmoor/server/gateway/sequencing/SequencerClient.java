@@ -227,10 +227,7 @@ public final class SequencerClient {
             case GatewayProtocol.TOKEN_TABLE -> tokens.onLeaderTable(TokenTable.decode(message));
             case GatewayProtocol.COMMAND_DONE -> commands.onCommandDone(message);
             case GatewayProtocol.CHUNK_REFUSED ->
-                onChunkRefused(
-                        message.readVarint(),
-                        SubmittedChunk.decodeTokenIds(message),
-                        message.hasRemaining() ? message.readVarint() : 0);
+                onChunkRefused(message.readVarint(), SubmittedChunk.decodeTokenIds(message), message.readVarint());
             default -> throw new MalformedDataException("unknown sequencer message type=" + type);
         }
     }

@@ -7,7 +7,6 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.HeapCredit;
-import com.hexmoor.server.messages.InputChecksum;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.SectionWriter;
 import com.hexmoor.server.runtime.Link;
@@ -196,9 +195,7 @@ public final class RelayConnections {
                             .output
                             .addSection(FeedProtocol.REPORT, ledger, report.getLength())
                             .writeBytes(report);
-                    if (runtime.getProtocolVersion(connection.link) >= HeapCredit.PROTOCOL_VERSION) {
-                        credit.encode(connection.addSection(FeedProtocol.HEAP_CREDIT, ledger));
-                    }
+                    credit.encode(connection.addSection(FeedProtocol.HEAP_CREDIT, ledger));
                 }
             }
         });
@@ -207,7 +204,7 @@ public final class RelayConnections {
 
     public void requestInputChecksums(int ledger) {
         for (RelayConnection relay : connections.values()) {
-            if (relay.isAttached(ledger) && runtime.getProtocolVersion(relay.link) >= InputChecksum.PROTOCOL_VERSION) {
+            if (relay.isAttached(ledger)) {
                 relay.addSection(FeedProtocol.REQUEST_INPUT_CHECKSUMS, ledger);
             }
         }

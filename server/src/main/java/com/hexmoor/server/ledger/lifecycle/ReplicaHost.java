@@ -272,8 +272,7 @@ public final class ReplicaHost {
                     }
                 }
                 case MessageType.RELEASE_DEBITS -> current.input.onReleaseDebits(message);
-                case MessageType.FIND_ORIGINALS ->
-                    current.retryServer.onFindOriginals(link, runtime.getProtocolVersion(link), message, nowNanos);
+                case MessageType.FIND_ORIGINALS -> current.retryServer.onFindOriginals(link, message, nowNanos);
                 case MessageType.FETCH_ID_INTERVALS -> current.retryServer.onFetchIntervals(link);
                 case MessageType.FETCH_ID_RESULTS -> current.idRepair.onFetchResults(link, message);
                 case MessageType.ID_RESULTS -> current.idRepair.onResults(message);

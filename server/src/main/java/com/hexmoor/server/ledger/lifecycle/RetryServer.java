@@ -38,16 +38,14 @@ final class RetryServer {
         this.idIndex = idIndex;
     }
 
-    void onFindOriginals(Link link, int protocolVersion, ByteReader message, long nowNanos) {
+    void onFindOriginals(Link link, ByteReader message, long nowNanos) {
         if (link.getQueuedBytes() > MAX_QUEUED_BYTES) {
             return;
         }
         var request = new Request(link, message.readVarint(), nowNanos);
         requests.add(request);
-        if (protocolVersion >= RetryProtocol.POSITION_PROTOCOL_VERSION) {
-            request.items.writeVarint(0).writeByte(RetryProtocol.EXECUTED_POSITION);
-            request.items.writeVarint(engine.getCursor().position());
-        }
+        request.items.writeVarint(0).writeByte(RetryProtocol.EXECUTED_POSITION);
+        request.items.writeVarint(engine.getCursor().position());
         for (int index = 0; message.hasRemaining(); index++) {
             byte[] payload = message.readSizedBytes();
             var in = new ByteReader(payload);

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * {@link CopyConfirmation} withholds the votes of copies that are not independent.
  */
 public final class OutcomeConflicts {
-    private static final int MIN_PROTOCOL_VERSION = 3;
     private static final int OUTVOTING_COUNT = 2;
     private static final long POLL_INTERVAL_NANOS = 200_000_000;
     private static final long VOTE_LIFETIME_NANOS = 10_000_000_000L;
@@ -154,9 +153,7 @@ public final class OutcomeConflicts {
 
     /** A first conflict may come from an error in this replica's memory, so only a reloaded state votes. */
     private void sendVotes(Link link) {
-        if (hasRecurred
-                && hasExcludedOutcomeByNode.getOrDefault(link.getPeer(), false)
-                && runtime.getProtocolVersion(link) >= MIN_PROTOCOL_VERSION) {
+        if (hasRecurred && hasExcludedOutcomeByNode.getOrDefault(link.getPeer(), false)) {
             var message =
                     new ByteWriter().writeByte(MessageType.OUTCOME_CONFLICT).writeVarint(ledger);
             if (confirmation.mayVoteAgainst(link.getPeer())) {

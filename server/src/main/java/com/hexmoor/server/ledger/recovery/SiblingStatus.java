@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The body of a POSITION message.
  *
  * @param historyBytes includes the archived part of the history
- * @param accountCount 0 from a node of the previous release, which omits it
- * @param isUnconfirmed see {@link CopyConfirmation}; false from a node that omits it
+ * @param isUnconfirmed see {@link CopyConfirmation}
  * @param inputChecksum of the range of positions that the request ended with, as two varints, once it is computed
  */
 public record SiblingStatus(
@@ -32,8 +31,8 @@ public record SiblingStatus(
                 in.readBoolean(),
                 in.readVarint(),
                 ReplicaReport.decode(in),
-                in.hasRemaining() ? in.readVarint() : 0,
-                in.hasRemaining() && in.readBoolean(),
+                in.readVarint(),
+                in.readBoolean(),
                 in.hasRemaining() ? InputChecksum.decode(in) : null);
     }
 }

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotServer {
     private static final long IDLE_TIMEOUT_NANOS = 30_000_000_000L;
 
-    /** A node of an earlier protocol version cannot read data format version 3. Without a manifest, it executes the history. */
-    private static final int MIN_PROTOCOL_VERSION = 3;
-
     private static final class Session {
         final Link link;
         final long requestId;
@@ -41,7 +38,6 @@ public final class SnapshotServer {
         }
     }
 
-    private final NodeRuntime runtime;
     private final int ledger;
     private final Supplier<@Nullable OpenSnapshot> openSnapshot;
     private final Supplier<BackfillRange> localRange;
@@ -56,7 +52,6 @@ public final class SnapshotServer {
             Supplier<@Nullable OpenSnapshot> openSnapshot,
             Supplier<BackfillRange> localRange,
             TransferQueue transfers) {
-        this.runtime = runtime;
         this.ledger = ledger;
         this.openSnapshot = openSnapshot;
         this.localRange = localRange;
@@ -66,9 +61,7 @@ public final class SnapshotServer {
 
     public void onOpenSnapshot(Link link, long requestId, long nowNanos) {
         closeSessions(session -> session.link.getPeer() == link.getPeer());
-        if (runtime.getProtocolVersion(link) >= MIN_PROTOCOL_VERSION) {
-            sessions.add(new Session(link, requestId, nowNanos));
-        }
+        sessions.add(new Session(link, requestId, nowNanos));
     }
 
     public void onCloseSnapshot(Link link) {

@@ -17,7 +17,7 @@ final class AcceptedNodeHandler extends LinkHandler {
     @Override
     void onFirstFrame(byte[] frame) {
         NodeConfig peer = authenticatePeer();
-        createLink(peer.index(), listeners.apply(LinkPurpose.decodeGreeting(frame)), true);
+        createLink(peer.index(), listeners.apply(LinkPurpose.decodePreamble(frame)), true);
         ConnectionTable.setOwner(channel, peer.id());
         enableWrites();
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * frame is a ping. An idle decoder holds no buffer.
  */
 public final class FrameDecoder {
-    /** A first frame is a greeting, so an unauthenticated peer cannot make the node allocate more. */
+    /** A first frame is a handshake, so an unauthenticated peer cannot make the node allocate more. */
     public static final int MAX_FIRST_FRAME_BYTES = 4096;
 
     private final int maxFrameBytes;
@@ -23,9 +23,9 @@ public final class FrameDecoder {
     private int filledBytes;
     private BufferBudget.@Nullable Reservation reservation;
 
-    FrameDecoder(int maxFrameBytes, boolean expectsGreeting, Consumer<byte[]> onFrame) {
+    FrameDecoder(int maxFrameBytes, boolean expectsHandshake, Consumer<byte[]> onFrame) {
         this.maxFrameBytes = maxFrameBytes;
-        this.isFirstFrame = expectsGreeting;
+        this.isFirstFrame = expectsHandshake;
 
         this.onFrame = onFrame;
     }

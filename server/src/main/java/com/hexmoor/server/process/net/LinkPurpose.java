@@ -19,11 +19,11 @@ public enum LinkPurpose {
         this.code = code;
     }
 
-    public byte[] encodeGreeting() {
+    public byte[] encodePreamble() {
         return new ByteWriter(8).writeVarint(PROTOCOL_VERSION).writeByte(code).toByteArray();
     }
 
-    static LinkPurpose decodeGreeting(byte[] frame) {
+    static LinkPurpose decodePreamble(byte[] frame) {
         var in = new ByteReader(frame);
         long version = in.readVarint();
         if (version != PROTOCOL_VERSION) {

@@ -62,9 +62,9 @@ final class OutgoingLinkHandler extends LinkHandler {
             fail("node " + actual.id() + " listens at its address");
             return;
         }
-        byte[] greeting = purpose.encodeGreeting();
+        byte[] preamble = purpose.encodePreamble();
         channel.writeAndFlush(
-                channel.alloc().directBuffer().writeInt(greeting.length).writeBytes(greeting));
+                channel.alloc().directBuffer().writeInt(preamble.length).writeBytes(preamble));
         silentTicks = 0;
         enableWrites();
         transport.reportReachable(peer);

@@ -2,7 +2,6 @@ package com.hexmoor.server.relay.health;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.FeedProtocol;
-import com.hexmoor.server.messages.InputChecksum;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -80,7 +79,7 @@ public final class DivergenceDetector {
 
     private void sendChecksums(ReplicaPeer replica, long headPosition) {
         ByteWriter ranges = inputChecksums.encodeRanges(headPosition, replica.node.output.getMaxPayloadBytes());
-        if (!ranges.isEmpty() && runtime.getProtocolVersion(replica.node.link) >= InputChecksum.PROTOCOL_VERSION) {
+        if (!ranges.isEmpty()) {
             replica.node
                     .output
                     .addSection(FeedProtocol.INPUT_CHECKSUMS, replica.ledger, ranges.getLength())

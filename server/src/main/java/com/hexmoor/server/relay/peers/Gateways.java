@@ -10,7 +10,6 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -99,11 +98,8 @@ public final class Gateways {
 
     /** Sends every gateway health and all of its results, which share a packet. */
     public void sendHealth(RelayHealth health, NodeRuntime runtime) {
-        subscribed.stream()
-                .map(gateway -> gateway.link)
-                .collect(Collectors.groupingBy(link -> RelayHealth.chooseMessageType(runtime.getProtocolVersion(link))))
-                .forEach((type, links) -> health.encodeMessages(
-                        type, runtime.getMaxMessageBytes(), part -> links.forEach(link -> link.send(part))));
+        health.encodeMessages(
+                runtime.getMaxMessageBytes(), part -> subscribed.forEach(gateway -> gateway.link.send(part)));
         subscribed.forEach(this::sendResults);
         hasUrgentResults = false;
         LinkQueues.enforceLimit(subscribed, gateway -> gateway.link, maxQueuedBytes);

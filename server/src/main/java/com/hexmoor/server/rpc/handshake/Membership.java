@@ -17,7 +17,6 @@ import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
-import com.hexmoor.server.runtime.PeerSupport;
 import com.hexmoor.server.sequencer.archive.LeaderStoreCheck;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
@@ -31,20 +30,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wraps a node's logic, and holds its current layout. Layouts spread along the links that exist anyway: a node that is
- * greeted with a newer version holds that link's messages until it has fetched the layout. Only the sequencers
+ * Wraps a node's logic, and holds its current layout. Layouts spread along the links that exist anyway: a node that gets
+ * a handshake with a newer version holds that link's messages until it has fetched the layout. Only the sequencers
  * introduce a version, after they have committed it. A cluster.toml can be edited, so a node spreads the layout of its
  * file only once the log or a peer has confirmed it.
  */
 public final class Membership implements Node {
-    /** The protocol version between two nodes of this release. */
-    public static final int NEWEST_PROTOCOL = Greeting.NEWEST_PROTOCOL;
 
     /**
-     * A {@link Greeting}, whether its layout is confirmed, the {@link FixedSettings}, whether the node has an archive, and
-     * whether it answers FETCH_CLOCK. Protocol version 2 sends only the first, with a confirmed layout.
+     * A {@link Handshake}, whether its layout is confirmed, the {@link FixedSettings}, and whether the node has an archive.
      */
-    static final int GREETING = 120;
+    static final int HANDSHAKE = 120;
 
     /** No body. */
     static final int FETCH_LAYOUT = 121;
@@ -68,19 +64,17 @@ public final class Membership implements Node {
         final ArrayDeque<ByteReader> heldMessages = new ArrayDeque<>(0);
         long heldBytes;
         boolean peerHasArchive;
-        PeerSupport clockSupport = PeerSupport.UNKNOWN;
 
         @Nullable
-        Greeting peerGreeting;
+        Handshake peerHandshake;
 
-        int protocolVersion = Greeting.OLDEST_PROTOCOL;
         long expiryNanos = Long.MAX_VALUE;
 
         /** The node learns of an accepted link only by its first message. */
         boolean isKnownToNode;
 
         long getPeerLayoutVersion() {
-            return peerGreeting == null ? 0 : peerGreeting.layoutVersion();
+            return peerHandshake == null ? 0 : peerHandshake.layoutVersion();
         }
     }
 
@@ -105,7 +99,7 @@ public final class Membership implements Node {
 
     private boolean hasSeenEarlierLayout;
     private boolean isReleaseDue;
-    private Greeting greeting;
+    private Handshake handshake;
     private volatile ClusterConfig cluster;
 
     /**
@@ -127,7 +121,7 @@ public final class Membership implements Node {
         Layout stored = store.loadLayout();
         layout = stored != null ? stored : fileConfig.layout();
         isConfirmed = stored != null || layout.version() == 0;
-        greeting = Greeting.createFor(layout);
+        handshake = Handshake.createFor(layout);
         cluster = fileConfig.withLayout(layout.withAddressesOf(fileConfig.layout()));
         selfIndex = layout.getNode(selfId).index();
     }
@@ -154,7 +148,7 @@ public final class Membership implements Node {
         return Objects.requireNonNull(node, "the node's constructor has not returned");
     }
 
-    /** Greets the peer of a link that the node has just opened, and returns link. */
+    /** Sends the handshake to the peer of a link that the node has just opened, and returns link. */
     public Link registerOutgoingLink(Link link) {
         addLink(link).isKnownToNode = true;
         return link;
@@ -183,20 +177,20 @@ public final class Membership implements Node {
         }
         if (!next.isExtensionOf(layout)) {
             throw new IllegalStateException("the sequencers' log contradicts this node: "
-                    + greeting.describeDifference(Greeting.createFor(next)));
+                    + handshake.describeDifference(Handshake.createFor(next)));
         }
         saveLayout(next);
         layout = next;
         isConfirmed = true;
         isReleaseDue = true;
-        greeting = Greeting.createFor(next);
+        handshake = Handshake.createFor(next);
         cluster = fileConfig.withLayout(next.withAddressesOf(fileConfig.layout()));
         runtime.log(Level.INFO, "layout_changed", "version", next.version());
         onChanged.accept(cluster);
         new LinkedHashMap<>(links).forEach((link, state) -> {
-            sendGreeting(link);
+            sendHandshake(link);
             // A peer's edited file can have the version that the sequencers have now given to another layout.
-            String conflict = state.peerGreeting == null ? null : greeting.findConflict(state.peerGreeting);
+            String conflict = state.peerHandshake == null ? null : handshake.findConflict(state.peerHandshake);
             if (conflict != null) {
                 refuseLink(link, conflict);
             }
@@ -285,15 +279,6 @@ public final class Membership implements Node {
         getNode().shutDown(onStopped);
     }
 
-    /** See {@link NodeRuntime#getProtocolVersion}. */
-    public int getProtocolVersion(Link link) {
-        if (link instanceof ForwardedLink) {
-            return ForwardedLink.PROTOCOL_VERSION;
-        }
-        LinkState state = links.get(link);
-        return state == null ? Greeting.OLDEST_PROTOCOL : state.protocolVersion;
-    }
-
     /** See {@link NodeRuntime#getPeerLayoutVersion}. */
     public long getPeerLayoutVersion(Link link) {
         LinkState state = links.get(link);
@@ -303,12 +288,6 @@ public final class Membership implements Node {
     /** See {@link NodeRuntime#hasPeerArchive}. */
     public boolean hasPeerArchive(int peer) {
         return hasArchiveByPeer.getOrDefault(peer, false);
-    }
-
-    /** See {@link NodeRuntime#getClockSupport}. */
-    public PeerSupport getClockSupport(Link link) {
-        LinkState state = links.get(link);
-        return state == null ? PeerSupport.UNKNOWN : state.clockSupport;
     }
 
     /** See {@link NodeRuntime#isLayoutDisputed}. */
@@ -333,14 +312,14 @@ public final class Membership implements Node {
         var state = new LinkState();
         state.expiryNanos = layout.isRemoved(link.getPeer()) ? 0 : Long.MAX_VALUE;
         links.put(link, state);
-        sendGreeting(link);
+        sendHandshake(link);
         return state;
     }
 
-    private void sendGreeting(Link link) {
+    private void sendHandshake(Link link) {
         ByteWriter message =
-                greeting.encode(new ByteWriter(48).writeByte(GREETING)).writeBoolean(isConfirmed);
-        link.send(fixedSettings.encode(message).writeBoolean(hasArchive()).writeBoolean(true));
+                handshake.encode(new ByteWriter(48).writeByte(HANDSHAKE)).writeBoolean(isConfirmed);
+        link.send(fixedSettings.encode(message).writeBoolean(hasArchive()));
     }
 
     private boolean hasArchive() {
@@ -354,7 +333,7 @@ public final class Membership implements Node {
             return;
         }
         switch (type) {
-            case GREETING -> onGreeting(link, state, skipType(message));
+            case HANDSHAKE -> onHandshake(link, state, skipType(message));
             case FETCH_LAYOUT -> {
                 if (isConfirmed) {
                     MessageFragments.sendMessage(link, layout.encode(new ByteWriter().writeByte(LAYOUT)));
@@ -405,9 +384,7 @@ public final class Membership implements Node {
     /** Uses the newest link with target, and drops message if there is none that can take it. */
     private void forwardMessage(int source, int target, ByteReader message) {
         links.keySet().stream()
-                .filter(link -> link.getPeer() == target
-                        && link.isOpen()
-                        && getProtocolVersion(link) >= ForwardedLink.PROTOCOL_VERSION)
+                .filter(link -> link.getPeer() == target && link.isOpen())
                 .reduce((_, newer) -> newer)
                 .filter(link -> link.getQueuedBytes() <= MAX_FORWARDING_QUEUE_BYTES)
                 .ifPresent(link -> MessageFragments.sendMessage(
@@ -418,26 +395,24 @@ public final class Membership implements Node {
                                 .writeBytes(message.getArray(), message.getOffset(), message.getRemaining())));
     }
 
-    private void onGreeting(Link link, LinkState state, ByteReader message) {
-        Greeting peer = Greeting.decode(message);
-        boolean isPeerConfirmed = !message.hasRemaining() || message.readBoolean();
-        String conflict = greeting.findConflict(peer);
-        if (conflict == null && message.hasRemaining()) {
-            String difference = FixedSettings.decode(message).findDifference(fixedSettings);
-            conflict = difference == null
-                    ? null
-                    : "it has " + difference + ", but that setting must be the same on every node and cannot change";
-            state.peerHasArchive = message.readBoolean();
-        }
+    private void onHandshake(Link link, LinkState state, ByteReader message) {
+        Handshake peer = Handshake.decode(message);
+        String conflict = handshake.findConflict(peer);
         if (conflict != null) {
             refuseLink(link, conflict);
             return;
         }
+        boolean isPeerConfirmed = message.readBoolean();
+        String difference = FixedSettings.decode(message).findDifference(fixedSettings);
+        if (difference != null) {
+            refuseLink(
+                    link,
+                    "it has " + difference + ", but that setting must be the same on every node and cannot change");
+            return;
+        }
+        state.peerHasArchive = message.readBoolean();
         hasArchiveByPeer.put(link.getPeer(), state.peerHasArchive);
-        state.clockSupport =
-                message.hasRemaining() && message.readBoolean() ? PeerSupport.SUPPORTED : PeerSupport.UNSUPPORTED;
-        state.protocolVersion = greeting.negotiateProtocol(peer);
-        state.peerGreeting = peer;
+        state.peerHandshake = peer;
         hasSeenEarlierLayout |= peer.layoutVersion() < layout.version();
         if (peer.layoutVersion() == layout.version() && isPeerConfirmed) {
             adoptLayout(layout);
@@ -452,7 +427,7 @@ public final class Membership implements Node {
     private void onLayout(Link source, Layout next) {
         if (next.version() > layout.version()) {
             if (!next.isExtensionOf(layout)) {
-                refuseLink(source, greeting.describeDifference(Greeting.createFor(next)));
+                refuseLink(source, handshake.describeDifference(Handshake.createFor(next)));
                 return;
             }
             ClusterConfig previous = cluster;

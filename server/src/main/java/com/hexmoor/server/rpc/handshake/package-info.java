@@ -1,2 +1,2 @@
-/** Between a runtime and its node: the greetings of links, and the spreading and storage of the cluster's layout. */
+/** Between a runtime and its node: the handshakes of links, and the spreading and storage of the cluster's layout. */
 package com.hexmoor.server.rpc.handshake;

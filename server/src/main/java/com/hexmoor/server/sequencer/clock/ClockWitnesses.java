@@ -24,7 +24,6 @@ final class ClockWitnesses {
     private final PeerLinks links;
     private @Nullable ClusterConfig selectedCluster;
     private List<WitnessClock> clocks = List.of();
-    private boolean isSupported = true;
     private long nextRequestNanos;
     private long generation;
 
@@ -55,9 +54,8 @@ final class ClockWitnesses {
         return selected;
     }
 
-    /** Returns no clock until every witness is upgraded, since a part of them could give one zone a majority. */
     List<WitnessClock> getClocks() {
-        return isSupported ? clocks : List.of();
+        return clocks;
     }
 
     void sendRequestsIfDue(long nowNanos) {
@@ -70,9 +68,6 @@ final class ClockWitnesses {
             if (isIntervalOver || !clock.hasRequested(generation)) {
                 clock.sendRequest(nowNanos / 1_000_000, generation);
             }
-        }
-        if (isIntervalOver) {
-            isSupported = clocks.stream().noneMatch(WitnessClock::isUnsupported);
         }
     }
 
@@ -117,6 +112,6 @@ final class ClockWitnesses {
         return clocks.stream()
                 .filter(clock -> clock.peer == peer)
                 .findFirst()
-                .orElseGet(() -> new WitnessClock(runtime, links, peer));
+                .orElseGet(() -> new WitnessClock(links, peer));
     }
 }

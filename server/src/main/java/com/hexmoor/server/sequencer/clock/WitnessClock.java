@@ -3,9 +3,7 @@ package com.hexmoor.server.sequencer.clock;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.runtime.PeerSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +16,6 @@ final class WitnessClock {
 
     final int peer;
 
-    private final NodeRuntime runtime;
     private final PeerLinks links;
     private final OffsetMonitor offsetMonitor = new OffsetMonitor();
     private long offsetChangeMillis;
@@ -36,17 +33,9 @@ final class WitnessClock {
     /** The time since the last reply during which this node was paused. */
     private long pausedMillis;
 
-    private boolean isUnsupported;
-
-    WitnessClock(NodeRuntime runtime, PeerLinks links, int peer) {
-        this.runtime = runtime;
+    WitnessClock(PeerLinks links, int peer) {
         this.links = links;
         this.peer = peer;
-    }
-
-    /** Returns whether the node last ran a release that does not report its clock. */
-    boolean isUnsupported() {
-        return isUnsupported;
     }
 
     boolean hasRequested(long generation) {
@@ -86,11 +75,7 @@ final class WitnessClock {
     /** Sends a request, unless the previous one is unanswered. */
     void sendRequest(long nowMillis, long generation) {
         Link link = links.getLink(peer);
-        PeerSupport support = runtime.getClockSupport(link);
-        if (support != PeerSupport.UNKNOWN) {
-            isUnsupported = support == PeerSupport.UNSUPPORTED;
-        }
-        if (support == PeerSupport.SUPPORTED && !link.equals(requestLink)) {
+        if (!link.equals(requestLink)) {
             requestLink = link;
             requestMillis = nowMillis;
             requestGeneration = generation;

@@ -77,8 +77,8 @@ public final class LogRetention {
         if (isInformative || hasPosition) {
             reportedSlots.set(peer.getReplicaSlot());
         }
-        // From protocol version 3 on, only nodes with equal values have a link.
-        areFixedSettingsConfirmed |= isInformative && runtime.getProtocolVersion(link) >= 3;
+        // The handshake refuses a peer whose fixed settings differ.
+        areFixedSettingsConfirmed |= isInformative;
         highestReportedPosition = ledgers.stream()
                 .mapToLong(LedgerProgress::getFastestPosition)
                 .max()

@@ -146,13 +146,22 @@ class MembershipTest {
     }
 
     @Test
-    void linkUsesTheNewestCommonProtocolVersion() {
-        var older = new Greeting(2, 3, 0, 0, 1, 1);
-        var newer = new Greeting(3, 4, 0, 0, 1, 1);
-        assertThat(newer.findConflict(older)).isNull();
-        assertThat(List.of(newer.negotiateProtocol(older), older.negotiateProtocol(newer)))
-                .containsOnly(3);
-        assertThat(new Greeting(4, 5, 0, 0, 1, 1).findConflict(older)).contains("versions 2 to 3", "4 to 5");
+    void peerWithoutACommonProtocolVersionIsRefused() {
+        Handshake current = Handshake.createFor(CONFIG.layout());
+        assertThat(current.findConflict(createHandshake(6, 7))).isNull();
+        assertThat(current.findConflict(createHandshake(2, 5))).contains("versions 2 to 5", "6 to 6", "CHANGELOG.md");
+        assertThat(current.findConflict(createHandshake(7, 7))).contains("versions 7 to 7");
+    }
+
+    private static Handshake createHandshake(int oldestProtocol, int newestProtocol) {
+        Layout layout = CONFIG.layout();
+        return new Handshake(
+                oldestProtocol,
+                newestProtocol,
+                layout.version(),
+                layout.computeChecksum(),
+                layout.ledgers().size(),
+                layout.nodes().size());
     }
 
     private static ClusterConfig createConfig(String... ledgers) {

@@ -6,20 +6,20 @@ import com.hexmoor.server.cluster.Layout;
 import org.jspecify.annotations.Nullable;
 
 /** What a node states first on each link, and again after each change of its layout. Later releases may append fields. */
-record Greeting(
+record Handshake(
         int oldestProtocol,
         int newestProtocol,
         long layoutVersion,
         int layoutChecksum,
         int ledgerCount,
         int nodeCount) {
-    /** A release that changes a message raises NEWEST_PROTOCOL, and still speaks the previous release's version. */
-    static final int OLDEST_PROTOCOL = 2;
+    /** Releases before data format version 4 have the versions 2 to 5, and cannot run beside this one. */
+    static final int OLDEST_PROTOCOL = 6;
 
-    static final int NEWEST_PROTOCOL = 5;
+    static final int NEWEST_PROTOCOL = 6;
 
-    static Greeting createFor(Layout layout) {
-        return new Greeting(
+    static Handshake createFor(Layout layout) {
+        return new Handshake(
                 OLDEST_PROTOCOL,
                 NEWEST_PROTOCOL,
                 layout.version(),
@@ -28,16 +28,11 @@ record Greeting(
                 layout.nodes().size());
     }
 
-    /** Returns the newest protocol version of both nodes, which is valid unless {@link #findConflict} objects. */
-    int negotiateProtocol(Greeting peer) {
-        return Math.min(newestProtocol, peer.newestProtocol);
-    }
-
     /** Returns why this node cannot exchange messages with peer, or null. */
     @Nullable
-    String findConflict(Greeting peer) {
-        if (negotiateProtocol(peer) < Math.max(oldestProtocol, peer.oldestProtocol)) {
-            return "it speaks protocol versions %d to %d, and this node %d to %d"
+    String findConflict(Handshake peer) {
+        if (peer.newestProtocol < oldestProtocol || peer.oldestProtocol > newestProtocol) {
+            return "it supports link protocol versions %d to %d, and this node %d to %d; stop every node of the older release, and follow the upgrade steps in CHANGELOG.md"
                     .formatted(peer.oldestProtocol, peer.newestProtocol, oldestProtocol, newestProtocol);
         }
         boolean differs = peer.layoutVersion == layoutVersion
@@ -46,7 +41,7 @@ record Greeting(
         return differs ? describeDifference(peer) : null;
     }
 
-    String describeDifference(Greeting peer) {
+    String describeDifference(Handshake peer) {
         return "its cluster.toml differs in the ledgers, nodes or placement: it has " + peer.describeLayout()
                 + ", and this node " + describeLayout()
                 + "; undo the edit, and use hexmoor ledger or hexmoor cluster add-node";
@@ -57,8 +52,8 @@ record Greeting(
         return out.writeInt(layoutChecksum).writeVarint(ledgerCount).writeVarint(nodeCount);
     }
 
-    static Greeting decode(ByteReader in) {
-        return new Greeting(
+    static Handshake decode(ByteReader in) {
+        return new Handshake(
                 in.readVarintAsInt(),
                 in.readVarintAsInt(),
                 in.readVarint(),
