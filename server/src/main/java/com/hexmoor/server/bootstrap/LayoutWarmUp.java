@@ -33,7 +33,7 @@ final class LayoutWarmUp implements Node {
         NodeConfig replica = cluster.findReplicas(0).getFirst();
         Membership sender = startNode(group, cluster.nodes().getFirst());
         Membership receiver = startNode(group, replica);
-        sender.registerOutgoingLink(group.createRuntime(0).connect(replica.index()));
+        sender.openLink(replica.index(), false, group.createRuntime(0)::connect);
         List<UnaryOperator<Layout>> changes = List.of(
                 layout -> LayoutChanges.addNode(layout, "target", Role.LEDGER, replica.zone(), "host", 1),
                 layout -> LayoutChanges.moveReplica(layout, "USD", replica.id(), "target"),

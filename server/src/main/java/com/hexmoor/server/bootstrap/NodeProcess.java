@@ -346,7 +346,16 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
 
     @Override
     public Link connect(int peer) {
-        return membership.registerOutgoingLink(transport.connect(peer, LinkPurpose.NODE, this));
+        return membership.openLink(peer, false, this::connectToNode);
+    }
+
+    @Override
+    public Link connectAsShadow(int peer) {
+        return membership.openLink(peer, true, this::connectToNode);
+    }
+
+    private Link connectToNode(int nodeIndex) {
+        return transport.connect(nodeIndex, LinkPurpose.NODE, this);
     }
 
     @Override

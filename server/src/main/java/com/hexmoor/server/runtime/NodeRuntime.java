@@ -47,8 +47,13 @@ public interface NodeRuntime {
 
     RandomGenerator getRandom();
 
-    /** Starts a new link to the node with index peer. Messages may be sent at once. */
+    /** Starts a new link to the node or shadow with index peer. Messages may be sent at once. */
     Link connect(int peer);
+
+    /** Like {@link #connect}, but peer sees this node's shadow at the other end. peer may be this node. */
+    default Link connectAsShadow(int peer) {
+        throw new UnsupportedOperationException("this runtime has no shadow");
+    }
 
     /** Returns {@link Link#getMaxMessageBytes} of every link between nodes: at least 8 KiB, and enough for any batch. */
     default int getMaxMessageBytes() {

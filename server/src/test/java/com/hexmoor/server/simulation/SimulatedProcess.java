@@ -135,7 +135,16 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public Link connect(int peer) {
-        return getMembership().registerOutgoingLink(cluster.getNetwork().connect(this, peer));
+        return getMembership().openLink(peer, false, this::connectToNode);
+    }
+
+    @Override
+    public Link connectAsShadow(int peer) {
+        return getMembership().openLink(peer, true, this::connectToNode);
+    }
+
+    private Link connectToNode(int nodeIndex) {
+        return cluster.getNetwork().connect(this, nodeIndex);
     }
 
     @Override

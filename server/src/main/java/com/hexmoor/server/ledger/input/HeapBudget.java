@@ -32,6 +32,12 @@ public final class HeapBudget {
 
     /** A slot of 32 bytes at the account table's lowest load, and 5% for openings that stale reports let through. */
     private static final int ACCOUNT_BYTES = 51;
+
+    /** The same at the table's mean load, for a ledger that takes no openings. */
+    private static final int MEAN_ACCOUNT_BYTES = 42;
+
+    /** The part of the heap for ids and accounts that is left to a running shadow's buffers and ids. */
+    private static final int SHADOW_BUFFER_PERCENT = 6;
     // Fractions of the heap for undecided operations.
     /** While a replica is stalled, a node above this takes no operation that would wait. */
     private static final double SATURATED_FRACTION = 0.75;
@@ -117,6 +123,17 @@ public final class HeapBudget {
         return usableBytes * percent / 100;
     }
 
+    /** Returns the heap for ids: their own part, less what the shadow's accounts need beyond the accounts' part. */
+    private long getNodeIdBytes() {
+        long shadowCount = sumShares(share -> share.shadowAccountCount);
+        long accountBytes = (sumShares(share -> share.accountCount) + shadowCount) * MEAN_ACCOUNT_BYTES;
+        return shadowCount == 0
+                ? getNodeBytes(idPercent)
+                : Math.min(
+                        getNodeBytes(idPercent),
+                        getNodeBytes(IDS_AND_ACCOUNTS_PERCENT - SHADOW_BUFFER_PERCENT) - accountBytes);
+    }
+
     private boolean hasStalledReplica() {
         return sumShares(share -> share.isStalled ? 1 : 0) > 0;
     }
@@ -140,6 +157,7 @@ public final class HeapBudget {
         private volatile int waitingReadCount;
         private volatile boolean isStalled;
         private volatile long accountCount;
+        private volatile long shadowAccountCount;
         private boolean isLoaded;
 
         private Share(double fraction) {
@@ -151,7 +169,22 @@ public final class HeapBudget {
         }
 
         public long getIdBytes() {
-            return Math.min(getOwnBytes(idPercent), getTotalBytes() * idPercent / 100);
+            return Math.min((long) (Math.max(0, getNodeIdBytes()) * fraction), getTotalBytes() * idPercent / 100);
+        }
+
+        /** Reserves the heap for a second copy of the accounts, which can lower {@link #getIdBytes} of every share. */
+        public boolean tryReserveShadow() {
+            shadowAccountCount = accountCount;
+            boolean fits = getNodeIdBytes() >= 0;
+            shadowAccountCount = fits ? accountCount : 0;
+            return fits;
+        }
+
+        /** Returns whether there was a reservation. */
+        public boolean releaseShadow() {
+            boolean wasReserved = shadowAccountCount > 0;
+            shadowAccountCount = 0;
+            return wasReserved;
         }
 
         public long getMaxInboxBytes() {

@@ -18,6 +18,9 @@ public final class RelayConnection {
     /** The ledgers whose replicas report to this relay. */
     final BitSet attachedLedgers = new BitSet();
 
+    /** The attached ledgers of which this relay hears no other copy. */
+    final BitSet lastCopyLedgers = new BitSet();
+
     long windowStart;
 
     /** The relay and its root have kept the reads of all undecided operations above this position. */

@@ -17,6 +17,7 @@ import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.ShadowLink;
 import com.hexmoor.server.sequencer.archive.LeaderStoreCheck;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,13 @@ public final class Membership implements Node {
 
         /** The node learns of an accepted link only by its first message. */
         boolean isKnownToNode;
+
+        /** The link as the node's logic sees it. */
+        Link nodeLink;
+
+        LinkState(Link connection) {
+            nodeLink = connection;
+        }
 
         long getPeerLayoutVersion() {
             return peerHandshake == null ? 0 : peerHandshake.layoutVersion();
@@ -148,10 +157,19 @@ public final class Membership implements Node {
         return Objects.requireNonNull(node, "the node's constructor has not returned");
     }
 
-    /** Sends the handshake to the peer of a link that the node has just opened, and returns link. */
-    public Link registerOutgoingLink(Link link) {
-        addLink(link).isKnownToNode = true;
-        return link;
+    /** Opens a link from this node or its shadow to peer, which may be a shadow, and sends the handshake. */
+    public Link openLink(int peer, boolean isFromShadow, IntFunction<Link> connectToNode) {
+        Link connection = connectToNode.apply(NodeConfig.toNodeIndex(peer));
+        LinkState state = addLink(connection);
+        state.isKnownToNode = true;
+        if (isFromShadow || NodeConfig.isShadow(peer)) {
+            state.nodeLink = new ShadowLink(connection, isFromShadow, NodeConfig.isShadow(peer));
+            connection.send(new ByteWriter(3)
+                    .writeByte(ShadowLink.ENDPOINTS)
+                    .writeBoolean(isFromShadow)
+                    .writeBoolean(NodeConfig.isShadow(peer)));
+        }
+        return state.nodeLink;
     }
 
     /**
@@ -214,7 +232,7 @@ public final class Membership implements Node {
     public void onClosed(Link link) {
         LinkState state = links.remove(link);
         if (state == null || state.isKnownToNode) {
-            getNode().onClosed(link);
+            getNode().onClosed(state == null ? link : state.nodeLink);
         }
     }
 
@@ -281,7 +299,7 @@ public final class Membership implements Node {
 
     /** See {@link NodeRuntime#getPeerLayoutVersion}. */
     public long getPeerLayoutVersion(Link link) {
-        LinkState state = links.get(link);
+        LinkState state = links.get(ShadowLink.getConnection(link));
         return state == null ? 0 : state.getPeerLayoutVersion();
     }
 
@@ -309,7 +327,7 @@ public final class Membership implements Node {
     }
 
     private LinkState addLink(Link link) {
-        var state = new LinkState();
+        var state = new LinkState(link);
         state.expiryNanos = layout.isRemoved(link.getPeer()) ? 0 : Long.MAX_VALUE;
         links.put(link, state);
         sendHandshake(link);
@@ -334,6 +352,10 @@ public final class Membership implements Node {
         }
         switch (type) {
             case HANDSHAKE -> onHandshake(link, state, skipType(message));
+            case ShadowLink.ENDPOINTS -> {
+                boolean isPeerShadow = skipType(message).readBoolean();
+                state.nodeLink = new ShadowLink(link, message.readBoolean(), isPeerShadow);
+            }
             case FETCH_LAYOUT -> {
                 if (isConfirmed) {
                     MessageFragments.sendMessage(link, layout.encode(new ByteWriter().writeByte(LAYOUT)));
@@ -371,19 +393,24 @@ public final class Membership implements Node {
     private void deliverMessage(Link link, LinkState state, ByteReader message) {
         switch (message.hasRemaining() ? message.getArray()[message.getOffset()] : 0) {
             case ForwardedLink.FORWARD ->
-                forwardMessage(link.getPeer(), skipType(message).readVarintAsInt(), message);
+                forwardMessage(state.nodeLink.getPeer(), skipType(message).readVarintAsInt(), message);
             case ForwardedLink.FORWARDED ->
-                getNode().onMessage(new ForwardedLink(link, skipType(message).readVarintAsInt()), message);
+                getNode()
+                        .onMessage(
+                                new ForwardedLink(
+                                        state.nodeLink, skipType(message).readVarintAsInt()),
+                                message);
             default -> {
                 state.isKnownToNode = true;
-                getNode().onMessage(link, message);
+                getNode().onMessage(state.nodeLink, message);
             }
         }
     }
 
     /** Uses the newest link with target, and drops message if there is none that can take it. */
     private void forwardMessage(int source, int target, ByteReader message) {
-        links.keySet().stream()
+        links.values().stream()
+                .map(state -> state.nodeLink)
                 .filter(link -> link.getPeer() == target && link.isOpen())
                 .reduce((_, newer) -> newer)
                 .filter(link -> link.getQueuedBytes() <= MAX_FORWARDING_QUEUE_BYTES)
