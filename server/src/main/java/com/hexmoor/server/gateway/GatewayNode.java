@@ -87,10 +87,7 @@ public final class GatewayNode implements Node {
         output = new ClientOutput(runtime, settings, timers, ticks);
         tracker = new OutcomeTracker(runtime, settings, admission, output, relayViews);
         tokenLease = new TokenLease(runtime, settings, sequencer);
-        lookups = new RetryLookups(
-                runtime,
-                relayViews::getLedger,
-                (zone, ledger) -> relayViews.getLink(relayViews.chooseReadRelay(zone, ledger)));
+        lookups = new RetryLookups(runtime, relayViews::getLedger, relayViews);
         retries = new RetryFilter(runtime, settings, lookups, admission, output, tokenLease);
         probes = new WaitProbes(runtime, admission, relayViews);
         submissions = new SubmissionHandler(
@@ -99,7 +96,7 @@ public final class GatewayNode implements Node {
         slowness = new SlownessDetector(sequencer, runtime.getNanoTime());
         positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers, ticks);
-        queryService = new QueryService(runtime, relayViews::getMergedHealth, peerLinks);
+        queryService = new QueryService(runtime, relayViews::getMergedHealth, relayViews);
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions, timers);
         var tokens = new TokenAdministration(runtime, sequencer, positions);
         requests = new RequestHandler(
@@ -130,7 +127,7 @@ public final class GatewayNode implements Node {
             case MessageType.WAITS -> probes.onWaits(message);
             case MessageType.ORIGINALS -> lookups.onOriginals(message);
             case MessageType.ID_INTERVALS -> lookups.onIntervals(message);
-            case MessageType.QUERY_REPLY -> queryService.onReply(link, message);
+            case MessageType.QUERY_REPLY -> queryService.onReply(message);
             case MessageType.OUTCOMES -> {
                 // Only replicas use the ledger and the send time.
                 message.readVarint();

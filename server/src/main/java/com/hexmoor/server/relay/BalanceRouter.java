@@ -55,7 +55,7 @@ final class BalanceRouter {
 
     /** Dispatches the reads that are due, and returns the earliest deadline of the others. */
     long onTick(LogCursor head, long nowNanos) {
-        return Math.min(dispatchReads(head, true, nowNanos), votes.expireVotes(nowNanos));
+        return dispatchReads(head, true, nowNanos);
     }
 
     private long dispatchReads(LogCursor head, boolean isTick, long nowNanos) {

@@ -1,21 +1,20 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.relay.peers.Gateways;
+import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.runtime.Link;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the replicas' answers to the balance reads in flight, and passes on a balance once two have sent it. An answer
- * suffices alone if only one replica was asked, or if no other has come within {@link FeedProtocol#SECOND_ANSWER_TIMEOUT_NANOS}.
+ * Collects the replicas' answers to the balance reads in flight, and passes on a balance once two have sent it.
+ * It refuses a read whose replicas have all replied without agreement. The gateway repeats a read that gets no answer.
  */
 public final class BalanceVotes {
     /** Two equal answers are a majority of this many. */
     public static final int MAX_READER_COUNT = 3;
-
-    private static final long SWEEP_INTERVAL_NANOS = 50_000_000;
 
     private record Answer(long position, int state, long balance, long overdraftLimit) {}
 
@@ -23,22 +22,15 @@ public final class BalanceVotes {
         final Link gateway;
         final long gatewayItemId;
         final int ledger;
-        final boolean isCompared;
+        final Quorum<Answer> answers = new Quorum<>();
+        final boolean hasOneReader;
         int pendingCount;
-        long deadlineNanos = Long.MAX_VALUE;
-
-        @Nullable
-        Answer first;
-
-        /** Differs from first. */
-        @Nullable
-        Answer second;
 
         Vote(Link gateway, long gatewayItemId, int ledger, int readerCount) {
             this.gateway = gateway;
             this.gatewayItemId = gatewayItemId;
             this.ledger = ledger;
-            isCompared = readerCount > 1;
+            hasOneReader = readerCount == 1;
             pendingCount = readerCount;
         }
     }
@@ -52,7 +44,6 @@ public final class BalanceVotes {
     private final @Nullable Vote[] votes;
 
     private long nextItemId;
-    private long nextSweepNanos = Long.MAX_VALUE;
 
     /** onTie receives the ledger of each read whose answers differ and have no majority. */
     BalanceVotes(Gateways gateways, int capacity, IntConsumer onTie) {
@@ -72,65 +63,35 @@ public final class BalanceVotes {
         return nextItemId++;
     }
 
-    /** Returns the handler of the answers in one replica's message. */
-    ResultStream.Handler createHandler(long nowNanos) {
+    /** Returns the handler of the answers in one message from peer. */
+    ResultStream.Handler createHandler(int peer) {
         return new ResultStream.Handler() {
             @Override
             public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
-                addAnswer(itemId, new Answer(position, state, balance, overdraftLimit), nowNanos);
+                addAnswer(itemId, peer, new Answer(position, state, balance, overdraftLimit));
             }
         };
     }
 
-    /** Ends the votes whose deadline has passed, and returns when to call again. */
-    long expireVotes(long nowNanos) {
-        if (nowNanos >= nextSweepNanos) {
-            long deadlineNanos = Long.MAX_VALUE;
-            for (int index = 0; index < votes.length; index++) {
-                Vote vote = votes[index];
-                if (vote != null && nowNanos >= vote.deadlineNanos) {
-                    finishWithoutMajority(index, vote);
-                } else if (vote != null) {
-                    deadlineNanos = Math.min(deadlineNanos, vote.deadlineNanos);
-                }
-            }
-            nextSweepNanos = Math.max(deadlineNanos, nowNanos + SWEEP_INTERVAL_NANOS);
-        }
-        return nextSweepNanos;
-    }
-
-    private void addAnswer(long itemId, Answer answer, long nowNanos) {
+    private void addAnswer(long itemId, int peer, Answer answer) {
         int index = getIndex(itemId);
         Vote vote = votes[index];
         if (vote == null || nextItemId - itemId > votes.length) {
             return;
         }
         vote.pendingCount--;
-        if (answer.state != ResultStream.STATE_RETRY) {
-            if (!vote.isCompared || answer.equals(vote.first) || answer.equals(vote.second)) {
-                finishVote(index, vote, answer);
-                return;
+        Answer agreedAnswer = answer.state == ResultStream.STATE_RETRY ? null : vote.answers.addVote(peer, answer);
+        if (vote.hasOneReader) {
+            agreedAnswer = vote.answers.findValueOfLastCopy(List.of(peer));
+        }
+        if (agreedAnswer != null) {
+            finishVote(index, vote, agreedAnswer);
+        } else if (vote.pendingCount == 0) {
+            if (vote.answers.isDisputed()) {
+                onTie.accept(vote.ledger);
             }
-            if (vote.first == null) {
-                vote.first = answer;
-                vote.deadlineNanos = nowNanos + FeedProtocol.SECOND_ANSWER_TIMEOUT_NANOS;
-                nextSweepNanos = Math.min(nextSweepNanos, vote.deadlineNanos);
-            } else {
-                vote.second = answer;
-            }
+            finishVote(index, vote, REFUSAL);
         }
-        // An answer that the other replicas have only refused waits for its deadline. The gateway repeats the read in
-        // another zone meanwhile.
-        if (vote.pendingCount == 0 && (vote.first == null || vote.second != null)) {
-            finishWithoutMajority(index, vote);
-        }
-    }
-
-    private void finishWithoutMajority(int index, Vote vote) {
-        if (vote.second != null) {
-            onTie.accept(vote.ledger);
-        }
-        finishVote(index, vote, vote.first != null && vote.second == null ? vote.first : REFUSAL);
     }
 
     private void finishVote(int index, Vote vote, Answer answer) {

@@ -132,7 +132,7 @@ final class FeedServer {
             switch (kind) {
                 case FeedProtocol.PUBLICATION_NUMBER -> replica.setPublicationNumber(body.readVarint());
                 case FeedProtocol.PUBLISH -> onPublication(replica, Publication.decode(ledger, body), nowNanos);
-                case FeedProtocol.BALANCES -> ResultStream.decode(body, balances.votes.createHandler(nowNanos));
+                case FeedProtocol.BALANCES -> ResultStream.decode(body, balances.votes.createHandler(link.getPeer()));
                 case FeedProtocol.REPORT ->
                     peers.onReport(replica, ReplicaReport.decodeSection(body), window, nowNanos);
                 case FeedProtocol.HEAP_CREDIT -> replica.credit = HeapCredit.decode(body);

@@ -86,12 +86,12 @@ class HungArchiveTest {
     @Test
     void hedgedConfirmationAwaitsTheOnlySiblingThatCanAnswer() {
         List<LedgerOperation> originals = archiveUsdTransfers();
+        delayConfirmingReplica(originals.getFirst(), SECOND);
         cluster.context
                 .findMachines(node -> node.ledgers().contains(0)
                         && !List.of("ledger-usd-0", "ledger-usd-1").contains(node.id()))
                 .forEach(SimulatedMachine::crash);
         scheduler.runFor(5 * SECOND);
-        delayConfirmingReplica(originals.getFirst(), SECOND);
 
         Call retry = submitRetry(originals.get(500));
 

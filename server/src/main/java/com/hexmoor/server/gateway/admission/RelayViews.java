@@ -11,6 +11,7 @@ import com.hexmoor.server.messages.HeapCredit;
 import com.hexmoor.server.messages.IdStatus;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RelayHealth;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -26,7 +27,7 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Subscribes to every relay, and merges their health reports into the most favourable view of each ledger. */
-public final class RelayViews {
+public final class RelayViews implements ReplicaClient.Relays {
     /** A report is stale once another relay's is this much newer. The gateway's own pause thus makes none stale. */
     private static final long STALE_NANOS = 500_000_000;
 
@@ -189,8 +190,14 @@ public final class RelayViews {
     }
 
     /** Returns the nodes to ask about ledger, best first; before any report, all of its replicas. */
+    @Override
     public List<Integer> findLiveNodes(int ledger) {
         return ledgers.get(ledger).liveNodes();
+    }
+
+    @Override
+    public Link findRelayLink(int zone, int ledger) {
+        return getLink(chooseReadRelay(zone, ledger));
     }
 
     public void onHealth(Link link, RelayHealth health) {

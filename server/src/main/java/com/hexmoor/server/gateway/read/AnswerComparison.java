@@ -6,7 +6,7 @@ import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.messages.StatementCursor;
-import java.util.ArrayList;
+import com.hexmoor.server.rpc.Quorum;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,37 +25,11 @@ final class AnswerComparison {
     private final int ledger;
     private final Query query;
 
-    /** No two of them agree. */
-    private final List<Reply> answers = new ArrayList<>(1);
+    final Quorum<Reply> quorum = new Quorum<>(this::isConfirmedBy);
 
     AnswerComparison(int ledger, Query query) {
         this.ledger = ledger;
         this.query = query;
-    }
-
-    /** Returns the reply that answer and an earlier one both support, or null. */
-    @Nullable
-    Reply addAnswer(Reply answer) {
-        for (Reply earlier : answers) {
-            if (isConfirmedBy(answer, earlier)) {
-                return answer;
-            }
-            if (isConfirmedBy(earlier, answer)) {
-                return earlier;
-            }
-        }
-        answers.add(answer);
-        return null;
-    }
-
-    /** Returns null unless exactly one replica has answered. */
-    @Nullable
-    Reply getOnlyAnswer() {
-        return answers.size() == 1 ? answers.getFirst() : null;
-    }
-
-    boolean hasDifferentAnswers() {
-        return answers.size() > 1;
     }
 
     /**
@@ -64,6 +38,7 @@ final class AnswerComparison {
      */
     @Nullable
     Query findLaterQuery() {
+        List<Reply> answers = quorum.getValues();
         long position =
                 answers.stream().mapToLong(AnswerComparison::getPosition).max().orElse(0);
         if (position <= query.position() || answers.stream().noneMatch(AnswerComparison::isNotFound)) {
@@ -93,7 +68,7 @@ final class AnswerComparison {
         if (!(query instanceof Query.Statement statement)) {
             return null;
         }
-        List<StatementPage> pages = answers.stream()
+        List<StatementPage> pages = quorum.getValues().stream()
                 .filter(Reply.Statement.class::isInstance)
                 .map(answer -> parsePage((Reply.Statement) answer))
                 .toList();
@@ -156,15 +131,7 @@ final class AnswerComparison {
         if (longer.cursor != null && longer.endPosition == page.endPosition) {
             return page.cursor.equals(longer.cursor);
         }
-        return page.entries.isEmpty()
-                ? ignoresEndPosition(longer)
-                : page.entries.getLast().balanceAfter() == page.cursor.balance();
-    }
-
-    /** A replica of an earlier release does that, and can confirm no cursor of a shorter page. */
-    private boolean ignoresEndPosition(StatementPage page) {
-        long endPosition = ((Query.Statement) query).endPosition();
-        return endPosition != 0 && (page.cursor == null || page.endPosition > endPosition);
+        return !page.entries.isEmpty() && page.entries.getLast().balanceAfter() == page.cursor.balance();
     }
 
     private static Reply.Records truncatePart(Reply.Records part, long endPosition) {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class BalanceReads {
     private static final int INDEX_BITS = 14;
 
     private static final long MAX_HEDGE_NANOS = 1_000_000_000;
+    private static final long LIVENESS_CHECK_INTERVAL_NANOS = 100_000_000;
     private static final long HEDGE_NANOS_PER_ITEM = 5000;
     private static final long MAX_RELAY_QUEUED_BYTES = 4 << 20;
 
@@ -170,7 +172,27 @@ public final class BalanceReads {
                 + HEDGE_NANOS_PER_ITEM * read.accounts.size();
         long delayNanos = Math.min(baseNanos << Math.min(read.attemptCount++, 10), MAX_HEDGE_NANOS)
                 + getBacklogAllowanceNanos(read);
-        read.hedgeTimer = timers.scheduleAt(nowNanos + delayNanos, () -> startAttempt(read, attempt.zone + 1));
+        scheduleHedge(attempt, nowNanos + delayNanos);
+    }
+
+    /** Repeats attempt at hedgeNanos, or earlier if its ledgers' live replicas change, as when a last copy's shadow starts. */
+    private void scheduleHedge(Attempt attempt, long hedgeNanos) {
+        Read read = attempt.read;
+        long checkNanos = Math.min(hedgeNanos, runtime.getNanoTime() + LIVENESS_CHECK_INTERVAL_NANOS);
+        List<Set<Integer>> liveNodes = checkNanos == hedgeNanos ? List.of() : listLiveNodes(read);
+        read.hedgeTimer = timers.scheduleAt(checkNanos, () -> {
+            if (checkNanos == hedgeNanos || !liveNodes.equals(listLiveNodes(read))) {
+                startAttempt(read, attempt.zone + 1);
+            } else {
+                scheduleHedge(attempt, hedgeNanos);
+            }
+        });
+    }
+
+    private List<Set<Integer>> listLiveNodes(Read read) {
+        return Arrays.stream(read.ledgers)
+                .mapToObj(ledger -> Set.copyOf(relayViews.findLiveNodes(ledger)))
+                .toList();
     }
 
     private long getBacklogAllowanceNanos(Read read) {

@@ -8,13 +8,15 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.server.cluster.LedgerPlacement;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.ledger.query.CutoffSearch;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.messages.StatementCursor;
 import com.hexmoor.server.rpc.PrincipalBudget;
+import com.hexmoor.server.rpc.ReplicaClient;
+import com.hexmoor.server.rpc.ReplicaClient.Route;
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.util.ArrayList;
@@ -37,10 +39,11 @@ public final class QueryService {
 
     private static final int MAX_PENDING_LOG_RECORDS = 16 * MAX_LOG_PAGE_RECORDS;
     private static final int MAX_PENDING_CALLS = 16_384;
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
 
     private final NodeRuntime runtime;
     private final Supplier<@Nullable ClusterHealth> health;
-    private final QueryRouter router;
+    private final ReplicaClient replicas;
     private final BackgroundQueue mergeQueue;
     private final LogPartBudget logPartBudget;
 
@@ -48,10 +51,10 @@ public final class QueryService {
     private final PrincipalBudget callBudget = new PrincipalBudget(MAX_PENDING_CALLS);
 
     /** health supplies the gateway's current view, which only selects and orders the nodes to ask. */
-    public QueryService(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health, PeerLinks sharedLinks) {
+    public QueryService(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health, ReplicaClient.Relays relays) {
         this.health = health;
         this.runtime = runtime;
-        router = new QueryRouter(runtime, health, sharedLinks);
+        replicas = new ReplicaClient(runtime, new PeerLinks(runtime), relays, MAX_QUEUED_BYTES);
         logPartBudget = new LogPartBudget(runtime.getMemoryBytes());
         mergeQueue = runtime.createBackgroundQueue("query-merge");
     }
@@ -134,7 +137,7 @@ public final class QueryService {
                         request.timeMillis(),
                         (ledgers, query, onFailure, onAnswers) ->
                                 sendToAll(ledgers, "", query, caller, onFailure, onAnswers),
-                        (query, onAnswer) -> router.sendToSequencer(query, caller, onAnswer),
+                        (query, onAnswer) -> sendToSequencers(query, caller, onAnswer),
                         onReply)
                 .startSearch(listLedgers(), health.get());
     }
@@ -174,17 +177,46 @@ public final class QueryService {
     }
 
     /** Handles a QUERY_REPLY message after its type byte. */
-    public void onReply(Link link, ByteReader message) {
-        router.onReply(link, message);
+    public void onReply(ByteReader message) {
+        replicas.onReply(message);
     }
 
     /** Handles closed links, hedging and deadlines, and returns when to call again. */
     public long doWork(long nowNanos) {
-        return router.doWork(nowNanos);
+        return replicas.doWork(nowNanos);
     }
 
     private List<Integer> listLedgers() {
         return LedgerPlacement.listLedgers(runtime.getCluster().ledgers().size());
+    }
+
+    private void sendToSequencers(Query.LogPositionAt query, QueryCaller caller, Consumer<Reply> onReply) {
+        List<Route> routes = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
+                .map(node -> new Route(node.index(), false))
+                .toList();
+        replicas.startCall(new QueryCall(
+                runtime, replicas, query.lostLedgers().nextSetBit(0), query, () -> routes, caller, onReply));
+    }
+
+    /** An empty nodeId allows any replica. */
+    private void sendToReplicas(int ledger, String nodeId, Query query, QueryCaller caller, Consumer<Reply> onReply) {
+        Supplier<List<Route>> routes =
+                nodeId.isEmpty() ? () -> replicas.rankAllRoutes(ledger) : () -> findNamedRoutes(ledger, nodeId);
+        if (!nodeId.isEmpty() && routes.get().isEmpty()) {
+            onReply.accept(new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST,
+                    "node=" + nodeId + " hosts no replica of ledger="
+                            + runtime.getCluster().ledgers().get(ledger)));
+            return;
+        }
+        replicas.startCall(new QueryCall(runtime, replicas, ledger, query, routes, caller, onReply));
+    }
+
+    private List<Route> findNamedRoutes(int ledger, String nodeId) {
+        return replicas.listReplicas(ledger).stream()
+                .filter(peer -> runtime.getCluster().getPeer(peer).id().equals(nodeId))
+                .map(peer -> new Route(peer, false))
+                .toList();
     }
 
     private void send(int ledger, String nodeId, Query query, QueryCaller caller, Consumer<Reply> onReply) {
@@ -216,7 +248,7 @@ public final class QueryService {
                 () -> progress.hasFailed || caller.isCancelled().getAsBoolean());
         for (int index = 0; index < answers.length && !progress.hasFailed; index++) {
             int answerIndex = index;
-            router.send(ledgers.get(index), nodeId, query, partCaller, reply -> {
+            sendToReplicas(ledgers.get(index), nodeId, query, partCaller, reply -> {
                 if (progress.hasFailed) {
                     return;
                 }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.gateway.retry;
 
+import com.hexmoor.server.rpc.Quorum;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ public final class RetryLookup {
         ADMIT,
         /** Final: the getters describe the original. */
         DUPLICATE,
-        /** Final: the check may need the archive, and no replica could finish it, or their originals differ. */
+        /** Final: the check may need the archive, and no replica could finish it, or no two agree on the original. */
         UNREADABLE
     }
 
@@ -39,7 +40,7 @@ public final class RetryLookup {
     /** Likewise, the ledgers whose intervals of archived ids contain the id, or are unknown. */
     long coveredBits;
 
-    /** Likewise, the ledgers on which one replica has found an original, and its siblings are asked. */
+    /** Likewise, the ledgers on which one replica has answered, and its siblings are asked. */
     long confirmingBits;
 
     State state = State.SEARCHING;
@@ -48,10 +49,10 @@ public final class RetryLookup {
     long archiveStartNanos;
 
     boolean isIdInUse;
-    private Original lastOriginal = NO_ORIGINAL;
+    private Original agreedOriginal = NO_ORIGINAL;
 
     /** Null until a replica finds an original, so that a fresh id allocates no map. */
-    private @Nullable Map<Integer, Original> originalsByNode;
+    private @Nullable Map<Integer, Quorum<Original>> originalsByLedger;
 
     RetryLookup(byte[] payload, RetryUsage usage, int[] ledgers) {
         this.payload = payload;
@@ -80,31 +81,33 @@ public final class RetryLookup {
     }
 
     public int getOutcome() {
-        return lastOriginal.outcome;
+        return agreedOriginal.outcome;
     }
 
     public long getPosition() {
-        return lastOriginal.position;
+        return agreedOriginal.position;
     }
 
     public long getTimeMillis() {
-        return lastOriginal.timeMillis;
+        return agreedOriginal.timeMillis;
     }
 
-    /** Records the answer of node, and returns whether another node has reported the same. */
-    boolean addOriginal(int node, Original original) {
-        if (originalsByNode == null) {
-            originalsByNode = new HashMap<>(4);
+    /** Returns the votes of ledger's computations. Replicas of different ledgers may have stored one computation's outcome. */
+    Quorum<Original> getOrCreateQuorum(int ledger) {
+        if (originalsByLedger == null) {
+            originalsByLedger = new HashMap<>(2);
         }
-        originalsByNode.remove(node);
-        boolean isConfirmed = originalsByNode.containsValue(original);
-        originalsByNode.put(node, original);
-        lastOriginal = original;
-        return isConfirmed;
+        return originalsByLedger.computeIfAbsent(ledger, _ -> new Quorum<>());
     }
 
-    boolean hasDifferentOriginals() {
-        return originalsByNode != null && !originalsByNode.values().stream().allMatch(lastOriginal::equals);
+    /** Returns whether any replica has found an original. */
+    boolean hasOriginal() {
+        return originalsByLedger != null
+                && originalsByLedger.values().stream().anyMatch(quorum -> quorum.getVoteCount() > 0);
+    }
+
+    void setAgreedOriginal(Original original) {
+        agreedOriginal = original;
     }
 
     boolean isConfirming(int ledger) {

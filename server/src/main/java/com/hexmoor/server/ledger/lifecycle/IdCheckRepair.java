@@ -3,27 +3,29 @@ package com.hexmoor.server.ledger.lifecycle;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.ids.IdCheckListener;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdRecords.Original;
-import com.hexmoor.server.ledger.recovery.SiblingPositions;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.rpc.Quorum;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
- * Finishes cold checks that wait for the archive with the results in a sibling's history. That sibling has the files
- * locally, or has answered the gateway's lookup.
+ * Finishes cold checks that wait for the archive with the results in two siblings' histories. Those siblings have the
+ * files locally, or have answered the gateway's lookup.
  */
 final class IdCheckRepair {
     private static final long INTERVAL_NANOS = 200_000_000;
@@ -31,13 +33,16 @@ final class IdCheckRepair {
     private static final int MAX_RUNNING_SCANS = 4;
     private static final long MAX_QUEUED_BYTES = 256 << 10;
 
-    private final NodeRuntime runtime;
     private final int ledger;
     private final History history;
     private final IdIndex idIndex;
     private final IdCheckListener listener;
-    private final PeerLinks peers;
+    private final ReplicaClient siblings;
     private final BackgroundQueue queue;
+
+    /** The votes on each requested check, by position. An empty value says that the id was unused. */
+    private final TreeMap<Long, Quorum<Optional<Original>>> votesByPosition = new TreeMap<>();
+
     private long nextRoundNanos;
 
     /** The next round continues after this position, so that checks which no replica can finish block no others. */
@@ -53,12 +58,12 @@ final class IdCheckRepair {
             IdIndex idIndex,
             IdCheckListener listener,
             PeerLinks peers) {
-        this.runtime = runtime;
+
         this.ledger = ledger;
         this.history = history;
         this.idIndex = idIndex;
         this.listener = listener;
-        this.peers = peers;
+        siblings = new ReplicaClient(runtime, peers, ReplicaClient.Relays.NONE, MAX_QUEUED_BYTES);
         queue = runtime.createBackgroundQueue("id-results");
     }
 
@@ -69,6 +74,7 @@ final class IdCheckRepair {
 
     long doWork(long nowNanos) {
         if (!idIndex.hasSlowChecks()) {
+            votesByPosition.clear();
             return Long.MAX_VALUE;
         }
         if (nowNanos >= nextRoundNanos) {
@@ -77,6 +83,7 @@ final class IdCheckRepair {
                 idIndex.completeChecks(restoredResults, listener);
             }
             long[] positions = idIndex.listSlowChecks(requestedPosition, MAX_REQUEST_POSITIONS);
+            prepareVotes(positions);
             requestedPosition = positions.length < MAX_REQUEST_POSITIONS ? 0 : positions[positions.length - 1];
             requestResults(positions);
         }
@@ -98,15 +105,34 @@ final class IdCheckRepair {
                 _ -> runningScanCount--);
     }
 
-    void onResults(ByteReader message) {
+    void onResults(int peer, ByteReader message) {
         Map<Long, Optional<Original>> originalsByPosition = new HashMap<>();
         while (message.hasRemaining()) {
             long position = message.readVarint();
             var original =
                     new Original(message.readVarint(), message.readVarint(), Outcome.UNDECIDED, message.readBoolean());
-            originalsByPosition.put(position, original.position() == 0 ? Optional.empty() : Optional.of(original));
+            Quorum<Optional<Original>> votes = votesByPosition.get(position);
+            Optional<Original> agreedResult = votes == null
+                    ? null
+                    : votes.addVote(peer, original.position() == 0 ? Optional.empty() : Optional.of(original));
+            if (agreedResult != null) {
+                originalsByPosition.put(position, agreedResult);
+                votesByPosition.remove(position);
+            }
         }
         idIndex.completeChecks(originalsByPosition, listener);
+    }
+
+    /** Keeps a quorum for each of positions, the slow checks after requestedPosition, and for no finished check among them. */
+    private void prepareVotes(long[] positions) {
+        long lastPosition = positions.length < MAX_REQUEST_POSITIONS ? Long.MAX_VALUE : positions[positions.length - 1];
+        votesByPosition
+                .subMap(requestedPosition, false, lastPosition, true)
+                .keySet()
+                .removeIf(position -> Arrays.binarySearch(positions, position) < 0);
+        for (long position : positions) {
+            votesByPosition.computeIfAbsent(position, _ -> new Quorum<>());
+        }
     }
 
     private void requestResults(long[] positions) {
@@ -114,11 +140,8 @@ final class IdCheckRepair {
         for (int index = 0; index < positions.length; index++) {
             request.writeVarint(positions[index] - (index == 0 ? 0 : positions[index - 1]));
         }
-        for (NodeConfig sibling : SiblingPositions.findSiblings(runtime, ledger)) {
-            Link link = peers.getLink(sibling.index());
-            if (positions.length > 0 && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
-                MessageFragments.sendMessage(link, request);
-            }
+        if (positions.length > 0) {
+            siblings.sendToAll(siblings.listReplicas(ledger), request);
         }
     }
 

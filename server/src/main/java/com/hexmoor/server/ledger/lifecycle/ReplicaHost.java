@@ -275,7 +275,7 @@ public final class ReplicaHost {
                 case MessageType.FIND_ORIGINALS -> current.retryServer.onFindOriginals(link, message, nowNanos);
                 case MessageType.FETCH_ID_INTERVALS -> current.retryServer.onFetchIntervals(link);
                 case MessageType.FETCH_ID_RESULTS -> current.idRepair.onFetchResults(link, message);
-                case MessageType.ID_RESULTS -> current.idRepair.onResults(message);
+                case MessageType.ID_RESULTS -> current.idRepair.onResults(link.getPeer(), message);
                 case MessageType.QUERY -> current.queries.onQuery(link, message);
                 default -> throw new IllegalStateException("unexpected message type=" + type);
             }

@@ -21,6 +21,7 @@ final class PendingQuery {
     boolean isStarted;
 
     boolean hasRequestedPermit;
+    boolean hasSentProgress;
 
     /** Fixed once the query has requested a permit. */
     boolean readsArchive;
@@ -84,6 +85,7 @@ final class PendingQuery {
     }
 
     void sendProgress() {
+        hasSentProgress = true;
         link.send(createMessage());
     }
 

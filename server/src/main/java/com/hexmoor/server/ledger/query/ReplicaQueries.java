@@ -135,7 +135,11 @@ public final class ReplicaQueries {
                 pending.fail(ErrorCode.TIMEOUT, text);
             } else if (!pending.isStarted) {
                 pending.isStarted = tryStart(pending, nowNanos);
-                if (isProgressDue && pending.hasRequestedPermit && isComputing(pending, nowNanos)) {
+                // A query that waits for its position is acknowledged once, which shows the gateway that the link
+                // works.
+                if (isProgressDue
+                        && (pending.hasRequestedPermit || !pending.hasSentProgress)
+                        && isComputing(pending, nowNanos)) {
                     pending.sendProgress();
                 }
             } else if (pending.query instanceof Query.Lookup) {

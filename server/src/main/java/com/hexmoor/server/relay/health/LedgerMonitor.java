@@ -10,6 +10,7 @@ import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.BalanceVotes;
 import com.hexmoor.server.relay.feed.BatchWindow;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
+import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -138,7 +139,7 @@ public final class LedgerMonitor {
         }
         live.sort(Comparator.comparingLong(replica -> replica.lagNanos));
         ReplicaPeer publisher = choosePublisher();
-        chooseReaders(publisher);
+        chooseReaders();
         for (ReplicaPeer replica : replicas) {
             long sinceNanos = isServingVoter(replica) ? servingMajorityNanos : majorityNanos;
             replica.needsRoot = isLeaf && nowNanos - sinceNanos > silenceTimeoutNanos && isVoter(replica);
@@ -154,20 +155,26 @@ public final class LedgerMonitor {
         return describeHealth();
     }
 
-    /** Prefers the replicas that this relay feeds, because any other may be ahead of a read and must then consult its history. */
-    private void chooseReaders(@Nullable ReplicaPeer publisher) {
+    /**
+     * Prefers the replicas that this relay feeds, because any other may be ahead of a read and must then consult its history.
+     * Lagging replicas get reads only if the others are too few for a quorum.
+     */
+    private void chooseReaders() {
+        boolean hasCurrentQuorum =
+                live.stream().filter(LedgerMonitor::isCurrentReader).count() >= Quorum.REQUIRED_COUNT;
         readers.clear();
         live.stream()
-                .filter(replica -> replica.lagNanos < MAX_READER_LAG_NANOS
-                        && (replica.accepted
-                                || Objects.requireNonNull(replica.report).serving()))
-                .sorted(Comparator.comparing((ReplicaPeer replica) -> !replica.accepted)
+                .filter(replica -> !hasCurrentQuorum || isCurrentReader(replica))
+                .sorted(Comparator.comparing((ReplicaPeer replica) -> !isCurrentReader(replica))
+                        .thenComparing(replica -> !replica.accepted)
                         .thenComparing(replica -> !isVoter(replica)))
                 .limit(BalanceVotes.MAX_READER_COUNT)
                 .forEach(readers::add);
-        if (readers.isEmpty() && publisher != null) {
-            readers.add(publisher);
-        }
+    }
+
+    private static boolean isCurrentReader(ReplicaPeer replica) {
+        return replica.lagNanos < MAX_READER_LAG_NANOS
+                && (replica.accepted || Objects.requireNonNull(replica.report).serving());
     }
 
     /** Of the replicas that keep up, prefers this zone's, then one that already publishes, then one that it feeds. */

@@ -49,20 +49,12 @@ class AnswerComparisonTest {
         var comparison =
                 new AnswerComparison(0, new Query.Statement(10, ACCOUNT, 1000, 2000, StatementCursor.START, 10));
         Reply altered = createPage(new StatementCursor(3, true, 99));
-        assertThat(comparison.addAnswer(altered)).isNull();
-        assertThat(comparison.addAnswer(createPage(new StatementCursor(8, true, 100))))
+        assertThat(comparison.quorum.addVote(0, altered)).isNull();
+        assertThat(comparison.quorum.addVote(1, createPage(new StatementCursor(8, true, 100))))
                 .as(CURSOR_PROMISE)
                 .isNotEqualTo(altered);
         assertThat(comparison.findShorterQuery())
                 .isEqualTo(new Query.Statement(10, ACCOUNT, 1000, 2000, StatementCursor.START, 10, 3));
-    }
-
-    @Test
-    void earlierReleaseThatIgnoresTheEndPositionFailsNoEmptyPage() {
-        var query = new Query.Statement(10, ACCOUNT, 1000, 2000, StatementCursor.START, 10, 3);
-        Reply page = createPage(new StatementCursor(3, true, 100));
-        requireConfirmed(query, page, createPage(new StatementCursor(8, true, 100)));
-        requireConfirmed(query, page, createLastPage(20));
     }
 
     @Test
@@ -90,16 +82,16 @@ class AnswerComparisonTest {
     private static void requireConfirmed(Query query, Reply expected, Reply other) {
         for (List<Reply> answers : List.of(List.of(expected, other), List.of(other, expected))) {
             var comparison = new AnswerComparison(0, query);
-            assertThat(comparison.addAnswer(answers.getFirst())).isNull();
-            assertThat(comparison.addAnswer(answers.getLast())).isEqualTo(expected);
+            assertThat(comparison.quorum.addVote(0, answers.getFirst())).isNull();
+            assertThat(comparison.quorum.addVote(1, answers.getLast())).isEqualTo(expected);
         }
     }
 
     private static AnswerComparison requireDifferent(Query query, Reply first, Reply second) {
         var comparison = new AnswerComparison(0, query);
-        assertThat(comparison.addAnswer(first)).isNull();
-        assertThat(comparison.addAnswer(second)).isNull();
-        assertThat(comparison.hasDifferentAnswers()).isTrue();
+        assertThat(comparison.quorum.addVote(0, first)).isNull();
+        assertThat(comparison.quorum.addVote(1, second)).isNull();
+        assertThat(comparison.quorum.isDisputed()).isTrue();
         return comparison;
     }
 

@@ -11,9 +11,9 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.gateway.read.QueryCaller;
 import com.hexmoor.server.gateway.read.QueryService;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -58,11 +58,11 @@ final class QueryCluster {
         gateway = cluster.getMachine(
                 cluster.getConfig().findNodes(Role.GATEWAY).getFirst().index());
         gateway.start(runtime -> {
-            service = new QueryService(runtime, () -> null, new PeerLinks(runtime));
+            service = new QueryService(runtime, () -> null, ReplicaClient.Relays.NONE);
             return new ScriptedNode(
                     (link, message) -> {
                         message.readByte();
-                        service.onReply(link, message);
+                        service.onReply(message);
                     },
                     service::doWork);
         });

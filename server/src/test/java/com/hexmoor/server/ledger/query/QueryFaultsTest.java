@@ -32,10 +32,24 @@ class QueryFaultsTest {
             .orElseThrow();
 
     @Test
-    void pausedAndCrashedReplicasAreBypassedAndThenAvoided() {
+    void singleAnswerIsNeverReturned() {
         cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
         cluster.zones.get(0).pause();
         cluster.zones.get(1).crash();
+        assertThat(cluster.awaitReply(startLookup())).isInstanceOf(Reply.Failure.class);
+        cluster.zones.get(0).crash();
+        checkFailure(startLookup(), ErrorCode.LEDGER_UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pausedOrCrashedReplicaIsBypassedAndThenAvoided(boolean isPaused) {
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        if (isPaused) {
+            cluster.zones.getFirst().pause();
+        } else {
+            cluster.zones.getFirst().crash();
+        }
         long startNanos = scheduler.getNowNanos();
         checkFound(startLookup());
         assertThat(scheduler.getNowNanos() - startNanos).isLessThan(300 * Scheduler.MILLISECOND);
@@ -48,7 +62,11 @@ class QueryFaultsTest {
     void laggingReplicaGivesNoStaleAnswer() {
         cluster.advanceAll(100, 100);
         cluster.advanceZone(2, ITEM_COUNT, ITEM_COUNT);
-        checkFound(startLookup());
+        List<Reply> replies = startLookup();
+        scheduler.runFor(Scheduler.SECOND);
+        assertThat(replies).isEmpty();
+        cluster.advanceZone(1, ITEM_COUNT, ITEM_COUNT);
+        checkFound(replies);
     }
 
     @Test
@@ -58,6 +76,7 @@ class QueryFaultsTest {
         scheduler.runFor(Scheduler.SECOND);
         assertThat(replies).isEmpty();
         cluster.advanceZone(1, ITEM_COUNT, transfer.position());
+        cluster.advanceZone(2, ITEM_COUNT, transfer.position());
         checkFound(replies);
     }
 
@@ -70,15 +89,15 @@ class QueryFaultsTest {
     }
 
     @Test
-    void slowQueryRunsOnOneReplica() {
+    void slowQueryRunsOnOnlyTwoReplicas() {
         cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
-        cluster.zones.getFirst().setTaskDelayNanos(500 * Scheduler.MILLISECOND);
-        long startNanos = scheduler.getNowNanos();
-        assertThat(cluster.awaitReply(startTotals(""))).isInstanceOf(Reply.Totals.class);
-        assertThat(scheduler.getNowNanos() - startNanos).isGreaterThan(200 * Scheduler.MILLISECOND);
+        cluster.zones.forEach(zone -> zone.setTaskDelayNanos(100_000 * Scheduler.SECOND));
+        List<Reply> replies = startTotals("");
+        scheduler.runFor(3 * Scheduler.SECOND);
+        assertThat(replies).isEmpty();
         assertThat(cluster.replicas)
                 .extracting(zone -> zone.getFirst().captureCount)
-                .containsExactly(1, 0, 0);
+                .containsExactly(1, 1, 0);
     }
 
     @Test

@@ -1,0 +1,235 @@
+package com.hexmoor.server.rpc;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.rpc.ReplicaClient.Route;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to the computations of a ledger. The call keeps as many attempts active as it lacks answers. An attempt stops being
+ * active when it ends, its link closes, it is silent for SILENCE_TIMEOUT_NANOS, or it exceeds its hedge delay. The next route
+ * then replaces it, and a late reply still counts. After the listed routes, a live peer that was unreachable is asked through its relay.
+ */
+public abstract class ReplicaCall {
+    public static final long SILENCE_TIMEOUT_NANOS = 100_000_000;
+
+    /** How soon a call notices a closed link, a new route or its cancellation. */
+    private static final long POLL_INTERVAL_NANOS = 10_000_000;
+
+    /** The request on one route. */
+    public static final class Attempt {
+        final ReplicaCall call;
+        private final long requestId;
+        private final int index;
+        private final Route route;
+        private final Link link;
+        private final long startNanos;
+        private long silenceDeadlineNanos;
+        private boolean hasReply;
+
+        private Attempt(ReplicaCall call, long requestId, int index, Route route, Link link, long startNanos) {
+            this.call = call;
+            this.requestId = requestId;
+            this.index = index;
+            this.route = route;
+            this.link = link;
+            this.startNanos = startNanos;
+            silenceDeadlineNanos = startNanos + SILENCE_TIMEOUT_NANOS;
+        }
+
+        public long getRequestId() {
+            return requestId;
+        }
+
+        /** Returns the number of routes that the call tried before this one. */
+        public int getIndex() {
+            return index;
+        }
+
+        public Route getRoute() {
+            return route;
+        }
+
+        public long getStartNanos() {
+            return startNanos;
+        }
+
+        public boolean hasReply() {
+            return hasReply;
+        }
+
+        public boolean isSilent(long nowNanos) {
+            return nowNanos >= silenceDeadlineNanos;
+        }
+    }
+
+    protected final ReplicaClient client;
+    protected final int ledger;
+    long nextCheckNanos;
+
+    private final List<Attempt> pendingAttempts = new ArrayList<>(Quorum.REQUIRED_COUNT);
+    private final List<Route> triedRoutes = new ArrayList<>(Quorum.REQUIRED_COUNT);
+
+    /** The peers whose direct link was closed, congested or silent. */
+    private final Set<Integer> unreachablePeers = new LinkedHashSet<>();
+
+    private boolean hasEnded;
+
+    protected ReplicaCall(ReplicaClient client, int ledger) {
+        this.client = client;
+        this.ledger = ledger;
+    }
+
+    /** Returns the routes that the call may use now, best first. */
+    protected abstract List<Route> listRoutes();
+
+    /** Returns the fewest further answers that could complete the call. At 0 the call ends. */
+    protected abstract int countMissingAnswers();
+
+    /** Returns the request, each reply to which must start with requestId. */
+    protected abstract ByteWriter encodeRequest(long requestId, long nowNanos);
+
+    /** Returns the message that withdraws the request with requestId, or null if the protocol has none. */
+    protected @Nullable ByteWriter encodeCancellation(long requestId) {
+        return null;
+    }
+
+    /** Returns how long attempt stays active while its peer reports progress. */
+    protected abstract long getHedgeDelayNanos(Attempt attempt);
+
+    /** Returns whether the silence of attempt can mean that its link has failed. */
+    protected boolean isSilenceUnexpected(Attempt attempt) {
+        return true;
+    }
+
+    /** Handles a reply after its request id, and calls {@link #endAttempt} if it is the last one. */
+    protected abstract void onReply(Attempt attempt, ByteReader reply, long nowNanos);
+
+    /** Runs before each choice of routes, at least every POLL_INTERVAL_NANOS. A call with a deadline ends itself here. */
+    protected void onPoll(long nowNanos) {}
+
+    /** Runs at each poll while the call lacks an active attempt and has no untried route. */
+    protected abstract void onRoutesExhausted(long nowNanos);
+
+    /** Returns the attempts that may still get a reply. The caller must not change the list. */
+    public final List<Attempt> getPendingAttempts() {
+        return pendingAttempts;
+    }
+
+    protected final void endAttempt(Attempt attempt) {
+        pendingAttempts.remove(attempt);
+        client.removeAttempt(attempt);
+    }
+
+    /** Cancels the pending attempts. No callback follows. */
+    protected final void endCall() {
+        hasEnded = true;
+        nextCheckNanos = Long.MAX_VALUE;
+        client.removeCall(this);
+        while (!pendingAttempts.isEmpty()) {
+            Attempt attempt = pendingAttempts.getFirst();
+            endAttempt(attempt);
+            ByteWriter cancellation = encodeCancellation(attempt.requestId);
+            if (cancellation != null) {
+                attempt.link.send(cancellation);
+            }
+        }
+    }
+
+    final void handleReply(Attempt attempt, ByteReader reply, long nowNanos) {
+        attempt.hasReply = true;
+        attempt.silenceDeadlineNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
+        onReply(attempt, reply, nowNanos);
+    }
+
+    /** Starts the attempts that are due, and sets nextCheckNanos. */
+    final void advance(long nowNanos) {
+        if (!hasEnded) {
+            onPoll(nowNanos);
+        }
+        int missingCount = hasEnded ? 0 : countMissingAnswers();
+        if (missingCount == 0) {
+            endCall();
+            return;
+        }
+        nextCheckNanos = nowNanos + POLL_INTERVAL_NANOS;
+        detectFailedLinks(nowNanos);
+        while (countActiveAttempts(nowNanos) < missingCount) {
+            Route route = findUntriedRoute();
+            if (route == null) {
+                onRoutesExhausted(nowNanos);
+                return;
+            }
+            startAttempt(route, nowNanos);
+        }
+        for (Attempt attempt : pendingAttempts) {
+            long inactiveNanos = getInactiveNanos(attempt);
+            if (inactiveNanos > nowNanos) {
+                nextCheckNanos = Math.min(nextCheckNanos, inactiveNanos);
+            }
+        }
+    }
+
+    private void detectFailedLinks(long nowNanos) {
+        for (Attempt attempt : List.copyOf(pendingAttempts)) {
+            int peer = attempt.route.peer();
+            // The link to a relay stays open when the peer behind it fails.
+            boolean isClosed = !attempt.link.isOpen() || (attempt.route.isForwarded() && !client.isLive(ledger, peer));
+            if (isClosed || (attempt.isSilent(nowNanos) && isSilenceUnexpected(attempt))) {
+                unreachablePeers.add(peer);
+            }
+            if (isClosed) {
+                endAttempt(attempt);
+            }
+        }
+    }
+
+    private int countActiveAttempts(long nowNanos) {
+        int activeCount = 0;
+        for (Attempt attempt : pendingAttempts) {
+            activeCount += nowNanos < getInactiveNanos(attempt) ? 1 : 0;
+        }
+        return activeCount;
+    }
+
+    /** Returns when attempt stops being active, unless its peer replies first. */
+    private long getInactiveNanos(Attempt attempt) {
+        return attempt.startNanos
+                + Math.min(attempt.silenceDeadlineNanos - attempt.startNanos, getHedgeDelayNanos(attempt));
+    }
+
+    private @Nullable Route findUntriedRoute() {
+        for (Route route : listRoutes()) {
+            if (!triedRoutes.contains(route)) {
+                return route;
+            }
+        }
+        for (int peer : unreachablePeers) {
+            var route = new Route(peer, true);
+            if (client.isLive(ledger, peer) && !triedRoutes.contains(route)) {
+                return route;
+            }
+        }
+        return null;
+    }
+
+    private void startAttempt(Route route, long nowNanos) {
+        int index = triedRoutes.size();
+        triedRoutes.add(route);
+        Link link = client.findLink(ledger, route);
+        if (link == null) {
+            unreachablePeers.add(route.peer());
+            return;
+        }
+        var attempt = new Attempt(this, client.createRequestId(), index, route, link, nowNanos);
+        pendingAttempts.add(attempt);
+        client.addAttempt(attempt);
+        MessageFragments.sendMessage(link, encodeRequest(attempt.requestId, nowNanos));
+    }
+}
