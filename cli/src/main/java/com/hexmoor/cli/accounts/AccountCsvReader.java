@@ -268,15 +268,16 @@ final class AccountCsvReader {
                                 + ", has no column in the header; write amounts without separators");
             }
         }
-        opening.type = Operation.OPEN_ACCOUNT;
-        opening.ledger = ledgers.findIndex(getField(row, ledgerColumn));
-        if (opening.ledger < 0) {
+        int ledger = ledgers.findIndex(getField(row, ledgerColumn));
+        if (ledger < 0) {
             throw createError(row, "ledger " + Texts.quote(getField(row, ledgerColumn)) + " does not exist");
         }
-        opening.account = parseInteger(row, accountColumn, 0);
-        opening.openingBalance = parseInteger(row, balanceColumn, Long.MIN_VALUE);
-        opening.overdraftLimit = parseInteger(row, limitColumn, 0);
-        opening.state = parseState(row);
+        opening.resetOpening(
+                ledger,
+                parseInteger(row, accountColumn, 0),
+                parseInteger(row, balanceColumn, Long.MIN_VALUE),
+                parseInteger(row, limitColumn, 0),
+                parseState(row));
         checkIgnoredFields(row, opening.state);
         checkMissingFields(row);
         shiftDetector.checkRow(row);

@@ -78,12 +78,8 @@ public final class Population {
     public void fillOpening(int ledger, int accountIndex, Operation operation) {
         long makerBalance =
                 workload == Workload.TIGHT_MAKERS ? TIGHT_MAKER_OPENING_BALANCE : FUNDED_MAKER_OPENING_BALANCE;
-        operation.type = Operation.OPEN_ACCOUNT;
-        operation.ledger = ledger;
-        operation.account = getAccountNumber(accountIndex);
-        operation.openingBalance = accountIndex < workload.getMakerCount() ? makerBalance : CUSTOMER_OPENING_BALANCE;
-        operation.overdraftLimit = 0;
-        operation.state = Operation.STATE_OPEN;
+        long balance = accountIndex < workload.getMakerCount() ? makerBalance : CUSTOMER_OPENING_BALANCE;
+        operation.resetOpening(ledger, getAccountNumber(accountIndex), balance, 0, Operation.STATE_OPEN);
     }
 
     int sampleLedger(RandomGenerator random) {

@@ -1,68 +1,29 @@
 package com.hexmoor.protocol.codec;
 
+import com.hexmoor.protocol.effect.ClaimedKey;
+import com.hexmoor.protocol.effect.Effects;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A mutable, reusable view of one operation of the log. {@link OperationCodec} fills and encodes it. Ledgers are named
  * by their index in the cluster's ledger list.
  */
-public final class Operation {
+public final class Operation extends Effects {
     public static final OperationKind TRANSFER = OperationKind.TRANSFER;
     public static final OperationKind OPEN_ACCOUNT = OperationKind.OPEN_ACCOUNT;
     public static final OperationKind UPDATE_ACCOUNT = OperationKind.UPDATE_ACCOUNT;
     public static final OperationKind CREATE_LEDGER = OperationKind.CREATE_LEDGER;
 
-    public static final int STATE_OPEN = 0;
-    public static final int STATE_FROZEN = 1;
-    public static final int STATE_CLOSED = 2;
-
-    /** In an update, the value of overdraftLimit or state that leaves the field as it is. */
-    public static final int UNCHANGED = -1;
-
-    public static final long NO_EXPIRY = Long.MAX_VALUE;
     public static final int NO_REFERENCE = -1;
-
-    public static final int MAX_LEGS = 64;
-    public static final int MAX_LEG_LEDGERS = 16;
-    public static final int MAX_CONDITIONS = 16;
-    public static final int MAX_PARTICIPANTS = MAX_LEG_LEDGERS + MAX_CONDITIONS;
     public static final int MAX_REFERENCE_BYTES = 140;
 
     public OperationKind type = TRANSFER;
-
-    /** The distinct ledgers named, in order of first appearance. Decoding and encoding both set them. */
-    public int participantCount;
-
-    public final int[] participants = new int[MAX_LEGS + MAX_CONDITIONS];
-
-    // TRANSFER and UPDATE_ACCOUNT
-    public long idHigh;
-    public long idLow;
-
-    // TRANSFER
-    public int legCount;
-    public final int[] legLedgers = new int[MAX_LEGS];
-    public final long[] legAccounts = new long[MAX_LEGS];
-    public final long[] legAmounts = new long[MAX_LEGS];
-    public int conditionCount;
-    public final int[] conditionLedgers = new int[MAX_CONDITIONS];
-    public final long[] conditionAccounts = new long[MAX_CONDITIONS];
-    /** Long.MIN_VALUE where a condition has no minimum. */
-    public final long[] conditionMinimums = new long[MAX_CONDITIONS];
-    /** Long.MAX_VALUE where a condition has no maximum. */
-    public final long[] conditionMaximums = new long[MAX_CONDITIONS];
-    /** The transfer is expired when its batch's time is at or after this many microseconds since the epoch. */
-    public long expiresAtMicros = NO_EXPIRY;
 
     /** UTF-8: the reference of a TRANSFER, or the ledger code of a CREATE_LEDGER. */
     public final byte[] text = new byte[MAX_REFERENCE_BYTES];
 
     public int textLength = NO_REFERENCE;
-
-    // OPEN_ACCOUNT, UPDATE_ACCOUNT and CREATE_LEDGER
-    public int ledger;
-    public long account;
-    public long openingBalance;
-    public long overdraftLimit;
-    public int state;
 
     /** Starts a transfer with no legs, conditions, reference or expiry. */
     public Operation resetTransfer(long newIdHigh, long newIdLow) {
@@ -94,37 +55,58 @@ public final class Operation {
         return this;
     }
 
-    /** Returns the index of participantLedger in participants, or -1. */
-    public int findParticipant(int participantLedger) {
-        for (int index = 0; index < participantCount; index++) {
-            if (participants[index] == participantLedger) {
-                return index;
-            }
-        }
-        return -1;
+    /** Makes this the opening of an account. */
+    public Operation resetOpening(int newLedger, long newAccount, long balance, long newOverdraftLimit, int newState) {
+        resetUpdate(0, 0, newLedger, newAccount, newOverdraftLimit, newState);
+        type = OPEN_ACCOUNT;
+        openingBalance = balance;
+        return this;
     }
 
-    /** Recomputes participants from the other fields. */
-    public void collectParticipants() {
-        participantCount = 0;
-        if (type != TRANSFER) {
-            addParticipant(ledger);
-            return;
-        }
-        for (int index = 0; index < legCount; index++) {
-            // A ledger's legs are usually adjacent.
-            if (index == 0 || legLedgers[index] != legLedgers[index - 1]) {
-                addParticipant(legLedgers[index]);
-            }
-        }
-        for (int index = 0; index < conditionCount; index++) {
-            addParticipant(conditionLedgers[index]);
-        }
+    /** Makes this the update of an account. newOverdraftLimit and newState may be UNCHANGED. */
+    public Operation resetUpdate(
+            long newIdHigh, long newIdLow, int newLedger, long newAccount, long newOverdraftLimit, int newState) {
+        resetTransfer(newIdHigh, newIdLow);
+        type = UPDATE_ACCOUNT;
+        ledger = newLedger;
+        account = newAccount;
+        overdraftLimit = newOverdraftLimit;
+        state = newState;
+        return this;
     }
 
-    private void addParticipant(int participantLedger) {
-        if (findParticipant(participantLedger) < 0) {
-            participants[participantCount++] = participantLedger;
-        }
+    /** Makes this the creation of the ledger with index newLedger. */
+    public Operation resetLedgerCreation(int newLedger, String code) {
+        resetTransfer(0, 0);
+        type = CREATE_LEDGER;
+        ledger = newLedger;
+        byte[] bytes = code.getBytes(StandardCharsets.UTF_8);
+        System.arraycopy(bytes, 0, text, 0, bytes.length);
+        textLength = bytes.length;
+        return this;
+    }
+
+    /** Decodes text, which must be present. */
+    public String getText() {
+        return new String(text, 0, textLength, StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public ClaimedKey getClaimedKey() {
+        return type.definition.claimedKey;
+    }
+
+    @Override
+    public boolean updatesAccount() {
+        return type.definition.updatesAccount();
+    }
+
+    public Privilege getRequiredPrivilege() {
+        return type.definition.requiredPrivilege;
+    }
+
+    /** Describes the first value that this kind of operation does not allow, or returns null. */
+    public @Nullable String findInvalidValue() {
+        return type.definition.findInvalidValue(this);
     }
 }

@@ -1,30 +1,44 @@
 package com.hexmoor.protocol.codec;
 
-/** What an operation of the log does. A switch over it has no default, so that a new kind fails to compile there. */
+import org.jspecify.annotations.Nullable;
+
+/** The registry of the kinds of operation; see docs/internals/adding-an-operation.md. */
+@SuppressWarnings("ImmutableEnumChecker") // A definition has only final fields of immutable types.
 public enum OperationKind {
-    TRANSFER(1),
-    OPEN_ACCOUNT(2),
-    UPDATE_ACCOUNT(3),
-    CREATE_LEDGER(4);
+    TRANSFER(new TransferDefinition()),
+    OPEN_ACCOUNT(new AccountOpeningDefinition()),
+    UPDATE_ACCOUNT(new AccountUpdateDefinition()),
+    CREATE_LEDGER(new LedgerCreationDefinition());
 
-    private static final OperationKind[] KINDS = values();
+    private static final @Nullable OperationKind[] KINDS_BY_TAG = new OperationKind[256];
 
-    private final int tag;
-
-    OperationKind(int tag) {
-        this.tag = tag;
+    static {
+        KINDS_BY_TAG[TransferDefinition.PAIR_TAG] = TRANSFER;
+        for (OperationKind kind : values()) {
+            if (KINDS_BY_TAG[kind.getTag()] != null) {
+                throw new IllegalStateException("two kinds of operation have tag=" + kind.getTag());
+            }
+            KINDS_BY_TAG[kind.getTag()] = kind;
+        }
     }
 
-    /** Returns the kind whose {@link #getTag} is tag. */
+    final OperationDefinition definition;
+
+    OperationKind(OperationDefinition definition) {
+        this.definition = definition;
+    }
+
+    /** Returns the kind of an encoded operation whose first byte is tag. */
     public static OperationKind decode(int tag) {
-        if (tag < 1 || tag > KINDS.length) {
+        OperationKind kind = tag >= 0 && tag < KINDS_BY_TAG.length ? KINDS_BY_TAG[tag] : null;
+        if (kind == null) {
             throw new MalformedDataException("unknown operation tag=" + tag);
         }
-        return KINDS[tag - 1];
+        return kind;
     }
 
-    /** Returns the first byte of an encoded operation of this kind. Stored hashes depend on it too. */
+    /** Returns the first byte of an encoded operation of this kind. */
     public int getTag() {
-        return tag;
+        return definition.tag;
     }
 }

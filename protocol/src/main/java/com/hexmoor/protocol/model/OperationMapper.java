@@ -22,12 +22,12 @@ public final class OperationMapper {
         if (source instanceof Transfer transfer) {
             fillTransfer(transfer, ledgers, target);
         } else if (source instanceof AccountOpening opening) {
-            target.type = Operation.OPEN_ACCOUNT;
-            target.ledger = ledgers.getIndex(opening.ledger());
-            target.account = opening.account();
-            target.openingBalance = opening.openingBalance();
-            target.overdraftLimit = opening.overdraftLimit();
-            target.state = opening.state().getNumber();
+            target.resetOpening(
+                    ledgers.getIndex(opening.ledger()),
+                    opening.account(),
+                    opening.openingBalance(),
+                    opening.overdraftLimit(),
+                    opening.state().getNumber());
         } else if (source instanceof AccountUpdate update) {
             fillUpdate(update, ledgers, target);
         } else {
@@ -67,7 +67,7 @@ public final class OperationMapper {
                         source.account,
                         source.overdraftLimit == Operation.UNCHANGED ? null : source.overdraftLimit,
                         source.state == Operation.UNCHANGED ? null : AccountState.fromNumber(source.state));
-            case CREATE_LEDGER -> new LedgerCreation(getText(source));
+            case CREATE_LEDGER -> new LedgerCreation(source.getText());
         };
     }
 
@@ -90,7 +90,7 @@ public final class OperationMapper {
             checkCount("reference", text.length, Operation.MAX_REFERENCE_BYTES, "bytes of UTF-8");
             System.arraycopy(text, 0, target.text, 0, text.length);
             target.textLength = text.length;
-            if (!getText(target).equals(transfer.reference())) {
+            if (!target.getText().equals(transfer.reference())) {
                 throw createInvalid("reference contains an unpaired surrogate");
             }
         }
@@ -101,13 +101,13 @@ public final class OperationMapper {
         if (overdraftLimit != null && overdraftLimit < 0) {
             throw createInvalid("overdraft_limit=" + overdraftLimit + " is negative");
         }
-        target.resetTransfer(update.id().high(), update.id().low());
-        target.type = Operation.UPDATE_ACCOUNT;
-        target.ledger = ledgers.getIndex(update.ledger());
-        target.account = update.account();
-        target.overdraftLimit = overdraftLimit == null ? Operation.UNCHANGED : overdraftLimit;
-        target.state =
-                update.state() == null ? Operation.UNCHANGED : update.state().getNumber();
+        target.resetUpdate(
+                update.id().high(),
+                update.id().low(),
+                ledgers.getIndex(update.ledger()),
+                update.account(),
+                overdraftLimit == null ? Operation.UNCHANGED : overdraftLimit,
+                update.state() == null ? Operation.UNCHANGED : update.state().getNumber());
     }
 
     private static Transfer createTransfer(Operation source, LedgerCodes ledgers) {
@@ -128,7 +128,7 @@ public final class OperationMapper {
                 new TransferId(source.idHigh, source.idLow),
                 legs,
                 conditions,
-                source.textLength == Operation.NO_REFERENCE ? null : getText(source),
+                source.textLength == Operation.NO_REFERENCE ? null : source.getText(),
                 source.expiresAtMicros == Operation.NO_EXPIRY
                         ? null
                         : Instant.EPOCH.plus(source.expiresAtMicros, ChronoUnit.MICROS));
@@ -142,10 +142,6 @@ public final class OperationMapper {
         } catch (ArithmeticException e) {
             throw createInvalid("expires_at=" + time + " is out of range");
         }
-    }
-
-    private static String getText(Operation source) {
-        return new String(source.text, 0, source.textLength, StandardCharsets.UTF_8);
     }
 
     private static void checkCount(String field, int count, int maximum, String unit) {

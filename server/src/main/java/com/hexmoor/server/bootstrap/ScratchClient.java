@@ -48,10 +48,12 @@ final class ScratchClient implements Node, ResultFrame.Handler {
     void openAccounts() {
         ByteWriter frame = startSubmission();
         for (int index = 0; index < ledgerCount * ACCOUNTS_PER_LEDGER; index++, operationCount++) {
-            operation.type = Operation.OPEN_ACCOUNT;
-            operation.ledger = index % ledgerCount;
-            operation.account = getAccountNumber(index / ledgerCount);
-            operation.openingBalance = OPENING_BALANCE;
+            operation.resetOpening(
+                    index % ledgerCount,
+                    getAccountNumber(index / ledgerCount),
+                    OPENING_BALANCE,
+                    0,
+                    Operation.STATE_OPEN);
             SubmitFrame.writeOperation(frame, operation);
         }
         link.send(frame);

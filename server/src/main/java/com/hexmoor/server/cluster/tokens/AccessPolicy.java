@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what a token's role and scope allow. Each check returns the refusal, or null. */
 public final class AccessPolicy {
+public static final Reply.Failure SYSTEM_ONLY = createForbidden("only the cluster submits this kind of operation, as its configuration requires");
+
     /** A larger credit would reveal the payee's balance, by whether it is rejected with balance_overflow. */
     private static final long MAX_CREDIT_OUTSIDE_SCOPE = 1_000_000_000_000_000_000L;
 
@@ -22,8 +24,11 @@ public final class AccessPolicy {
 
     /** Checks a valid operation. */
     public Reply.@Nullable Failure checkOperation(Token token, Operation operation) {
-        TokenRole role = operation.type == Operation.TRANSFER ? TokenRole.TRANSFER : TokenRole.ADMIN;
-        Reply.Failure refusal = checkRole(token, role);
+        Reply.Failure refusal = switch (operation.getRequiredPrivilege()) {
+            case TRANSFER -> checkRole(token, TokenRole.TRANSFER);
+            case ADMIN -> checkRole(token, TokenRole.ADMIN);
+            case SYSTEM -> SYSTEM_ONLY;
+        };
         if (refusal != null || token.scope().isUnrestricted()) {
             return refusal;
         }
@@ -50,10 +55,8 @@ public final class AccessPolicy {
         if (token.scope().isUnrestricted()) {
             return null;
         }
-        if (operation.type != Operation.TRANSFER) {
-            return checkAccount(token, operation.ledger, operation.account);
-        }
-        Reply.Failure refusal = null;
+        Reply.Failure refusal =
+                operation.administersAccount() ? checkAccount(token, operation.ledger, operation.account) : null;
         for (int leg = 0; leg < operation.legCount && refusal == null; leg++) {
             if (operation.legAmounts[leg] < 0) {
                 refusal = checkAccount(token, operation.legLedgers[leg], operation.legAccounts[leg]);

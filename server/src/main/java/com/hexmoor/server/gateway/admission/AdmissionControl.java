@@ -166,7 +166,7 @@ public final class AdmissionControl {
     public void admitOperation(Submission submission, Operation operation, int encodedBytes) {
         changeOperationsInFlight(submission.connection(), 1);
         window.addOperation(submission.charge(), AdmissionWindow.computeCost(operation, encodedBytes));
-        if (operation.type == Operation.OPEN_ACCOUNT) {
+        if (operation.opensAccount()) {
             openings.addUnits(1);
         } else if (operation.participantCount > 1 || gates[operation.participants[0]].mayHaveUndecided()) {
             chargeHeap(operation);
@@ -348,7 +348,7 @@ public final class AdmissionControl {
         if (fences != null) {
             fences.addKeys(operation);
         }
-        return operation.type == Operation.UPDATE_ACCOUNT ? gates[ledger].saturatedForUpdates : getIdRefusal(ledger);
+        return operation.updatesAccount() ? gates[ledger].saturatedForUpdates : getIdRefusal(ledger);
     }
 
     public RefusalCause getIdRefusal(int ledger) {
@@ -380,9 +380,7 @@ public final class AdmissionControl {
         }
         RefusalCause cause = hasSaturation && !isCleared ? checkSaturation(operation) : null;
         if (cause == null) {
-            cause = operation.type == Operation.OPEN_ACCOUNT
-                    ? checkAccountCapacity(tightest)
-                    : checkHeapCredits(operation);
+            cause = operation.opensAccount() ? checkAccountCapacity(tightest) : checkHeapCredits(operation);
         }
         if (cause != null) {
             return cause;
@@ -416,7 +414,7 @@ public final class AdmissionControl {
         for (int index = 0; index < operation.conditionCount; index++) {
             gates[operation.conditionLedgers[index]].chargeCheck(operation.conditionAccounts[index], true);
         }
-        if (operation.type == Operation.UPDATE_ACCOUNT) {
+        if (operation.updatesAccount()) {
             gates[operation.ledger].chargeCheck(operation.account, true);
         }
     }
@@ -437,7 +435,7 @@ public final class AdmissionControl {
 
     /** Refuses only what could wait; a credit may be what settles the waiting checks. */
     private @Nullable RefusalCause checkSaturation(Operation operation) {
-        if (operation.type == Operation.UPDATE_ACCOUNT && gates[operation.ledger].refusesUpdate(operation.account)) {
+        if (operation.updatesAccount() && gates[operation.ledger].refusesUpdate(operation.account)) {
             return gates[operation.ledger].saturatedForUpdates;
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
@@ -458,7 +456,7 @@ public final class AdmissionControl {
 
     /** Returns whether operation is an account opening that its ledger has no memory for. */
     public boolean exceedsAccountCapacity(Operation operation) {
-        return operation.type == Operation.OPEN_ACCOUNT && gates[operation.ledger].load.freeAccountCount() <= 0;
+        return operation.opensAccount() && gates[operation.ledger].load.freeAccountCount() <= 0;
     }
 
     /** Between reports each gateway uses an equal part of the free accounts, so together they do not exceed them. */

@@ -1,6 +1,7 @@
 package com.hexmoor.server.gateway.connection;
 
-import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.effect.ClaimedKey;
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,7 +28,7 @@ public final class RefusalFences {
     }
 
     /** Returns the cause of a fence that covers operation, or null. */
-    public @Nullable RefusalCause findCause(Operation operation) {
+    public @Nullable RefusalCause findCause(Effects operation) {
         if (causesByLedger.isEmpty()) {
             return null;
         }
@@ -39,7 +40,7 @@ public final class RefusalFences {
     }
 
     /** Fences the accounts and the id of operation, through which alone it can change another one's result. */
-    public void addKeys(Operation operation) {
+    public void addKeys(Effects operation) {
         if (keyHashes == null) {
             keyHashes = new BitSet(KEY_HASH_MASK + 1);
         }
@@ -48,7 +49,7 @@ public final class RefusalFences {
         }
     }
 
-    public boolean hasFencedKey(Operation operation) {
+    public boolean hasFencedKey(Effects operation) {
         return keyHashes != null && Arrays.stream(hashKeys(operation)).anyMatch(keyHashes::get);
     }
 
@@ -57,24 +58,22 @@ public final class RefusalFences {
         keyHashes = null;
     }
 
-    private static int[] hashKeys(Operation operation) {
-        int idHash = hashKey(~operation.idHigh, operation.idLow);
-        return switch (operation.type) {
-            case OPEN_ACCOUNT, CREATE_LEDGER -> new int[] {hashKey(operation.ledger, operation.account)};
-            case UPDATE_ACCOUNT -> new int[] {hashKey(operation.ledger, operation.account), idHash};
-            case TRANSFER -> {
-                var hashes = new int[1 + operation.legCount + operation.conditionCount];
-                hashes[0] = idHash;
-                for (int leg = 0; leg < operation.legCount; leg++) {
-                    hashes[1 + leg] = hashKey(operation.legLedgers[leg], operation.legAccounts[leg]);
-                }
-                for (int index = 0; index < operation.conditionCount; index++) {
-                    hashes[1 + operation.legCount + index] =
-                            hashKey(operation.conditionLedgers[index], operation.conditionAccounts[index]);
-                }
-                yield hashes;
-            }
-        };
+    private static int[] hashKeys(Effects operation) {
+        var hashes = new int[2 + operation.legCount + operation.conditionCount];
+        int count = 0;
+        if (operation.getClaimedKey() == ClaimedKey.ID) {
+            hashes[count++] = hashKey(~operation.idHigh, operation.idLow);
+        }
+        if (operation.administersAccount()) {
+            hashes[count++] = hashKey(operation.ledger, operation.account);
+        }
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            hashes[count++] = hashKey(operation.legLedgers[leg], operation.legAccounts[leg]);
+        }
+        for (int index = 0; index < operation.conditionCount; index++) {
+            hashes[count++] = hashKey(operation.conditionLedgers[index], operation.conditionAccounts[index]);
+        }
+        return Arrays.copyOf(hashes, count);
     }
 
     private static int hashKey(long high, long low) {

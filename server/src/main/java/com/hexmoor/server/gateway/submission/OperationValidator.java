@@ -1,5 +1,7 @@
 package com.hexmoor.server.gateway.submission;
 
+import com.hexmoor.protocol.codec.Privilege;
+import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
@@ -40,13 +42,11 @@ public final class OperationValidator {
                 return createUnknownLedger(operation.participants[index], ledgerCodes.size());
             }
         }
-        return switch (operation.type) {
-            case TRANSFER -> findTransferDefect(operation);
-            case OPEN_ACCOUNT -> findAccountDefect(operation, 0);
-            case UPDATE_ACCOUNT -> findAccountDefect(operation, Operation.UNCHANGED);
-            case CREATE_LEDGER ->
-                new Reply.Failure(ErrorCode.FORBIDDEN, "ledgers are created by the cluster's configuration");
-        };
+if (operation.getRequiredPrivilege() == Privilege.SYSTEM) {
+return AccessPolicy.SYSTEM_ONLY;
+}
+        String invalidValue = operation.findInvalidValue();
+        return invalidValue != null ? createInvalid(invalidValue) : findEffectDefect(operation);
     }
 
     public static Reply.Failure createUnknownLedger(int ledger, int ledgerCount) {
@@ -54,46 +54,25 @@ public final class OperationValidator {
                 ErrorCode.UNKNOWN_LEDGER, "ledger index=" + ledger + " is not one of the " + ledgerCount + " ledgers");
     }
 
-    /** lowestValue is the least overdraft limit and state that the operation's type allows. */
-    private static Reply.@Nullable Failure findAccountDefect(Operation operation, int lowestValue) {
-        if (operation.account < 0) {
-            return createInvalid("account=" + operation.account + " is negative");
-        }
-        if (operation.overdraftLimit < lowestValue) {
-            return createInvalid("overdraft_limit=" + operation.overdraftLimit + " is negative");
-        }
-        if (operation.state < lowestValue || operation.state > Operation.STATE_CLOSED) {
-            return createInvalid("state=" + operation.state + " is not open, frozen or closed");
-        }
-        if (operation.type == Operation.OPEN_ACCOUNT
-                && operation.state == Operation.STATE_CLOSED
-                && operation.openingBalance != 0) {
-            return createInvalid("a closed account needs a zero balance, not " + operation.openingBalance);
-        }
-        return null;
-    }
-
-    private Reply.@Nullable Failure findTransferDefect(Operation transfer) {
-        if (transfer.legCount < 2) {
-            return createInvalid("legs has " + transfer.legCount + " elements; the minimum is 2");
-        }
+    /** Checks the rules that hold for every kind of operation, such as the conservation of each ledger's total. */
+    private Reply.@Nullable Failure findEffectDefect(Operation operation) {
         long magnitudeBits = 0;
-        for (int leg = 0; leg < transfer.legCount; leg++) {
-            long amount = transfer.legAmounts[leg];
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            long amount = operation.legAmounts[leg];
             if (amount == 0 || amount == Long.MIN_VALUE) {
                 return createInvalid("legs[" + leg + "].amount=" + amount + " must have a magnitude from 1 to 2^63-1");
             }
-            if (transfer.legAccounts[leg] < 0) {
-                return createInvalid("legs[" + leg + "].account=" + transfer.legAccounts[leg] + " is negative");
+            if (operation.legAccounts[leg] < 0) {
+                return createInvalid("legs[" + leg + "].account=" + operation.legAccounts[leg] + " is negative");
             }
             magnitudeBits |= Math.abs(amount);
         }
-        Reply.Failure defect = findConditionDefect(transfer);
+        Reply.Failure defect = findConditionDefect(operation);
         if (defect != null) {
             return defect;
         }
-        if (transfer.participantCount > Operation.MAX_LEG_LEDGERS) {
-            long ledgerCount = Arrays.stream(transfer.legLedgers, 0, transfer.legCount)
+        if (operation.participantCount > Operation.MAX_LEG_LEDGERS) {
+            long ledgerCount = Arrays.stream(operation.legLedgers, 0, operation.legCount)
                     .distinct()
                     .count();
             if (ledgerCount > Operation.MAX_LEG_LEDGERS) {
@@ -101,53 +80,53 @@ public final class OperationValidator {
                         "legs name " + ledgerCount + " ledgers; the maximum is " + Operation.MAX_LEG_LEDGERS);
             }
         }
-        if (transfer.textLength > 0 && !hasValidReference(transfer)) {
+        if (operation.textLength > 0 && !hasValidReference(operation)) {
             return createInvalid("reference is not valid UTF-8");
         }
-        return magnitudeBits < SMALL_AMOUNT_LIMIT && hasZeroSums(transfer) ? null : findSumDefect(transfer);
+        return magnitudeBits < SMALL_AMOUNT_LIMIT && hasZeroSums(operation) ? null : findSumDefect(operation);
     }
 
-    private static Reply.@Nullable Failure findConditionDefect(Operation transfer) {
-        for (int index = 0; index < transfer.conditionCount; index++) {
-            long account = transfer.conditionAccounts[index];
+    private static Reply.@Nullable Failure findConditionDefect(Operation operation) {
+        for (int index = 0; index < operation.conditionCount; index++) {
+            long account = operation.conditionAccounts[index];
             if (account < 0) {
                 return createInvalid("conditions[" + index + "].account=" + account + " is negative");
             }
-            if (transfer.conditionMinimums[index] == Long.MIN_VALUE
-                    && transfer.conditionMaximums[index] == Long.MAX_VALUE) {
+            if (operation.conditionMinimums[index] == Long.MIN_VALUE
+                    && operation.conditionMaximums[index] == Long.MAX_VALUE) {
                 return createInvalid("conditions[" + index + "] needs a min_balance or a max_balance");
             }
         }
         return null;
     }
 
-    private boolean hasValidReference(Operation transfer) {
-        referenceBytes.clear().put(transfer.text, 0, transfer.textLength).flip();
+    private boolean hasValidReference(Operation operation) {
+        referenceBytes.clear().put(operation.text, 0, operation.textLength).flip();
         return !utf8Decoder
                 .reset()
                 .decode(referenceBytes, referenceChars.clear(), true)
                 .isError();
     }
 
-    private boolean hasZeroSums(Operation transfer) {
-        for (int leg = 0; leg < transfer.legCount; leg++) {
-            ledgerSums[transfer.legLedgers[leg]] += transfer.legAmounts[leg];
+    private boolean hasZeroSums(Operation operation) {
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            ledgerSums[operation.legLedgers[leg]] += operation.legAmounts[leg];
         }
         long sumBits = 0;
-        for (int index = 0; index < transfer.participantCount; index++) {
-            sumBits |= ledgerSums[transfer.participants[index]];
-            ledgerSums[transfer.participants[index]] = 0;
+        for (int index = 0; index < operation.participantCount; index++) {
+            sumBits |= ledgerSums[operation.participants[index]];
+            ledgerSums[operation.participants[index]] = 0;
         }
         return sumBits == 0;
     }
 
     /** The exact check, for a transfer that is unbalanced or has amounts whose sums could wrap. */
-    private Reply.@Nullable Failure findSumDefect(Operation transfer) {
+    private Reply.@Nullable Failure findSumDefect(Operation operation) {
         var accountSums = new LinkedHashMap<Request.AccountKey, BigInteger>();
         var exactLedgerSums = new LinkedHashMap<Integer, BigInteger>();
-        for (int leg = 0; leg < transfer.legCount; leg++) {
-            var amount = BigInteger.valueOf(transfer.legAmounts[leg]);
-            var key = new Request.AccountKey(transfer.legLedgers[leg], transfer.legAccounts[leg]);
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            var amount = BigInteger.valueOf(operation.legAmounts[leg]);
+            var key = new Request.AccountKey(operation.legLedgers[leg], operation.legAccounts[leg]);
             accountSums.merge(key, amount, BigInteger::add);
             exactLedgerSums.merge(key.ledger(), amount, BigInteger::add);
         }

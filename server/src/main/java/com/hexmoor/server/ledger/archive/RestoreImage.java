@@ -58,7 +58,7 @@ public record RestoreImage(Archive archive, String ledgerCode) {
                 offset = record.parse(records, offset);
                 if (!record.isMark() && record.outcome == Outcome.COMMITTED) {
                     record.decodeOperation(operation);
-                    if (operation.type == Operation.OPEN_ACCOUNT) {
+                    if (operation.opensAccount()) {
                         numbers.add(operation.account);
                     }
                 }

@@ -53,7 +53,7 @@ final class RetryServer {
             OperationCodec.decode(in, operation);
             var item = new Item(request, index);
             request.pendingCount++;
-            if (operation.type == Operation.OPEN_ACCOUNT && !engine.hasAccount(operation.account)) {
+            if (operation.opensAccount() && !engine.hasAccount(operation.account)) {
                 item.onResult(null);
             } else {
                 IdKey key = engine.createIdKey(

@@ -65,7 +65,7 @@ final class AccountSnapshot {
         var omittedCount = new MutableLong(collector.getOmittedCount());
         extent.visitAppliedOperations(scanner, position, (record, operation) -> {
             addLegs(operation, ledger, -1);
-            if (operation.type == Operation.OPEN_ACCOUNT) {
+            if (operation.opensAccount()) {
                 int row = findCollectedRow(operation.account);
                 if (row >= 0) {
                     updatedRows.set(row);
@@ -73,7 +73,7 @@ final class AccountSnapshot {
                 } else if (operation.account > lastAccount && collector.isSelected(operation.account)) {
                     omittedCount.decrement();
                 }
-            } else if (operation.type == Operation.UPDATE_ACCOUNT) {
+            } else if (operation.updatesAccount()) {
                 int row = findCollectedRow(operation.account);
                 if (row >= 0 && !updatedRows.get(row)) {
                     updatedRows.set(row);
@@ -83,7 +83,7 @@ final class AccountSnapshot {
             }
         });
         extent.visitUndecidedOperations(scanner, position, (operation, undecidedPosition) -> {
-            if (operation.type == Operation.UPDATE_ACCOUNT) {
+            if (operation.updatesAccount()) {
                 markUndecided(operation.account, undecidedPosition);
             }
             for (int leg = 0; leg < operation.legCount; leg++) {
@@ -111,7 +111,7 @@ final class AccountSnapshot {
         isFromCheckpoint = true;
         UndoLog.visitAppliedOperations(scanner, checkpointPosition, position, (_, operation) -> {
             addLegs(operation, ledger, 1);
-            int row = operation.type == Operation.UPDATE_ACCOUNT ? findCollectedRow(operation.account) : -1;
+            int row = operation.updatesAccount() ? findCollectedRow(operation.account) : -1;
             if (row >= 0) {
                 AccountTerms terms = new AccountTerms(overdraftLimits[row], states[row])
                         .applyUpdate(operation.overdraftLimit, operation.state);

@@ -1,6 +1,5 @@
 package com.hexmoor.server.ledger.query;
 
-import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.history.HistoryScanner;
@@ -30,7 +29,7 @@ final class CapturedTotals implements AccountVisitor {
         var capturedOpenings = new BalanceSum();
         var issuedOpenings = new BalanceSum();
         extent.visitAppliedOperations(scanner, position, (record, operation) -> {
-            if (operation.type == Operation.OPEN_ACCOUNT) {
+            if (operation.opensAccount()) {
                 capturedOpenings.add(operation.openingBalance);
                 if (record.position <= issuedPosition) {
                     issuedOpenings.add(operation.openingBalance);

@@ -1,6 +1,6 @@
 package com.hexmoor.server.ledger.query;
 
-import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.effect.Effects;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongPredicate;
@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
 final class NetAmounts {
     private final Map<Long, Long> amountsByAccount = new HashMap<>();
 
-    void addLegs(Operation operation, int ledger, LongPredicate accounts) {
+    void addLegs(Effects operation, int ledger, LongPredicate accounts) {
         for (int leg = 0; leg < operation.legCount; leg++) {
             long account = operation.legAccounts[leg];
             if (operation.legLedgers[leg] == ledger && accounts.test(account)) {

@@ -139,7 +139,7 @@ final class PastAccounts {
     private void visitOpenings(
             HistoryScanner scanner, long afterPosition, long throughPosition, Consumer<Operation> visitor) {
         BiConsumer<HistoryRecord, Operation> filter = (_, operation) -> {
-            if (operation.type == Operation.OPEN_ACCOUNT) {
+            if (operation.opensAccount()) {
                 visitor.accept(operation);
             }
         };

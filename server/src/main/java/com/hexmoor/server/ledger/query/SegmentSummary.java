@@ -155,7 +155,7 @@ public final class SegmentSummary {
         int block = 0;
         do {
             if (decoder.decodeIfApplied(scanner.record)) {
-                if (operation.type == Operation.OPEN_ACCOUNT) {
+                if (operation.opensAccount()) {
                     visitor.visitRow(operation.account, block, operation.openingBalance);
                     visitor.visitRow(OPENINGS, block, 0);
                 }

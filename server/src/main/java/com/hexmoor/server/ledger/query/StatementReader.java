@@ -218,7 +218,7 @@ final class StatementReader {
     }
 
     private boolean mayChangePage(Operation operation, long timeMillis) {
-        if (operation.type == Operation.OPEN_ACCOUNT) {
+        if (operation.opensAccount()) {
             return !isOpened && operation.account == query.account();
         }
         return timeMillis < query.toTimeMillis()
@@ -236,7 +236,7 @@ final class StatementReader {
         }
         Operation operation = decoder.operation;
         isPastTimeRange = record.timeMillis >= query.toTimeMillis();
-        if (operation.type == Operation.OPEN_ACCOUNT && operation.account == query.account()) {
+        if (operation.opensAccount() && operation.account == query.account()) {
             isOpened = true;
             balance = operation.openingBalance;
         }

@@ -1,6 +1,6 @@
 package com.hexmoor.server.ledger.query;
 
-import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +37,12 @@ final class TailFilters {
         }
 
         /** operation is null if the record is decided and has changed no balance. */
-        void addRecord(int payloadLength, @Nullable Operation operation, int ledger) {
+        void addRecord(int payloadLength, @Nullable Effects operation, int ledger) {
             remainingBytes -= payloadLength;
             if (operation == null) {
                 return;
             }
-            if (operation.type == Operation.OPEN_ACCOUNT) {
+            if (operation.opensAccount()) {
                 addAccount(operation.account);
             }
             for (int leg = 0; leg < operation.legCount; leg++) {

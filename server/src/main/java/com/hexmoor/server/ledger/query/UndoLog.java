@@ -97,7 +97,7 @@ public final class UndoLog {
     }
 
     private static boolean mayChangeAccounts(Operation operation, int ledger, LongPredicate accounts) {
-        return (operation.type == Operation.OPEN_ACCOUNT || operation.type == Operation.UPDATE_ACCOUNT)
+        return operation.administersAccount()
                 ? accounts.test(operation.account)
                 : IntStream.range(0, operation.legCount)
                         .anyMatch(leg ->
@@ -105,9 +105,9 @@ public final class UndoLog {
     }
 
     private void addOperation(int ledger, LongPredicate accounts, HistoryRecord record, Operation operation) {
-        if (operation.type == Operation.OPEN_ACCOUNT) {
+        if (operation.opensAccount()) {
             openedAccounts.add(operation.account);
-        } else if (operation.type == Operation.UPDATE_ACCOUNT && !earlierTerms.containsKey(operation.account)) {
+        } else if (operation.updatesAccount() && !earlierTerms.containsKey(operation.account)) {
             earlierTerms.put(operation.account, AccountTerms.decode(record.previousTerms));
         }
         netAmounts.addLegs(operation, ledger, accounts);

@@ -1,6 +1,6 @@
 package com.hexmoor.server.scheduling.rules;
 
-import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.ledger.ids.Version2Hash;
 
@@ -11,20 +11,25 @@ import com.hexmoor.server.ledger.ids.Version2Hash;
  * @param hasher has a secret key, which keeps a client from choosing ids that collide in the index
  */
 public record IdKeys(SipHash hasher) {
+    // Stored id files depend on these values.
+    private static final long ACCOUNT_SPACE = -2;
+    private static final long LEDGER_SPACE = -4;
+
     public long hashKey(long space, long high, long low) {
         return hasher.hashLongs(space, high, low);
     }
 
-    /** Returns principal for an operation with an id, and a negative number for each other type. */
-    public static long getSpace(long principal, Operation operation) {
-        return switch (operation.type) {
-            case TRANSFER, UPDATE_ACCOUNT -> principal;
-            case OPEN_ACCOUNT, CREATE_LEDGER -> -operation.type.getTag();
+    /** Returns principal for an operation with an id, and a negative number for each other kind of key. */
+    public static long getSpace(long principal, Effects operation) {
+        return switch (operation.getClaimedKey()) {
+            case ID -> principal;
+            case ACCOUNT -> ACCOUNT_SPACE;
+            case LEDGER -> LEDGER_SPACE;
         };
     }
 
-    public static long getLow(Operation operation) {
-        return operation.type == Operation.OPEN_ACCOUNT ? operation.account : operation.idLow;
+    public static long getLow(Effects operation) {
+        return operation.opensAccount() ? operation.account : operation.idLow;
     }
 
     /** A bijective 64-bit finalizer. Stored hashes depend on it. */

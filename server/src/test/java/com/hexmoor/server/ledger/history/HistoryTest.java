@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.TransferDefinition;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.ledger.history.HistoryModel.Entry;
 import com.hexmoor.server.messages.LogCursor;
@@ -187,7 +187,7 @@ class HistoryTest {
             var history = new History(harness.getRuntime(), "history-" + ledger, 0);
             byte[] payload = new ByteWriter()
                     .writeVarint(1)
-                    .writeByte(OperationCodec.TAG_PAIR)
+                    .writeByte(TransferDefinition.PAIR_TAG)
                     .writeVarint(ledger)
                     .writeLong(0)
                     .writeLong(0)

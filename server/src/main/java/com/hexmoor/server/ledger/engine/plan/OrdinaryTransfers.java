@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.engine.plan;
 
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.TransferDefinition;
 import com.hexmoor.protocol.codec.Varints;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.scheduling.Decision;
@@ -24,9 +25,9 @@ final class OrdinaryTransfers {
         int offset = plan.input.payloadOffsets[plan.firstIndex + operation];
         long principal = Varints.decodeShort(bytes, offset);
         offset = Varints.findShortEnd(bytes, offset);
-        return bytes[offset] == OperationCodec.TAG_PAIR
+        return bytes[offset] == TransferDefinition.PAIR_TAG
                 ? tryDecodePair(plan, operation, principal, bytes, Varints.findShortEnd(bytes, offset + 1))
-                : bytes[offset] == OperationCodec.TAG_TRANSFER
+                : bytes[offset] == TransferDefinition.TAG
                         && tryDecodeTransfer(plan, operation, principal, bytes, offset + 1);
     }
 
@@ -61,7 +62,7 @@ final class OrdinaryTransfers {
         int legCount = bytes[offset + ID_BYTES];
         int encodedFlags = bytes[offset + ID_BYTES + 1];
         if (participantCount > Decision.MAX_PACKED_PARTICIPANTS
-                || (encodedFlags & OperationCodec.CONDITION_COUNT_MASK) != 0) {
+                || (encodedFlags & TransferDefinition.CONDITION_COUNT_MASK) != 0) {
             return false;
         }
         decodeId(plan, operation, principal, bytes, offset);
@@ -77,12 +78,12 @@ final class OrdinaryTransfers {
             int accountOffset = offset + 1;
             offset = Varints.findEnd(bytes, accountOffset);
             sign = -sign;
-            if ((header & OperationCodec.NEGATES_PREVIOUS) == 0) {
+            if ((header & TransferDefinition.NEGATES_PREVIOUS) == 0) {
                 sign = 1;
                 amountOffset = offset;
                 offset = Varints.findEnd(bytes, offset);
             }
-            if ((header & ~OperationCodec.NEGATES_PREVIOUS) == idRank) {
+            if ((header & ~TransferDefinition.NEGATES_PREVIOUS) == idRank) {
                 long account = Varints.decode(bytes, accountOffset);
                 long amount = sign * Varints.decodeSigned(bytes, amountOffset);
                 if (!PendingSums.isSummable(amount) || plan.checks.findAccount(account, firstCheck, check) >= 0) {
@@ -92,7 +93,7 @@ final class OrdinaryTransfers {
             }
         }
 
-        boolean hasExpiry = (encodedFlags & OperationCodec.HAS_EXPIRY) != 0;
+        boolean hasExpiry = (encodedFlags & TransferDefinition.HAS_EXPIRY) != 0;
         plan.packedParticipants[operation] = packedParticipants;
         plan.describeOperation(
                 operation,

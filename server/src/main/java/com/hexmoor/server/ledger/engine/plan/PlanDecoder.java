@@ -7,7 +7,6 @@ import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.Rank;
 import com.hexmoor.server.scheduling.rules.IdKeys;
-import java.nio.charset.StandardCharsets;
 
 /** Fills a plan with the ids and checks of its operations. {@link OrdinaryTransfers} takes nearly all of them. */
 final class PlanDecoder {
@@ -36,12 +35,14 @@ final class PlanDecoder {
         plan.setId(operation, IdKeys.getSpace(principal, decoded), decoded.idHigh, IdKeys.getLow(decoded));
         int firstCheck = plan.getCheckStart(operation);
         plan.reserveChecks(firstCheck + Math.max(1, decoded.legCount + decoded.conditionCount));
-        int checkLimit = switch (decoded.type) {
-            case TRANSFER -> planTransfer(firstCheck);
-            case OPEN_ACCOUNT -> planAccountCheck(firstCheck, PlanChecks.OPEN, decoded.openingBalance);
-            case UPDATE_ACCOUNT -> planAccountCheck(firstCheck, PlanChecks.UPDATE, 0);
-            case CREATE_LEDGER -> planCreation(firstCheck);
-        };
+        int checkLimit = planBalanceChecks(firstCheck);
+        if (decoded.opensAccount()) {
+            checkLimit = planAccountCheck(checkLimit, PlanChecks.OPEN, decoded.openingBalance);
+        } else if (decoded.updatesAccount()) {
+            checkLimit = planAccountCheck(checkLimit, PlanChecks.UPDATE, 0);
+        } else if (decoded.createsLedger()) {
+            checkLedgerCreation();
+        }
         byte route = Plan.DIRECT;
         int idRank = 0;
         if (decoded.participantCount > 1) {
@@ -56,7 +57,7 @@ final class PlanDecoder {
     }
 
     /** Adds the checks from checkIndex on, and returns the index after them. */
-    private int planTransfer(int checkIndex) {
+    private int planBalanceChecks(int checkIndex) {
         int next = checkIndex;
         // Conditions come first in an account's queue, because they see the balance before the transfer.
         for (int condition = 0; condition < decoded.conditionCount; condition++) {
@@ -95,13 +96,12 @@ final class PlanDecoder {
         return checkIndex + 1;
     }
 
-    private int planCreation(int checkIndex) {
+    private void checkLedgerCreation() {
         plan.hasOnlyTransfers = false;
-        var createdCode = new String(decoded.text, 0, decoded.textLength, StandardCharsets.UTF_8);
+        String createdCode = decoded.getText();
         if (!createdCode.equals(ledgerCode)) {
             throw new IllegalStateException("the log created ledger index=%d as %s, but the configuration names it %s"
                     .formatted(plan.ledger, createdCode, ledgerCode));
         }
-        return checkIndex;
     }
 }

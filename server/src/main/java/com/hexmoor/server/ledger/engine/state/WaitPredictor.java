@@ -103,23 +103,18 @@ public final class WaitPredictor {
         if (stalledAccounts == null && hasMissingAccount(operation)) {
             return true;
         }
-        return switch (operation.type) {
-            case TRANSFER -> hasWaitingCondition(operation) || !tryReserveLegs(operation);
-            case UPDATE_ACCOUNT -> {
-                long slot = findUndecidedSlot(operation.ledger, operation.account);
-                yield slot >= 0
-                        && mayWait(
-                                operation.account,
-                                slot,
-                                rule.setForUpdate(accounts.table.getState(slot), operation.state));
-            }
-            case OPEN_ACCOUNT, CREATE_LEDGER -> false;
-        };
+        if (operation.updatesAccount()) {
+            long slot = findUndecidedSlot(operation.ledger, operation.account);
+            return slot >= 0
+                    && mayWait(
+                            operation.account, slot, rule.setForUpdate(accounts.table.getState(slot), operation.state));
+        }
+        return operation.legCount > 0 && (hasWaitingCondition(operation) || !tryReserveLegs(operation));
     }
 
     /** The account's opening, and an operation on it that will stall, may be in flight. */
     private boolean hasMissingAccount(Operation operation) {
-        if (operation.type == Operation.UPDATE_ACCOUNT) {
+        if (operation.updatesAccount()) {
             return isMissing(operation.ledger, operation.account);
         }
         return IntStream.range(0, operation.legCount)

@@ -1,0 +1,136 @@
+package com.hexmoor.protocol.codec;
+
+import com.hexmoor.protocol.effect.ClaimedKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves money between accounts. The constants are public for the engine's fast path, which decodes in place.
+ *
+ * <pre>
+ * pair:    tag, ledger, id, account, account, first amount      (two opposite legs on one ledger and nothing else)
+ * general: tag, participant count, ledgers, id, leg count, flags, legs, conditions, [expiry], [reference]
+ * </pre>
+ */
+public final class TransferDefinition extends OperationDefinition {
+    public static final int TAG = 1;
+    public static final int PAIR_TAG = 5;
+    public static final int CONDITION_COUNT_MASK = 0x1F;
+    public static final int HAS_EXPIRY = 0x20;
+    private static final int HAS_REFERENCE = 0x40;
+    public static final int NEGATES_PREVIOUS = 0x80;
+
+    TransferDefinition() {
+        super(TAG, ClaimedKey.ID, Privilege.TRANSFER);
+    }
+
+    @Override
+    void encode(Operation operation, ByteWriter out) {
+        long[] amounts = operation.legAmounts;
+        int flags = operation.conditionCount
+                | (operation.expiresAtMicros == Operation.NO_EXPIRY ? 0 : HAS_EXPIRY)
+                | (operation.textLength == Operation.NO_REFERENCE ? 0 : HAS_REFERENCE);
+        if (flags == 0 && operation.legCount == 2 && operation.participantCount == 1 && amounts[0] == -amounts[1]) {
+            out.writeByte(PAIR_TAG).writeVarint(operation.legLedgers[0]);
+            out.writeLong(operation.idHigh).writeLong(operation.idLow);
+            out.writeVarint(operation.legAccounts[0]).writeVarint(operation.legAccounts[1]);
+            out.writeSignedVarint(amounts[0]);
+            return;
+        }
+        out.writeByte(TAG).writeByte(operation.participantCount);
+        for (int index = 0; index < operation.participantCount; index++) {
+            out.writeVarint(operation.participants[index]);
+        }
+        out.writeLong(operation.idHigh).writeLong(operation.idLow);
+        out.writeByte(operation.legCount).writeByte(flags);
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            boolean negatesPrevious = leg > 0 && amounts[leg] == -amounts[leg - 1];
+            out.writeByte(
+                    operation.findParticipant(operation.legLedgers[leg]) | (negatesPrevious ? NEGATES_PREVIOUS : 0));
+            out.writeVarint(operation.legAccounts[leg]);
+            if (!negatesPrevious) {
+                out.writeSignedVarint(amounts[leg]);
+            }
+        }
+        for (int condition = 0; condition < operation.conditionCount; condition++) {
+            out.writeByte(operation.findParticipant(operation.conditionLedgers[condition]));
+            out.writeVarint(operation.conditionAccounts[condition]);
+            out.writeSignedVarint(operation.conditionMinimums[condition]);
+            out.writeSignedVarint(operation.conditionMaximums[condition]);
+        }
+        if ((flags & HAS_EXPIRY) != 0) {
+            out.writeLong(operation.expiresAtMicros);
+        }
+        if ((flags & HAS_REFERENCE) != 0) {
+            OperationFields.writeText(operation, out);
+        }
+    }
+
+    @Override
+    void decode(int encodedTag, ByteReader in, Operation operation) {
+        if (encodedTag == TAG) {
+            decodeGeneralForm(in, operation);
+            return;
+        }
+        int ledger = in.readVarintAsInt();
+        operation.participantCount = 1;
+        operation.participants[0] = ledger;
+        operation.resetTransfer(in.readLong(), in.readLong());
+        long firstAccount = in.readVarint();
+        long secondAccount = in.readVarint();
+        long amount = in.readSignedVarint();
+        operation.addLeg(ledger, firstAccount, amount).addLeg(ledger, secondAccount, -amount);
+    }
+
+    @Override
+    int decodeParticipants(int encodedTag, ByteReader in, int[] participants) {
+        int count = encodedTag == TAG ? OperationFields.checkCount(in.readByte(), participants.length) : 1;
+        for (int index = 0; index < count; index++) {
+            participants[index] = in.readVarintAsInt();
+        }
+        return count;
+    }
+
+    @Override
+    boolean updatesAccount() {
+        return false;
+    }
+
+    @Override
+    @Nullable
+    String findInvalidValue(Operation operation) {
+        return operation.legCount < 2 ? "legs has " + operation.legCount + " elements; the minimum is 2" : null;
+    }
+
+    private static void decodeGeneralForm(ByteReader in, Operation operation) {
+        operation.participantCount = OperationFields.checkCount(in.readByte(), operation.participants.length);
+        for (int index = 0; index < operation.participantCount; index++) {
+            operation.participants[index] = in.readVarintAsInt();
+        }
+        operation.resetTransfer(in.readLong(), in.readLong());
+        int legCount = OperationFields.checkCount(in.readByte(), Operation.MAX_LEGS);
+        int flags = in.readByte();
+        long amount = 0;
+        for (int leg = 0; leg < legCount; leg++) {
+            int header = in.readByte();
+            int ledger = getParticipant(operation, header & ~NEGATES_PREVIOUS);
+            long account = in.readVarint();
+            amount = (header & NEGATES_PREVIOUS) != 0 ? -amount : in.readSignedVarint();
+            operation.addLeg(ledger, account, amount);
+        }
+        int conditionCount = OperationFields.checkCount(flags & CONDITION_COUNT_MASK, Operation.MAX_CONDITIONS);
+        for (int condition = 0; condition < conditionCount; condition++) {
+            int ledger = getParticipant(operation, in.readByte());
+            operation.addCondition(ledger, in.readVarint(), in.readSignedVarint(), in.readSignedVarint());
+        }
+        if ((flags & HAS_EXPIRY) != 0) {
+            operation.expiresAtMicros = in.readLong();
+        }
+        if ((flags & HAS_REFERENCE) != 0) {
+            OperationFields.readText(in, operation);
+        }
+    }
+
+    private static int getParticipant(Operation operation, int index) {
+        return operation.participants[OperationFields.checkCount(index, operation.participantCount - 1)];
+    }
+}

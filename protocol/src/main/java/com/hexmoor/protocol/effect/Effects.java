@@ -1,0 +1,107 @@
+package com.hexmoor.protocol.effect;
+
+/**
+ * A mutable, reusable view of what one operation checks, and of what it changes if it commits. Execution, queries,
+ * statements, admission and scopes read this, and never the operation's kind. Ledgers are named by their index.
+ */
+public abstract class Effects {
+    public static final int STATE_OPEN = 0;
+    public static final int STATE_FROZEN = 1;
+    public static final int STATE_CLOSED = 2;
+
+    /** In an update, the value of overdraftLimit or state that leaves the field as it is. */
+    public static final int UNCHANGED = -1;
+
+    public static final long NO_EXPIRY = Long.MAX_VALUE;
+
+    public static final int MAX_LEGS = 64;
+    public static final int MAX_LEG_LEDGERS = 16;
+    public static final int MAX_CONDITIONS = 16;
+    public static final int MAX_PARTICIPANTS = MAX_LEG_LEDGERS + MAX_CONDITIONS;
+
+    /** The distinct ledgers named, in order of first appearance. Decoding and encoding both set them. */
+    public int participantCount;
+
+    public final int[] participants = new int[MAX_LEGS + MAX_CONDITIONS];
+
+    /** With idLow, the id if the claimed key is {@link ClaimedKey#ID}. Otherwise both are 0. */
+    public long idHigh;
+
+    public long idLow;
+
+    public int legCount;
+    public final int[] legLedgers = new int[MAX_LEGS];
+    public final long[] legAccounts = new long[MAX_LEGS];
+    public final long[] legAmounts = new long[MAX_LEGS];
+    public int conditionCount;
+    public final int[] conditionLedgers = new int[MAX_CONDITIONS];
+    public final long[] conditionAccounts = new long[MAX_CONDITIONS];
+    /** Long.MIN_VALUE where a condition has no minimum. */
+    public final long[] conditionMinimums = new long[MAX_CONDITIONS];
+    /** Long.MAX_VALUE where a condition has no maximum. */
+    public final long[] conditionMaximums = new long[MAX_CONDITIONS];
+    /** The operation is expired when its batch's time is at or after this many microseconds since the epoch. */
+    public long expiresAtMicros = NO_EXPIRY;
+
+    /** The ledger that is created, or whose account is opened or updated. */
+    public int ledger;
+
+    /** The account that is opened or updated, with the values below. */
+    public long account;
+
+    public long openingBalance;
+    public long overdraftLimit;
+    public int state;
+
+    public abstract ClaimedKey getClaimedKey();
+
+    /** Returns whether a commit creates account, with openingBalance, overdraftLimit and state. */
+    public final boolean opensAccount() {
+        return getClaimedKey() == ClaimedKey.ACCOUNT;
+    }
+
+    /** Returns whether a commit sets the overdraftLimit and state of account, unless they are UNCHANGED. */
+    public abstract boolean updatesAccount();
+
+    /** Returns whether account is opened or updated. */
+    public final boolean administersAccount() {
+        return opensAccount() || updatesAccount();
+    }
+
+    public final boolean createsLedger() {
+        return getClaimedKey() == ClaimedKey.LEDGER;
+    }
+
+    /** Returns the index of participantLedger in participants, or -1. */
+    public final int findParticipant(int participantLedger) {
+        for (int index = 0; index < participantCount; index++) {
+            if (participants[index] == participantLedger) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Recomputes participants from the other fields. */
+    public void collectParticipants() {
+        participantCount = 0;
+        if (administersAccount() || createsLedger()) {
+            addParticipant(ledger);
+        }
+        for (int index = 0; index < legCount; index++) {
+            // A ledger's legs are usually adjacent.
+            if (index == 0 || legLedgers[index] != legLedgers[index - 1]) {
+                addParticipant(legLedgers[index]);
+            }
+        }
+        for (int index = 0; index < conditionCount; index++) {
+            addParticipant(conditionLedgers[index]);
+        }
+    }
+
+    private void addParticipant(int participantLedger) {
+        if (findParticipant(participantLedger) < 0) {
+            participants[participantCount++] = participantLedger;
+        }
+    }
+}
