@@ -4,6 +4,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.process.HeapPrefaulter;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -45,7 +46,8 @@ final class JvmOptions {
                 .sum();
         double share = estimateWeight(node) / totalWeight;
         boolean isDedicated = share > 0.999;
-        long heapMebibytes = cluster.settings().getLong("heap_mebibytes", selectHeapBytes(node, share) / MEBIBYTE);
+        long heapMebibytes =
+                cluster.settings().getLong(SettingKeys.HEAP_MEBIBYTES, selectHeapBytes(node, share) / MEBIBYTE);
         // A local cluster shares its machine with other programs, and a heap above the node's share is only a limit.
         boolean reservesHeap =
                 isDedicated || (!node.isLoopback() && heapMebibytes * MEBIBYTE <= 0.75 * memoryBytes * share);

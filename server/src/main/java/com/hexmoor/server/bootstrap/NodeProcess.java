@@ -8,6 +8,7 @@ import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.gateway.http.HttpApi;
 import com.hexmoor.server.monitoring.ControlClient;
@@ -117,10 +118,11 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         boolean hostsReplicas = self.role().hostsReplicas();
         int defaultWorkerCount =
                 coreCount <= 2 ? coreCount : Math.min(coreCount - 1, ThreadedWorkerPool.MAX_WORKER_COUNT);
-        workers = new ThreadedWorkerPool(hostsReplicas ? cluster.settings().getInt("workers", defaultWorkerCount) : 1);
+        workers = new ThreadedWorkerPool(
+                hostsReplicas ? cluster.settings().getInt(SettingKeys.WORKERS, defaultWorkerCount) : 1);
         ioThreadCount = cluster.settings()
                 .getInt(
-                        "io_threads",
+                        SettingKeys.IO_THREADS,
                         hostsReplicas ? (coreCount >= 4 ? 1 : 0) : Math.min(coreCount / 2, MAX_IO_THREADS));
         disk = new DataDirectory(dataDirectory, cluster.clusterId(), self.id(), onFatalError);
         archive = Archives.openConfigured(cluster, files.directory());
@@ -216,10 +218,10 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private void listenForClients(ClientConnector connector, OperationsRoutes operations) {
         Settings settings = cluster.settings();
         boolean isGateway = self.role() == Role.GATEWAY;
-        int maxBodyBytes = isGateway ? settings.getInt("max_http_body_bytes", 32 << 20) : 1024;
+        int maxBodyBytes = isGateway ? settings.get(SettingKeys.MAX_HTTP_BODY_BYTES) : 1024;
 
         var budget = new BufferBudget(
-                settings.getInt("client_buffer_bytes", Math.clamp(getMemoryBytes() / 4, 48 << 20, 1 << 30)));
+                settings.getInt(SettingKeys.CLIENT_BUFFER_BYTES, Math.clamp(getMemoryBytes() / 4, 48 << 20, 1 << 30)));
         var resources =
                 new HttpResources(budget, maxBodyBytes, Runtime.getRuntime().availableProcessors(), () -> contention);
         Map<EventLoop, HttpRoutes> routesByThread = new ConcurrentHashMap<>();
@@ -245,7 +247,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
                 descriptorCount - 512 - 4L * cluster.nodes().size());
         long memoryCount = new ConnectionLimits(cluster.settings(), getMemoryBytes()).getMaxClientCount();
         return (int) Math.min(
-                cluster.settings().getInt("max_client_connections", 16_384), Math.min(availableCount, memoryCount));
+                cluster.settings().get(SettingKeys.MAX_CLIENT_CONNECTIONS), Math.min(availableCount, memoryCount));
     }
 
     /** Returns a future that completes when this node learns that it has been removed from the cluster. */

@@ -35,7 +35,7 @@ public record ClusterConfig(UUID clusterId, Layout layout, String adminTokenHash
 
     /** Returns the text from which nodes derive the key of their hashes. It must never be sent to a client. */
     public String getHashSecret() {
-        return settings.getString("hash_secret", adminTokenHash);
+        return settings.getString(SettingKeys.HASH_SECRET, adminTokenHash);
     }
 
     public ClusterConfig withLayout(Layout newLayout) {

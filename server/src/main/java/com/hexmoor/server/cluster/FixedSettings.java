@@ -15,9 +15,9 @@ public record FixedSettings(long segmentBytes, long idPartitionPositions, int ha
 
     public static FixedSettings of(Settings settings) {
         return new FixedSettings(
-                Long.highestOneBit(Math.clamp(settings.getLong("history_segment_bytes", 32 << 20), 4096, 1 << 30)),
-                settings.getLong("id_partition_positions", 1 << 21),
-                settings.getInt("hash_range_bits", 20));
+                Long.highestOneBit(Math.clamp(settings.get(SettingKeys.HISTORY_SEGMENT_BYTES), 4096, 1 << 30)),
+                settings.get(SettingKeys.ID_PARTITION_POSITIONS),
+                settings.get(SettingKeys.HASH_RANGE_BITS));
     }
 
     /** Returns target with source's values of these settings, and of those that a restore writes. */

@@ -60,7 +60,7 @@ public record RelayTree(ClusterConfig cluster) {
                 .filter(node -> node.zone() == zone && !findVotingLedgers(node).isEmpty())
                 .sorted(Comparator.comparingInt(node -> Collections.min(findVotingLedgers(node))))
                 .toList();
-        int directNodeCount = cluster.settings().getInt("relay_direct_nodes", BALANCED);
+        int directNodeCount = cluster.settings().getInt(SettingKeys.RELAY_DIRECT_NODES, BALANCED);
         for (int rank = 0; rank < nodes.size(); rank++) {
             // The busiest ledger is in most multi-ledger operations, whose records the root receives in any case.
             boolean isDirect = relays.size() == 1 || rank < (directNodeCount == BALANCED ? 1 : directNodeCount);

@@ -1,17 +1,17 @@
 package com.hexmoor.server.cluster;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/**
- * Overrides of tunable values, by name. {@link SettingRules} lists the names and valid values, and the component that
- * uses a value states its default.
- */
+/** The values that override the defaults in {@link SettingKeys}, as text by name. */
 public record Settings(Map<String, String> values) {
     /** Throws IllegalArgumentException for an unknown name or an invalid value. */
     public Settings {
-        values.forEach(SettingRules::validateSetting);
+        values.forEach(Settings::validateValue);
     }
 
     public Settings withOverrides(Map<String, String> overrides) {
@@ -22,8 +22,28 @@ public record Settings(Map<String, String> values) {
 
     /** Returns the ids of the sequencers that the operator declares to have a current disk. */
     public List<String> getTrustedSequencers() {
-        String ids = getString("trusted_sequencers", "").strip();
+        String ids = get(SettingKeys.TRUSTED_SEQUENCERS).strip();
         return ids.isEmpty() ? List.of() : List.of(ids.split("\\s*,\\s*", -1));
+    }
+
+    public boolean isSet(Setting<?> setting) {
+        return values.containsKey(setting.name());
+    }
+
+    public <T> T get(Setting.WithDefault<T> setting) {
+        return getOrDefault(setting, setting.defaultValue());
+    }
+
+    public long getLong(Setting.Derived<Long> setting, long defaultValue) {
+        return getOrDefault(setting, defaultValue);
+    }
+
+    public int getInt(Setting.Derived<Integer> setting, int defaultValue) {
+        return getOrDefault(setting, defaultValue);
+    }
+
+    public String getString(Setting.Derived<String> setting, String defaultValue) {
+        return getOrDefault(setting, defaultValue);
     }
 
     public long getLong(String name, long defaultValue) {
@@ -35,9 +55,35 @@ public record Settings(Map<String, String> values) {
     }
 
     public String getString(String name, String defaultValue) {
-        if (!SettingRules.getNames().contains(name)) {
-            throw new IllegalStateException("the code reads setting " + name + ", which SettingRules does not list");
+        if (SettingKeys.findSetting(name) == null) {
+            throw new IllegalStateException("the code reads setting " + name + ", which SettingKeys does not define");
         }
         return values.getOrDefault(name, defaultValue);
+    }
+
+    private <T> T getOrDefault(Setting<T> setting, T defaultValue) {
+        String text = values.get(setting.name());
+        return text == null ? defaultValue : setting.type().parseValue(setting.name(), text);
+    }
+
+    private static void validateValue(String name, String text) {
+        Setting<?> setting = SettingKeys.findSetting(name);
+        if (setting == null) {
+            throw new IllegalArgumentException(
+                    "unknown setting \"" + name + "\"; the closest name is " + findClosestName(name));
+        }
+        setting.type().parseValue(name, text);
+    }
+
+    /** Returns the name that shares the longest prefix and suffix with unknownName. */
+    private static String findClosestName(String unknownName) {
+        return Collections.max(
+                SettingKeys.listSettings().stream().map(Setting::name).toList(),
+                Comparator.<String>comparingLong(name -> Stream.iterate(1, length -> length + 1)
+                                .limit(name.length())
+                                .filter(length -> unknownName.startsWith(name.substring(0, length))
+                                        || unknownName.endsWith(name.substring(name.length() - length)))
+                                .count())
+                        .thenComparingInt(name -> -name.length()));
     }
 }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.files;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.runtime.NodeRuntime;
 
 /** The free disk space that a ledger node keeps for finishing sequenced operations. */
@@ -7,6 +8,6 @@ public final class DiskReserve {
     private DiskReserve() {}
 
     public static long getBytes(NodeRuntime runtime) {
-        return runtime.getCluster().settings().getLong("replica_disk_reserve_bytes", 512 << 20);
+        return runtime.getCluster().settings().get(SettingKeys.REPLICA_DISK_RESERVE_BYTES);
     }
 }

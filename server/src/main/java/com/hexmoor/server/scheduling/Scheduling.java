@@ -1,5 +1,6 @@
 package com.hexmoor.server.scheduling;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import java.util.Locale;
 
@@ -16,6 +17,6 @@ public enum Scheduling {
     DEFERRED;
 
     public static Scheduling readSetting(Settings settings) {
-        return valueOf(settings.getString("scheduling", "deferred").toUpperCase(Locale.ROOT));
+        return valueOf(settings.get(SettingKeys.SCHEDULING).toUpperCase(Locale.ROOT));
     }
 }

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.rpc.handshake.Membership;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -154,7 +155,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public @Nullable Archive getArchive() {
-        String url = getCluster().settings().getString("archive_url", "");
+        String url = getCluster().settings().get(SettingKeys.ARCHIVE_URL);
         return url.isEmpty() ? null : openArchive(url);
     }
 

@@ -9,6 +9,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.Scheduler;
 import java.util.Comparator;
@@ -129,7 +130,7 @@ final class DeadlineCheck {
         // The leaves work in parallel, and each sends and receives one message for each of its nodes.
         long messageCount = Math.max(hosts.size(), 2 * Math.ceilDiv(indirectCount, Math.max(1, leafCount)));
         // Reads the setting itself, so that a defect in the relay's interval cannot extend the deadline.
-        long intervalNanos = config.settings().getLong("relay_message_interval_micros", 100) * MICROSECOND;
+        long intervalNanos = config.settings().get(SettingKeys.RELAY_MESSAGE_INTERVAL_MICROS) * MICROSECOND;
         return Math.max(MILLISECOND, messageCount * intervalNanos);
     }
 

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what a token's role and scope allow. Each check returns the refusal, or null. */
 public final class AccessPolicy {
-public static final Reply.Failure SYSTEM_ONLY = createForbidden("only the cluster submits this kind of operation, as its configuration requires");
+    public static final Reply.Failure SYSTEM_ONLY =
+            createForbidden("only the cluster submits this kind of operation, as its configuration requires");
 
     /** A larger credit would reveal the payee's balance, by whether it is rejected with balance_overflow. */
     private static final long MAX_CREDIT_OUTSIDE_SCOPE = 1_000_000_000_000_000_000L;

@@ -1,6 +1,7 @@
 package com.hexmoor.server.gateway.common;
 
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -54,22 +55,22 @@ public record GatewaySettings(
         int gatewayCount = runtime.getCluster().findNodes(Role.GATEWAY).size();
         int nodeCount = runtime.getCluster().nodes().size();
         return new GatewaySettings(
-                settings.getLong("gateway_tick_micros", -1) * 1000,
-                Math.min(settings.getInt("gateway_chunk_bytes", Integer.MAX_VALUE), SequencerClient.MAX_CHUNK_BYTES),
-                settings.getLong("gateway_outage_hold_millis", 2000) * NANOS_PER_MILLI,
-                settings.getLong("gateway_token_lease_millis", 60_000) * NANOS_PER_MILLI,
-                settings.getLong("gateway_outcome_fetch_millis", 250) * NANOS_PER_MILLI,
-                settings.getLong("gateway_read_hedge_millis", 15) * NANOS_PER_MILLI,
-                settings.getInt("gateway_target_delay_millis", 20 + nodeCount / 4),
-                settings.getInt("gateway_target_latency_millis", 14 + nodeCount / 10),
-                settings.getLong("gateway_overload_grace_millis", 1000) * NANOS_PER_MILLI,
-                settings.getInt("gateway_grace_operations", Math.max(200_000, 600_000 / gatewayCount)),
-                settings.getInt("gateway_min_operations_in_flight", Math.max(32_000, 96_000 / gatewayCount)),
-                settings.getLong("gateway_max_operations_in_flight", Math.min(memoryBytes / 512, 4_000_000)),
-                settings.getLong("gateway_max_unplaced_bytes", Math.min(memoryBytes / 8, 64 << 20)),
-                settings.getLong("gateway_max_balance_items", Math.min(memoryBytes / 2048, 400_000)),
-                settings.getInt("gateway_max_queries", 2048),
-                settings.getLong("gateway_max_client_queued_bytes", Math.min(memoryBytes / 8, 64 << 20)),
-                settings.getLong("gateway_max_buffered_bytes", memoryBytes / 4));
+                settings.getLong(SettingKeys.GATEWAY_TICK_MICROS, -1) * 1000,
+                Math.min(settings.get(SettingKeys.GATEWAY_CHUNK_BYTES), SequencerClient.MAX_CHUNK_BYTES),
+                settings.get(SettingKeys.GATEWAY_OUTAGE_HOLD_MILLIS) * NANOS_PER_MILLI,
+                settings.get(SettingKeys.GATEWAY_TOKEN_LEASE_MILLIS) * NANOS_PER_MILLI,
+                settings.get(SettingKeys.GATEWAY_OUTCOME_FETCH_MILLIS) * NANOS_PER_MILLI,
+                settings.get(SettingKeys.GATEWAY_READ_HEDGE_MILLIS) * NANOS_PER_MILLI,
+                settings.getInt(SettingKeys.GATEWAY_TARGET_DELAY_MILLIS, 20 + nodeCount / 4),
+                settings.getInt(SettingKeys.GATEWAY_TARGET_LATENCY_MILLIS, 14 + nodeCount / 10),
+                settings.get(SettingKeys.GATEWAY_OVERLOAD_GRACE_MILLIS) * NANOS_PER_MILLI,
+                settings.getInt(SettingKeys.GATEWAY_GRACE_OPERATIONS, Math.max(200_000, 600_000 / gatewayCount)),
+                settings.getInt(SettingKeys.GATEWAY_MIN_OPERATIONS_IN_FLIGHT, Math.max(32_000, 96_000 / gatewayCount)),
+                settings.getLong(SettingKeys.GATEWAY_MAX_OPERATIONS_IN_FLIGHT, Math.min(memoryBytes / 512, 4_000_000)),
+                settings.getLong(SettingKeys.GATEWAY_MAX_UNPLACED_BYTES, Math.min(memoryBytes / 8, 64 << 20)),
+                settings.getLong(SettingKeys.GATEWAY_MAX_BALANCE_ITEMS, Math.min(memoryBytes / 2048, 400_000)),
+                settings.get(SettingKeys.GATEWAY_MAX_QUERIES),
+                settings.getLong(SettingKeys.GATEWAY_MAX_CLIENT_QUEUED_BYTES, Math.min(memoryBytes / 8, 64 << 20)),
+                settings.getLong(SettingKeys.GATEWAY_MAX_BUFFERED_BYTES, memoryBytes / 4));
     }
 }

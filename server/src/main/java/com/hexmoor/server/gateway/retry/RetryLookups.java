@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.gateway.retry.RetryLookup.Original;
 import com.hexmoor.server.gateway.retry.RetryLookup.State;
 import com.hexmoor.server.ledger.ids.IdKey;
@@ -85,7 +86,7 @@ public final class RetryLookups {
 
     public void onClusterChanged() {
         boolean hasArchive =
-                !runtime.getCluster().settings().getString("archive_url", "").isEmpty();
+                !runtime.getCluster().settings().get(SettingKeys.ARCHIVE_URL).isEmpty();
         while (ledgers.size() < runtime.getCluster().ledgers().size()) {
             ledgers.add(new Ledger(hasArchive));
             hasArchivedIds |= hasArchive;

@@ -1,11 +1,11 @@
 package com.hexmoor.server.gateway.submission;
 
-import com.hexmoor.protocol.codec.Privilege;
-import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Privilege;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -42,9 +42,9 @@ public final class OperationValidator {
                 return createUnknownLedger(operation.participants[index], ledgerCodes.size());
             }
         }
-if (operation.getRequiredPrivilege() == Privilege.SYSTEM) {
-return AccessPolicy.SYSTEM_ONLY;
-}
+        if (operation.getRequiredPrivilege() == Privilege.SYSTEM) {
+            return AccessPolicy.SYSTEM_ONLY;
+        }
         String invalidValue = operation.findInvalidValue();
         return invalidValue != null ? createInvalid(invalidValue) : findEffectDefect(operation);
     }

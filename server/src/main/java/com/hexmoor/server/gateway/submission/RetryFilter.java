@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.admission.AdmissionControl;
 import com.hexmoor.server.gateway.admission.WaitProbes;
@@ -69,7 +70,7 @@ public final class RetryFilter {
         this.admission = admission;
         this.output = output;
         this.lease = lease;
-        minRetryCount = runtime.getCluster().settings().getInt("gateway_lookup_retries", 256);
+        minRetryCount = runtime.getCluster().settings().get(SettingKeys.GATEWAY_LOOKUP_RETRIES);
         backlogged = new RefusalCause(
                 runtime,
                 "id_lookups",

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.checkpoint;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.history.ArchivedRecord;
@@ -44,7 +45,7 @@ public final class CommonCheckpoints {
 
     /** Returns the distance between common checkpoints, a power of two. */
     public static long getIntervalPositions(Settings settings) {
-        return Long.highestOneBit(settings.getLong("common_checkpoint_positions", 1 << 24));
+        return Long.highestOneBit(settings.get(SettingKeys.COMMON_CHECKPOINT_POSITIONS));
     }
 
     /** Returns the position of the last checkpoint at or before position, or 0 if there is none. */

@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.engine;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.ledger.engine.plan.PlanInput;
 import com.hexmoor.server.ledger.engine.plan.PlanPipeline;
@@ -54,7 +55,7 @@ final class InputExecutor {
         parallelThreshold = LedgerEngine.getParallelThreshold(settings);
         // Timing both ways saves CPU where workers gain nothing, so turn it on for hosts with no idle cores. It is off
         // because it kept saturated replicas from their workers; see journal/worker-threads.md.
-        selectsWorkers = settings.getString("adaptive_workers", "off").equals("on");
+        selectsWorkers = settings.get(SettingKeys.ADAPTIVE_WORKERS).equals("on");
     }
 
     LogCursor getCursor() {

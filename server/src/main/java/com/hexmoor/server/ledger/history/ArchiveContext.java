@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.objects.ArchiveReceipts;
 import com.hexmoor.server.objects.ChecksummedObjects;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -41,7 +42,7 @@ final class ArchiveContext {
         ledgerCode = runtime.getCluster().ledgers().get(ledger);
         store = history.store;
         receipts = new ArchiveReceipts(archive.objects, runtime.getSelf().id());
-        intervalNanos = runtime.getCluster().settings().getLong("archive_interval_millis", 15_000) * 1_000_000;
+        intervalNanos = runtime.getCluster().settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS) * 1_000_000;
     }
 
     /** Returns 0 on the replica that uploads first. Those of higher rank wait longer before they take over. */

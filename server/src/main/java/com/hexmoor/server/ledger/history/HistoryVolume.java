@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.files.DiskReserve;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -60,7 +61,7 @@ public final class HistoryVolume {
         scrubQueue = runtime.createBackgroundQueue("archive-scrub");
         deleteQueue = runtime.createBackgroundQueue("archive-delete");
         reserveBytes = DiskReserve.getBytes(runtime);
-        maxLocalBytes = runtime.getCluster().settings().getLong("history_local_bytes", -1);
+        maxLocalBytes = runtime.getCluster().settings().getLong(SettingKeys.HISTORY_LOCAL_BYTES, -1);
         freeBytes = runtime.getDisk().getFreeBytes();
         sampleNanos = runtime.getNanoTime();
         runtime.registerMetric(

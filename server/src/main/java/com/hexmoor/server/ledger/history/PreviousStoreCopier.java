@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.history;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.archive.RestoreSource;
 import com.hexmoor.server.ledger.history.ArchiveUrlRecord.PreviousStore;
 import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
@@ -43,8 +44,8 @@ final class PreviousStoreCopier {
         this.context = context;
         this.idFiles = idFiles;
         this.queue = queue;
-        url = context.runtime.getCluster().settings().getString("archive_url", "");
-        isRestored = context.runtime.getCluster().settings().getLong("restored_position", 0) > 0;
+        url = context.runtime.getCluster().settings().get(SettingKeys.ARCHIVE_URL);
+        isRestored = context.runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION) > 0;
         ArchiveUrlRecord stored = ArchiveUrlRecord.readFile(context.runtime.getDisk(), context.ledger);
         if (stored != null) {
             previousStores.addAll(stored.previousStores());

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.history;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.runtime.NodeRuntime;
 
@@ -18,9 +19,9 @@ final class ScrubSchedule {
     ScrubSchedule(NodeRuntime runtime) {
         this.runtime = runtime;
         Settings settings = runtime.getCluster().settings();
-        long nodeBytesPerSecond = settings.getLong("history_scrub_bytes_per_second", 4 << 20);
+        long nodeBytesPerSecond = settings.get(SettingKeys.HISTORY_SCRUB_BYTES_PER_SECOND);
         nanosPerByte = 1e9 * Math.max(1, runtime.getSelf().ledgers().size()) / nodeBytesPerSecond;
-        pauseNanos = settings.getLong("history_scrub_pause_millis", 6 * 3_600_000) * 1_000_000;
+        pauseNanos = settings.get(SettingKeys.HISTORY_SCRUB_PAUSE_MILLIS) * 1_000_000;
         nextStepNanos = nodeBytesPerSecond == 0
                 ? Long.MAX_VALUE
                 : runtime.getNanoTime() + Math.min(pauseNanos, MAX_FIRST_PAUSE_NANOS);

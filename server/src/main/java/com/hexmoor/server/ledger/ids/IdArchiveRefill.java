@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.ids;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.files.StorageQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.List;
@@ -32,7 +33,7 @@ final class IdArchiveRefill {
     IdArchiveRefill(NodeRuntime runtime, IdArchive archive, StorageQueue queue) {
         this.archive = archive;
         this.queue = queue;
-        intervalNanos = runtime.getCluster().settings().getLong("archive_interval_millis", 15_000) * 1_000_000;
+        intervalNanos = runtime.getCluster().settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS) * 1_000_000;
     }
 
     void doWork(long nowNanos, NavigableSet<SealedName> archivedLocal) {

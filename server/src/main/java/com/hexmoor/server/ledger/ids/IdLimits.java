@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.server.cluster.FixedSettings;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 
 /**
@@ -19,8 +20,8 @@ record IdLimits(
         long partitionPositions) {
     static IdLimits create(Settings settings, long memoryBytes) {
         int bufferEntryCount = settings.getInt(
-                "id_buffer_entries", Math.clamp(memoryBytes / 10 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 19));
-        int intervalCount = settings.getInt("id_interval_limit", Math.clamp(memoryBytes / 4096, 256, 32_768));
+                SettingKeys.ID_BUFFER_ENTRIES, Math.clamp(memoryBytes / 10 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 19));
+        int intervalCount = settings.getInt(SettingKeys.ID_INTERVAL_LIMIT, Math.clamp(memoryBytes / 4096, 256, 32_768));
         long summaryCacheBytes = Math.min(memoryBytes / 32, 32 << 20);
         // Two interval sets, two histograms, and the scratch space of background jobs.
         long otherBytes = 5L * intervalCount * IdIntervals.INTERVAL_BYTES + Math.min(memoryBytes / 32, 2 << 20);

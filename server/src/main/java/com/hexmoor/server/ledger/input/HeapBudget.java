@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.input;
 
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.server.cluster.LedgerPlacement;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.QueuePool;
@@ -107,7 +108,7 @@ public final class HeapBudget {
     }
 
     private static int getIdPercent(Settings settings) {
-        return settings.getInt("id_memory_percent", 33);
+        return settings.get(SettingKeys.ID_MEMORY_PERCENT);
     }
 
     /** Splits the heap half by the ledgers' expected loads and half evenly, in case that expectation is wrong. */
@@ -190,7 +191,7 @@ public final class HeapBudget {
         public long getMaxInboxBytes() {
             return runtime.getCluster()
                     .settings()
-                    .getLong("max_inbox_bytes", Math.clamp(getOwnBytes(INBOX_PERCENT), 128 << 10, 32 << 20));
+                    .getLong(SettingKeys.MAX_INBOX_BYTES, Math.clamp(getOwnBytes(INBOX_PERCENT), 128 << 10, 32 << 20));
         }
 
         /** Returns the heap for account pages, which the replicas share in proportion to their accounts. */

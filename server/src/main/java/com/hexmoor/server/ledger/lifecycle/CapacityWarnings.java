@@ -56,7 +56,7 @@ public final class CapacityWarnings {
         }
     }
 
-    /** @param diskDaysLeft assumes that nothing more is archived */
+    /** Returns the warnings that apply. diskDaysLeft assumes that nothing more is archived. */
     public List<String> listWarnings(List<LedgerFigures> ledgers, double diskDaysLeft, double accountHeapRatio) {
         List<String> warnings = new ArrayList<>();
         Predicate<LedgerFigures> lags = ledger -> hasArchive

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.snapshot;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.files.DiskReserve;
 import com.hexmoor.server.ledger.history.BackfillRange;
 import com.hexmoor.server.ledger.recovery.CatchUp;
@@ -80,7 +81,7 @@ public final class SnapshotClient {
         this.ledger = ledger;
         this.directory = directory;
         this.links = links;
-        minLagBytes = runtime.getCluster().settings().getLong("snapshot_min_lag_bytes", 4 << 20);
+        minLagBytes = runtime.getCluster().settings().get(SettingKeys.SNAPSHOT_MIN_LAG_BYTES);
     }
 
     public boolean isCopying() {

@@ -4,6 +4,7 @@ import com.hexmoor.client.Sockets;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.NodeLoop;
@@ -69,8 +70,9 @@ public final class Transport {
         tls = TlsContexts.load(files, cluster, self);
         addresses = new AddressBook(files.getClusterFile(), cluster, log);
         throttle = new InboundThrottle(settings.getLong(
-                "inbound_buffer_bytes", Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32)));
-        timeoutTicks = Math.max(3, settings.getLong("link_timeout_millis", 5000) / LinkHandler.TICK_MILLIS);
+                SettingKeys.INBOUND_BUFFER_BYTES,
+                Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32)));
+        timeoutTicks = Math.max(3, settings.get(SettingKeys.LINK_TIMEOUT_MILLIS) / LinkHandler.TICK_MILLIS);
         loop = new NodeLoop(onFatalError);
         ioThreads = ioThreadCount == 0
                 ? loop.getEventLoop()

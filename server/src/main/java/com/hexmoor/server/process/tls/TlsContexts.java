@@ -5,6 +5,7 @@ import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.NodeIdentity;
 import com.hexmoor.server.cluster.Pem;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
@@ -29,7 +30,7 @@ import javax.net.ssl.SSLException;
 public record TlsContexts(SslContext toNodes, SslContext fromNodes, SslContext fromClients, Instant expiry) {
     /** Returns BoringSSL where it is available; journal/transport.md compares the providers. */
     public static SslProvider selectProvider(Settings settings) {
-        boolean prefersJdk = settings.getString("tls_provider", "boringssl").equals("jdk");
+        boolean prefersJdk = settings.get(SettingKeys.TLS_PROVIDER).equals("jdk");
         return prefersJdk || !OpenSsl.isAvailable() ? SslProvider.JDK : SslProvider.OPENSSL;
     }
 

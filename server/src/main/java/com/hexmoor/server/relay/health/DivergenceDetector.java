@@ -1,6 +1,7 @@
 package com.hexmoor.server.relay.health;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
@@ -36,7 +37,7 @@ public final class DivergenceDetector {
         this.runtime = runtime;
         this.replicas = replicas;
         inputChecksums = new InputChecksums(
-                Math.max(servedSincePosition, runtime.getCluster().settings().getLong("restored_position", 0)));
+                Math.max(servedSincePosition, runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION)));
     }
 
     /** A replica that is loading or unconfirmed reports no hashes, and loses the votes of its earlier state. */

@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay.peers;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.runtime.NodeRuntime;
 
 /**
@@ -30,7 +31,7 @@ public record RelayLimits(
     public static RelayLimits computeFrom(NodeRuntime runtime) {
         long heapBytes = runtime.getMemoryBytes();
         int windowPositions =
-                Integer.highestOneBit(runtime.getCluster().settings().getInt("relay_window_positions", (int)
+                Integer.highestOneBit(runtime.getCluster().settings().getInt(SettingKeys.RELAY_WINDOW_POSITIONS, (int)
                         Math.min(heapBytes / 64, 1 << 22)));
         long sizingBytes = Math.max(heapBytes, MIN_SIZING_BYTES);
         return new RelayLimits(

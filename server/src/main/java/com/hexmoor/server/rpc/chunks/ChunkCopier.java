@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -43,7 +44,7 @@ public final class ChunkCopier {
         this.runtime = runtime;
         this.links = links;
         // Below this size, the extra packets cost more than the bytes that they save.
-        minChunkBytes = runtime.getCluster().settings().getInt("chunk_copy_min_bytes", 8192);
+        minChunkBytes = runtime.getCluster().settings().get(SettingKeys.CHUNK_COPY_MIN_BYTES);
     }
 
     /** Notes which ledgers the relay with index relay has reported that it serves. */

@@ -7,6 +7,7 @@ import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -341,7 +342,7 @@ public final class Membership implements Node {
     }
 
     private boolean hasArchive() {
-        return !fileConfig.settings().getString("archive_url", "").isEmpty();
+        return !fileConfig.settings().get(SettingKeys.ARCHIVE_URL).isEmpty();
     }
 
     private void routeMessage(Link link, LinkState state, ByteReader message) {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer.archive;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -35,7 +36,7 @@ public final class LeaderStoreCheck {
         this.archive = archive;
         this.node = node;
         queue = runtime.createBackgroundQueue("store-check");
-        long uploadIntervalMillis = runtime.getCluster().settings().getLong("archive_interval_millis", 15_000);
+        long uploadIntervalMillis = runtime.getCluster().settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS);
         intervalNanos = Math.max(MIN_POLL_INTERVAL_MILLIS, uploadIntervalMillis) * 1_000_000;
         nextPollNanos = runtime.getNanoTime() + intervalNanos;
     }

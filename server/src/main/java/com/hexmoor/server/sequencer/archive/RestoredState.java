@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.ledger.history.ArchivedHistory;
 import com.hexmoor.server.objects.ChecksummedObjects;
@@ -31,7 +32,7 @@ public final class RestoredState {
 
     /** Makes target restorable before cluster has uploaded a state. It follows {@link #writeTokens}. */
     public static void writeInitialBackup(Archive target, ClusterConfig cluster) {
-        long position = cluster.settings().getLong("restored_position", 0);
+        long position = cluster.settings().get(SettingKeys.RESTORED_POSITION);
         SequencerState restored = readState(target, position, cluster.ledgers().size());
         var state = new ArchivedState(
                 0,

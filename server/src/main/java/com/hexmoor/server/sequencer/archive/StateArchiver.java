@@ -3,6 +3,7 @@ package com.hexmoor.server.sequencer.archive;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.FixedSettings;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.ledger.archive.RestoreSource;
 import com.hexmoor.server.runtime.Archive;
@@ -104,9 +105,9 @@ public final class StateArchiver {
         this.rollbackCheck = rollbackCheck;
         this.runtime = runtime;
         archive = runtime.getArchive();
-        intervalNanos = runtime.getCluster().settings().getLong("archive_interval_millis", 15_000) * 1_000_000;
+        intervalNanos = runtime.getCluster().settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS) * 1_000_000;
         queue = runtime.createBackgroundQueue("state-archive");
-        restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
+        restoredPosition = runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION);
         if (archive != null) {
             runtime.registerMetric(
                     "hexmoor_sequencer_archive_lag_seconds",

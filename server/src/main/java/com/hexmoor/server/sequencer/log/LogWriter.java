@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer.log;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.SyncTimer;
@@ -50,7 +51,8 @@ public final class LogWriter {
     LogWriter(NodeRuntime runtime, LogFiles files, int segmentBytes, long lastIndex, long term) {
         this.files = files;
         this.segmentBytes = segmentBytes;
-        minimumFreeBytes = runtime.getCluster().settings().getLong("log_minimum_free_bytes", 8L * segmentBytes);
+        minimumFreeBytes =
+                runtime.getCluster().settings().getLong(SettingKeys.LOG_MINIMUM_FREE_BYTES, 8L * segmentBytes);
         writeQueue = runtime.createBackgroundQueue("log-write");
         preallocationQueue = runtime.createBackgroundQueue("log-preallocate");
         spares = new ArrayDeque<>(files.listSpares());

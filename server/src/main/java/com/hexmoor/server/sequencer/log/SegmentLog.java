@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer.log;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -46,10 +47,11 @@ public final class SegmentLog {
     public SegmentLog(NodeRuntime runtime) {
         this.runtime = runtime;
         Settings settings = runtime.getCluster().settings();
-        long requestedBytes = settings.getLong("log_segment_bytes", runtime.getMemoryBytes() / 16);
+        long requestedBytes = settings.getLong(SettingKeys.LOG_SEGMENT_BYTES, runtime.getMemoryBytes() / 16);
         segmentBytes = Math.clamp(requestedBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-        maxCachedBytes = settings.getLong("log_cache_bytes", Math.min(runtime.getMemoryBytes() / 16, 64 << 20));
-        maxIndexBytes = settings.getLong("log_index_bytes", Math.max(8 << 20, runtime.getMemoryBytes() / 4));
+        maxCachedBytes =
+                settings.getLong(SettingKeys.LOG_CACHE_BYTES, Math.min(runtime.getMemoryBytes() / 16, 64 << 20));
+        maxIndexBytes = settings.getLong(SettingKeys.LOG_INDEX_BYTES, Math.max(8 << 20, runtime.getMemoryBytes() / 4));
         var files = new LogFiles(runtime.getDisk(), runtime.getCluster().clusterId());
         long term = files.recoverTerm();
         var recovery = new LogRecovery(runtime, files, maxIndexBytes / 2);

@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer.raft;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.runtime.NodeRuntime;
 
 /**
@@ -20,7 +21,7 @@ final class ElectionTimeout {
 
     ElectionTimeout(NodeRuntime runtime) {
         this.runtime = runtime;
-        baseNanos = runtime.getCluster().settings().getLong("election_timeout_millis", 100) * 1_000_000;
+        baseNanos = runtime.getCluster().settings().get(SettingKeys.ELECTION_TIMEOUT_MILLIS) * 1_000_000;
     }
 
     long getNanos() {
