@@ -52,6 +52,10 @@ final class Workload {
         return admin;
     }
 
+    AccountUniverse getAccounts() {
+        return accounts;
+    }
+
     OperationGenerator getGenerator() {
         return generator;
     }
