@@ -16,12 +16,15 @@ import com.hexmoor.server.ledger.lifecycle.Replica;
 import com.hexmoor.server.ledger.lifecycle.ReplicaHost;
 import com.hexmoor.server.ledger.recovery.RetiredReplicas;
 import com.hexmoor.server.ledger.recovery.SiblingStatus;
+import com.hexmoor.server.ledger.shadow.HostingNode;
+import com.hexmoor.server.ledger.shadow.ShadowHost;
 import com.hexmoor.server.messages.HeapCredit;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.ShadowLink;
 import com.hexmoor.server.sequencer.archive.LineageReport;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,7 +33,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A ledger or standby node. It hosts replicas, and connects them to the relays, the sequencers and each other. */
-public final class LedgerNode implements Node {
+public final class LedgerNode implements HostingNode {
     private static final long HOUSEKEEPING_INTERVAL_NANOS = 1_000_000_000;
     /** The budget allows 5% for the openings that stale reports let through. */
     private static final double MAX_MOVE_ACCOUNT_RATIO = 1.05;
@@ -50,6 +53,9 @@ public final class LedgerNode implements Node {
     private final BitSet answeringSequencers = new BitSet();
 
     private final RelayConnections relays;
+
+    /** Null if this node is itself a shadow. */
+    private final @Nullable ShadowHost shadow;
 
     private final CapacityWarnings warnings;
     private final RetiredReplicas retiredReplicas;
@@ -72,10 +78,25 @@ public final class LedgerNode implements Node {
         openHosts();
         relays = new RelayConnections(runtime);
         retiredReplicas = new RetiredReplicas(runtime, services.peers(), services.fileQueue());
+        shadow = isShadow() ? null : new ShadowHost(runtime, this, services.memory(), LedgerNode::new);
+    }
+
+    @Override
+    public List<ReplicaHost> getHosts() {
+        return hosts;
+    }
+
+    @Override
+    public boolean isLastCopy(int ledger, long nowNanos) {
+        return relays.isLastCopy(ledger, nowNanos);
     }
 
     @Override
     public void onMessage(Link link, ByteReader message) {
+        if (shadow != null && ShadowLink.endsAtLocalShadow(link)) {
+            shadow.onMessage(link, message);
+            return;
+        }
         long nowNanos = runtime.getNanoTime();
         int type = message.readByte();
         if (type == MessageType.FEED) {
@@ -131,6 +152,9 @@ public final class LedgerNode implements Node {
         openHosts();
         relays.updateConfiguration();
         nextHousekeepingNanos = 0;
+        if (shadow != null) {
+            shadow.onClusterChanged();
+        }
     }
 
     @Override
@@ -140,7 +164,10 @@ public final class LedgerNode implements Node {
         if (nowNanos >= nextHousekeepingNanos) {
             nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
             freeDiskBytes = runtime.getDisk().getFreeBytes();
-            sendDurablePositions();
+            if (!isShadow()) {
+                sendDurablePositions();
+            }
+            requestLogEndIfNeeded();
             for (ReplicaHost host : hosts) {
                 if (host.pollChecksumRequest()) {
                     relays.requestInputChecksums(host.ledger);
@@ -169,6 +196,9 @@ public final class LedgerNode implements Node {
         deadline = Math.min(deadline, services.transfers().doWork(nowNanos));
         deadline = Math.min(deadline, addReports(runtime.getNanoTime()));
         relays.flush(nowNanos);
+        if (shadow != null) {
+            deadline = Math.min(deadline, shadow.doWork(runtime.getNanoTime()));
+        }
         return Math.min(deadline, nextHousekeepingNanos);
     }
 
@@ -177,6 +207,9 @@ public final class LedgerNode implements Node {
         var problems = new ArrayList<String>();
         long nowNanos = runtime.getNanoTime();
         hosts.forEach(host -> host.addProblems(problems, nowNanos));
+        if (shadow != null) {
+            shadow.addProblems(problems);
+        }
         if (!isLayoutConfirmed()) {
             problems.add("it waits for two sequencers to confirm which ledgers it hosts");
         }
@@ -232,12 +265,25 @@ public final class LedgerNode implements Node {
         }
         return relays.addReportsIfDue(
                 progress,
-                ledger -> getHost(ledger).createReport(freeDiskBytes >= diskReserveBytes),
+                this::createReport,
                 ledger -> getHost(ledger)
                         .findReplica()
+                        .filter(_ -> !isShadow())
                         .map(replica -> replica.input.computeCredit())
                         .orElse(HeapCredit.UNKNOWN),
                 nowNanos);
+    }
+
+    /** A shadow's smaller budgets must not limit the admission of a ledger whose replicas have returned. */
+    private ReplicaReport createReport(int ledger) {
+        ReplicaReport report = getHost(ledger).createReport(freeDiskBytes >= diskReserveBytes);
+        return isShadow()
+                ? new ReplicaReport(report.executedPosition(), report.serving(), false, List.of(), report.hashes())
+                : report;
+    }
+
+    private boolean isShadow() {
+        return NodeConfig.isShadow(runtime.getSelf().index());
     }
 
     private ByteWriter encodeDurablePositions(List<ReplicaHost> reportedHosts) {
@@ -263,6 +309,9 @@ public final class LedgerNode implements Node {
         if (!hostsWithData.isEmpty() && hostsWithData.size() < hosts.size()) {
             sendToSequencers(encodeDurablePositions(hostsWithData));
         }
+    }
+
+    private void requestLogEndIfNeeded() {
         // The archive's fence needs the log's lineage, which changes whenever the sequencers restart together.
         if (services.archive() != null
                 || !isLayoutConfirmed()

@@ -45,7 +45,8 @@ final class DivergenceFaults {
 
     private static final double RUN_PROBABILITY = 0.35;
     private static final List<Kind> DRAWN_KINDS = List.of();
-    private static final Set<Integer> INPUT_MESSAGE_TYPES = Set.of(MessageType.FEED, MessageType.SLICE, MessageType.HISTORY);
+    private static final Set<Integer> INPUT_MESSAGE_TYPES =
+            Set.of(MessageType.FEED, MessageType.SLICE, MessageType.HISTORY);
 
     private final SimulationContext context;
     private final Supervisor supervisor;
@@ -60,7 +61,8 @@ final class DivergenceFaults {
     private long endNanos;
 
     /** It has a random source of its own, which leaves the draws of a run without these faults unchanged. */
-    DivergenceFaults(SimulationContext context, Supervisor supervisor, Workload workload, DiskDamage damage, long seed) {
+    DivergenceFaults(
+            SimulationContext context, Supervisor supervisor, Workload workload, DiskDamage damage, long seed) {
         this.context = context;
         this.supervisor = supervisor;
         this.workload = workload;
@@ -77,16 +79,20 @@ final class DivergenceFaults {
     void scheduleFaults(long durationNanos, @Nullable String forcedKinds) {
         List<Kind> kinds = forcedKinds != null
                 ? Stream.of(forcedKinds.split(",", -1)).map(Kind::valueOf).toList()
-                : random.shuffleElements(DRAWN_KINDS).stream().limit(isDrawn ? random.drawLogUniform(1, Kind.values().length) : 0).toList();
+                : random.shuffleElements(DRAWN_KINDS).stream()
+                        .limit(isDrawn ? random.drawLogUniform(1, Kind.values().length) : 0)
+                        .toList();
         if (kinds.isEmpty()) {
             return;
         }
         markDamaged();
         endNanos = context.getScheduler().getNowNanos() + durationNanos;
         for (long remaining = random.drawLogUniform(1, 20); remaining > 0; remaining--) {
-            context.getScheduler().schedule(
-                    random.source().nextLong(durationNanos),
-                    () -> context.runOnTrigger(Trigger.SUBMISSION, _ -> injectFault(random.pickElement(kinds))));
+            context.getScheduler()
+                    .schedule(
+                            random.source().nextLong(durationNanos),
+                            () -> context.runOnTrigger(
+                                    Trigger.SUBMISSION, _ -> injectFault(random.pickElement(kinds))));
         }
     }
 
@@ -102,10 +108,11 @@ final class DivergenceFaults {
 
     private void injectFault(Kind kind) {
         alterMemory(kind, memory -> switch (kind) {
-            case STATE -> memory.moveAmount(
-                    random.drawChance(0.5) ? drawAccount() : AccountUniverse.PROBE_ACCOUNTS.getFirst(),
-                    drawAccount(),
-                    random.drawLogUniform(1, 10_000) * (random.drawChance(0.5) ? 1 : -1));
+            case STATE ->
+                memory.moveAmount(
+                        random.drawChance(0.5) ? drawAccount() : AccountUniverse.PROBE_ACCOUNTS.getFirst(),
+                        drawAccount(),
+                        random.drawLogUniform(1, 10_000) * (random.drawChance(0.5) ? 1 : -1));
             case VERDICT -> alterTerms(memory.getAccountTable(), drawAccount());
             case INPUT -> {
                 submitAlteredTransfer();
@@ -117,9 +124,12 @@ final class DivergenceFaults {
 
     /** alter returns whether it has changed anything. */
     private void alterMemory(Kind kind, Predicate<ReplicaMemory> alter) {
-        if (isActive() && ReplicaMemory.findReplica(target, ledger).filter(alter).isPresent()) {
+        if (isActive()
+                && ReplicaMemory.findReplica(target, ledger).filter(alter).isPresent()) {
             context.getStatistics().addCount("fault.DIVERGED_" + kind, 1);
-            context.getScheduler().trace(() -> "fault DIVERGED_" + kind + " of ledger=" + ledger + " on " + target.getConfig().id());
+            context.getScheduler()
+                    .trace(() -> "fault DIVERGED_" + kind + " of ledger=" + ledger + " on "
+                            + target.getConfig().id());
             if (random.drawChance(siblingLossRate)) {
                 context.getScheduler().schedule(random.drawLogUniform(1, 20 * MILLISECOND), this::stopSiblings);
             }
@@ -128,8 +138,9 @@ final class DivergenceFaults {
 
     /** Leaves the target with one sibling or none. */
     private void stopSiblings() {
-        List<SimulatedMachine> siblings = random.shuffleElements(context.findMachines(
-                node -> node.ledgers().contains(ledger) && node.index() != target.getConfig().index()));
+        List<SimulatedMachine> siblings = random.shuffleElements(
+                context.findMachines(node -> node.ledgers().contains(ledger)
+                        && node.index() != target.getConfig().index()));
         for (SimulatedMachine sibling : siblings.subList(random.drawInt(0, 1), siblings.size())) {
             if (isActive()) {
                 sibling.crash();
@@ -159,7 +170,8 @@ final class DivergenceFaults {
 
     private void submitAlteredTransfer() {
         TransferId id = drawId();
-        byte[] encodedId = new ByteWriter().writeLong(id.high()).writeLong(id.low()).toByteArray();
+        byte[] encodedId =
+                new ByteWriter().writeLong(id.high()).writeLong(id.low()).toByteArray();
         boolean isAfterReceipt = random.drawChance(0.3);
         target.getRunningProcess().setMessageInterceptor(message -> {
             byte[] bytes = message.getArray();
@@ -202,7 +214,8 @@ final class DivergenceFaults {
 
     /** Submits a funded transfer on the ledger. Later it runs beforeRetry, repeats the transfer, and looks it up. */
     private void submitTwice(TransferId id, Runnable beforeRetry) {
-        List<String> codes = Stream.concat(Stream.of(ledgerCodes.get(ledger)), random.shuffleElements(ledgerCodes).stream())
+        List<String> codes = Stream.concat(
+                        Stream.of(ledgerCodes.get(ledger)), random.shuffleElements(ledgerCodes).stream())
                 .distinct()
                 .limit(random.drawInt(1, 3))
                 .toList();
@@ -213,7 +226,9 @@ final class DivergenceFaults {
             if (isActive()) {
                 beforeRetry.run();
                 workload.submitOperations(workload.getAdmin(), List.of(transfer));
-                workload.getAdmin().sendRequest(new Request.LookupTransfer(Request.LATEST, ledger, id.high(), id.low(), ""), _ -> {});
+                workload.getAdmin()
+                        .sendRequest(
+                                new Request.LookupTransfer(Request.LATEST, ledger, id.high(), id.low(), ""), _ -> {});
             }
         });
     }

@@ -19,22 +19,31 @@ record ReplicaMemory(Replica replica) {
 
     /** Returns nothing while machine is paused or stopped, or its replica of ledger loads. */
     static Optional<ReplicaMemory> findReplica(SimulatedMachine machine, int ledger) {
-        return machine.isActive() ? findInNode((HostingNode) machine.getRunningProcess().getNode(), ledger) : Optional.empty();
+        return machine.isActive()
+                ? findInNode((HostingNode) machine.getRunningProcess().getNode(), ledger)
+                : Optional.empty();
     }
 
     /** Like {@link #findReplica}, for the replica of machine's shadow. */
     static Optional<ReplicaMemory> findShadow(SimulatedMachine machine, int ledger) {
         return machine.isActive()
-                ? findInNode(FIELDS.fieldValue("shadow.shadow", HostingNode.class, machine.getRunningProcess().getNode()), ledger)
+                ? findInNode(
+                        FIELDS.fieldValue(
+                                "shadow.shadow",
+                                HostingNode.class,
+                                machine.getRunningProcess().getNode()),
+                        ledger)
                 : Optional.empty();
     }
 
     private static Optional<ReplicaMemory> findInNode(@Nullable HostingNode node, int ledger) {
-        return node == null ? Optional.empty() : node.getHosts().stream()
-                .filter(host -> host.ledger == ledger)
-                .findFirst()
-                .flatMap(ReplicaHost::findReplica)
-                .map(ReplicaMemory::new);
+        return node == null
+                ? Optional.empty()
+                : node.getHosts().stream()
+                        .filter(host -> host.ledger == ledger)
+                        .findFirst()
+                        .flatMap(ReplicaHost::findReplica)
+                        .map(ReplicaMemory::new);
     }
 
     AccountTable getAccountTable() {
@@ -61,7 +70,9 @@ record ReplicaMemory(Replica replica) {
             return false;
         }
         FIELDS.fieldValue("idIndex", IdIndex.class, replica)
-                .claimFresh(engine.createIdKey(TokenTable.ADMIN_PRINCIPAL, id.high(), id.low()), engine.getLastOperationPosition());
+                .claimFresh(
+                        engine.createIdKey(TokenTable.ADMIN_PRINCIPAL, id.high(), id.low()),
+                        engine.getLastOperationPosition());
         return true;
     }
 

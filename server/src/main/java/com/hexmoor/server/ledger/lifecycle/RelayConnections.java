@@ -7,6 +7,7 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.LastCopyNotice;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.SectionWriter;
 import com.hexmoor.server.runtime.Link;
@@ -106,6 +107,8 @@ public final class RelayConnections {
                                 .filter(route -> route.attached.getFirst() == link.getPeer())
                                 .forEach(route -> route.rootNeededUntilNanos = nowNanos + 2 * settlingNanos);
                     }
+                } else if (kind == LastCopyNotice.KIND) {
+                    relay.lastCopyLedgers.set(ledger, body.readBoolean() && relay.attachedLedgers.get(ledger));
                 } else if (relay.attachedLedgers.get(ledger)) {
                     handler.onSection(relay, kind, ledger, body);
                 }
@@ -160,6 +163,21 @@ public final class RelayConnections {
             }
         }
         return chosen;
+    }
+
+    /** Returns whether some zone hears no other copy of ledger, and fewer than two zones hear one. */
+    public boolean isLastCopy(int ledger, long nowNanos) {
+        int liveZoneCount = 0;
+        int siblingZoneCount = 0;
+        for (Route route : getRoutes(ledger)) {
+            List<RelayConnection> liveRelays = route.attached.stream()
+                    .map(this::getConnection)
+                    .filter(relay -> relay.isLive(nowNanos))
+                    .toList();
+            liveZoneCount += liveRelays.isEmpty() ? 0 : 1;
+            siblingZoneCount += liveRelays.stream().allMatch(relay -> relay.lastCopyLedgers.get(ledger)) ? 0 : 1;
+        }
+        return siblingZoneCount < Math.min(2, liveZoneCount);
     }
 
     public boolean hasRelayForEveryLedger(long nowNanos) {
@@ -265,6 +283,7 @@ public final class RelayConnections {
     private void detachReplica(int ledger, int relayIndex) {
         RelayConnection relay = getConnection(relayIndex);
         relay.attachedLedgers.clear(ledger);
+        relay.lastCopyLedgers.clear(ledger);
         relay.addSection(FeedProtocol.DETACH, ledger);
         if (relay.attachedLedgers.isEmpty()) {
             relay.link.close();

@@ -288,7 +288,7 @@ public final class ReplicaHost {
         long undecidedCount = current.engine.getUndecidedCount();
         current.repair.onOutcomes(node, message, nowNanos);
         if (current.engine.getUndecidedCount() < undecidedCount
-                && runtime.getCluster().nodes().get(node).ledgers().contains(ledger)) {
+                && runtime.getCluster().getPeer(node).ledgers().contains(ledger)) {
             confirmation.onOutcomesAdopted(node, afterPosition, current.getExecutedPosition());
         }
     }
