@@ -8,13 +8,13 @@ public final class MessageType {
     /** Relay to sequencer: varint afterPosition, or {@code -1} for the newest committed batch, the selection of records, and a boolean: whether a sequencer that is not current may send its newest batch. */
     public static final int SUBSCRIBE_BATCHES = 40;
 
-    /** Sequencer to relay: varint committed position, then zero or more {@link Batch}es. Also sent as a heartbeat. */
+    /** Sequencer to relay: varint committed position, then zero or more {@link Batch}es with their hashes. Also sent as a heartbeat. */
     public static final int BATCHES = 41;
 
     /** Sequencer to relay: no body. The log no longer has afterPosition, or no batch ends there. */
     public static final int BATCHES_UNAVAILABLE = 42;
 
-    /** Replica to sequencer: varint ledger, {@link LogCursor}, varint size at which the slice ends, its history tip. */
+    /** Replica to sequencer: varint ledger, {@link LogCursor} with its input hash, varint size at which the slice ends. */
     public static final int FETCH_SLICE = 43;
 
     /** Sequencer to replica: varint ledger, a {@link Slice} status byte, and the slice if the status is OK. */

@@ -5,12 +5,13 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import org.agrona.collections.MutableLong;
 
 /**
  * Builds one ledger's part of a run of whole batches.
  *
  * <pre>
- * slice: start cursor, end cursor, varint byte count, items
+ * slice: start cursor, end cursor, varint byte count, items, and if there are any, the long {@link InputHash} after them
  * item:  varint position delta, then the batch's record; or 0, then the varint time of the following records
  * </pre>
  */
@@ -20,12 +21,13 @@ public final class Slice {
     public static final int STATUS_NOT_REACHED = 1;
     /** The log has dropped records of this ledger after the cursor. */
     public static final int STATUS_TRUNCATED = 2;
-    /** The committed log passes the cursor's position, but not through the cursor. */
+    /** The committed log passes the cursor's position, but with another checksum or input hash. */
     public static final int STATUS_CONTRADICTED = 3;
 
     private final ByteWriter items = new ByteWriter();
     private LogCursor start;
     private long lastPosition;
+    private long inputHash;
     private long lastTimeMillis = -1;
 
     public Slice(LogCursor start) {
@@ -39,6 +41,11 @@ public final class Slice {
 
     public int getByteCount() {
         return items.getLength();
+    }
+
+    /** Sets the ledger's hash after the last record that is added before the next {@link #drainTo}. */
+    public void setInputHash(long inputHash) {
+        this.inputHash = inputHash;
     }
 
     /** Adds a record, given with its length prefix. */
@@ -56,16 +63,19 @@ public final class Slice {
         lastPosition = endPosition;
     }
 
-    /** Adds the records of batch that name ledger. */
-    public void addBatch(Batch batch, int ledger) {
+    /** Adds the records of batch that name ledger, and returns the sum of their {@link InputHash#hashRecord}. */
+    public long addBatch(Batch batch, int ledger) {
         var participants = new int[Operation.MAX_PARTICIPANTS];
+        var sum = new MutableLong();
         visitRecords(batch, participants, (position, bytes, offset, length, participantCount) -> {
             for (int index = 0; index < participantCount; index++) {
                 if (participants[index] == ledger) {
                     addRecord(position, batch.timeMillis(), bytes, offset, length);
+                    sum.addAndGet(InputHash.hashPrefixedRecord(position, batch.timeMillis(), bytes, offset, length));
                 }
             }
         });
+        return sum.get();
     }
 
     /** Writes the slice as ending at end, and starts the next one there. */
@@ -73,10 +83,23 @@ public final class Slice {
         start.encode(out);
         end.encode(out);
         out.writeVarint(items.getLength()).writeBytes(items);
+        if (!items.isEmpty()) {
+            out.writeLong(inputHash);
+        }
         items.clear();
         start = end;
         lastPosition = end.position();
         lastTimeMillis = -1;
+    }
+
+    /** A decoded slice. end has an input hash only if there are items. */
+    public record Received(LogCursor start, LogCursor end, ByteReader items) {}
+
+    public static Received decode(ByteReader in) {
+        LogCursor start = LogCursor.decode(in);
+        LogCursor end = LogCursor.decode(in);
+        ByteReader items = in.readSection();
+        return new Received(start, items.hasRemaining() ? end.withInputHash(in.readLong()) : end, items);
     }
 
     /** Receives a record with its length prefix. */

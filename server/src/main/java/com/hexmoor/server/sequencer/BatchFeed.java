@@ -15,6 +15,8 @@ import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.state.BatchEntry;
+import com.hexmoor.server.sequencer.state.LogHasher;
+import com.hexmoor.server.sequencer.state.LogHasher.HashedBatch;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +24,7 @@ import java.util.Map;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Streams committed batches to subscribed relays, from memory or, for a lagging relay, from the disk. */
+/** Streams committed batches and their input hashes to subscribed relays, from memory or, for a lagging relay, from the disk. */
 final class BatchFeed {
     private static final long NEWEST_BATCH = -1;
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
@@ -50,6 +52,7 @@ final class BatchFeed {
 
     private final Raft raft;
     private final SegmentLog log;
+    private final LogHasher hasher;
     private final SequencerState committedState;
     private final BackgroundQueue readQueue;
     private final Map<Link, Subscription> subscriptions = new LinkedHashMap<>();
@@ -62,11 +65,18 @@ final class BatchFeed {
     /** When the oldest pending read reached the head of readQueue. */
     private long readStartNanos;
 
-    BatchFeed(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState, CompactSender sender) {
+    BatchFeed(
+            NodeRuntime runtime,
+            Raft raft,
+            SegmentLog log,
+            LogHasher hasher,
+            SequencerState committedState,
+            CompactSender sender) {
         this.runtime = runtime;
         this.sender = sender;
         this.raft = raft;
         this.log = log;
+        this.hasher = hasher;
         this.committedState = committedState;
         readQueue = runtime.createBackgroundQueue("batch-read");
     }
@@ -116,11 +126,14 @@ final class BatchFeed {
 
     private boolean hasUnsentBatches(Subscription subscription) {
         return !subscription.isEnded
-                && committedState.getPosition() > Math.max(0, subscription.sentPosition)
+                && hasher.getHead().getPosition() > Math.max(0, subscription.sentPosition)
                 && (subscription.sentPosition != NEWEST_BATCH || subscription.acceptsStalePosition || raft.isCurrent());
     }
 
     private void sendNextBatches(Subscription subscription) {
+        if (subscription.sentPosition == NEWEST_BATCH) {
+            hasher.completePendingEntries();
+        }
         long position = subscription.sentPosition == NEWEST_BATCH
                 ? committedState.getPosition() - 1
                 : subscription.sentPosition;
@@ -133,50 +146,49 @@ final class BatchFeed {
             subscription.sentPosition = start.position();
             return;
         }
-        List<LogEntry> cached = log.readCached(index, raft.getCommitIndex(), MAX_MESSAGE_BYTES);
-        if (!cached.isEmpty()) {
-            sendEntries(subscription, cached);
+        List<HashedBatch> recent =
+                hasher.findRecentBatches(log.readCached(index, hasher.getHeadIndex(), MAX_MESSAGE_BYTES));
+        if (!recent.isEmpty()) {
+            sendBatches(subscription, recent);
             return;
         }
         subscription.isReading = true;
         if (pendingReadCount++ == 0) {
             readStartNanos = runtime.getNanoTime();
         }
-        log.readAfterPosition(
-                readQueue, position, raft.getCommitIndex(), MAX_MESSAGE_BYTES, entries -> entries, result -> {
-                    subscription.isReading = false;
-                    pendingReadCount--;
-                    readStartNanos = runtime.getNanoTime();
-                    if (subscription.equals(subscriptions.get(subscription.link))) {
-                        sendEntries(subscription, result.orElse(List.of()));
-                    }
-                });
+        hasher.readBatches(readQueue, position, batches -> {
+            subscription.isReading = false;
+            pendingReadCount--;
+            readStartNanos = runtime.getNanoTime();
+            if (subscription.equals(subscriptions.get(subscription.link))) {
+                sendBatches(subscription, batches);
+            }
+        });
     }
 
-    private void sendEntries(Subscription subscription, List<LogEntry> entries) {
-        if (entries.isEmpty() || !continuesAfter(entries.getFirst(), subscription.sentPosition)) {
+    private void sendBatches(Subscription subscription, List<HashedBatch> batches) {
+        if (batches.isEmpty() || !continuesAfter(batches.getFirst().entry(), subscription.sentPosition)) {
             subscription.isEnded = true;
             subscription.link.send(out.clear().writeByte(MessageType.BATCHES_UNAVAILABLE));
             return;
         }
         startMessage();
         batchOffsets.clear();
-        for (LogEntry entry : entries) {
-            if (entry.getType() == SequencerState.BATCH_ENTRY) {
-                ByteReader payload = entry.readPayload();
-                payload.skip(BatchEntry.decode(entry).batchOffset() - payload.getOffset());
-                batchOffsets.addInt(out.getLength());
-                out.writeBytes(payload.getArray(), payload.getOffset(), payload.getRemaining());
-            }
+        for (HashedBatch batch : batches) {
+            BatchEntry decoded = BatchEntry.decode(batch.entry());
+            Batch.encodeInputHashes(decoded.ledgers(), batch.hashes()::getHash, out);
+            ByteReader payload = batch.entry().readPayload();
+            payload.skip(decoded.batchOffset() - payload.getOffset());
+            batchOffsets.addInt(out.getLength());
+            out.writeBytes(payload.getArray(), payload.getOffset(), payload.getRemaining());
         }
         sender.sendMessage(subscription.link, out, batchOffsets, subscription.filter);
-        subscription.sentPosition = entries.getLast().getPosition();
+        subscription.sentPosition = batches.getLast().entry().getPosition();
     }
 
     private static boolean continuesAfter(LogEntry entry, long position) {
-        return entry.getType() == SequencerState.BATCH_ENTRY
-                && (position == NEWEST_BATCH
-                        || BatchEntry.decode(entry).batch().start().position() == position);
+        return position == NEWEST_BATCH
+                || BatchEntry.decode(entry).batch().start().position() == position;
     }
 
     private ByteWriter startMessage() {

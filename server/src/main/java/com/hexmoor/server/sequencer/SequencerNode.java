@@ -5,7 +5,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
-import com.hexmoor.server.ledger.history.HistoryTip;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
@@ -26,6 +25,7 @@ import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.retention.LogRetention;
 import com.hexmoor.server.sequencer.state.BatchEntry;
 import com.hexmoor.server.sequencer.state.CommittedBatches;
+import com.hexmoor.server.sequencer.state.LogHasher;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -44,6 +44,7 @@ public final class SequencerNode implements Node {
     private final NodeRuntime runtime;
     private final SequencerState committedState = new SequencerState();
     private final SegmentLog log;
+    private final LogHasher hasher;
     private final CompactSender compactSender;
     private final MessageAssembler assembler;
     private final Raft raft;
@@ -80,16 +81,17 @@ public final class SequencerNode implements Node {
         this.runtime = runtime;
         maxUnwrittenBytes = Math.min(128 << 20, runtime.getMemoryBytes() / 8);
         log = new SegmentLog(runtime);
+        hasher = new LogHasher(runtime, log);
         var chunkCache = new ChunkCache(runtime);
         compactSender = new CompactSender(runtime, chunkCache);
         assembler = new MessageAssembler(runtime, chunkCache, this::routeMessage);
         raft = new Raft(runtime, log, this::applyEntry, this::sendAppend);
         rollbackCheck = new RollbackCheck(runtime, log);
         gateways = new GatewayService(raft, committedState, chunkCache, rollbackCheck, this::mayLackRevocation);
-        batchFeed = new BatchFeed(runtime, raft, log, committedState, compactSender);
+        batchFeed = new BatchFeed(runtime, raft, log, hasher, committedState, compactSender);
         cutoffs = new LogCutoffs(
                 new CommittedBatches(raft, log, committedState, runtime.createBackgroundQueue("cutoff-read")));
-        slices = new SliceService(runtime, raft, log, committedState);
+        slices = new SliceService(runtime, raft, log, hasher, committedState);
         retention = new LogRetention(runtime, raft, log);
         roundTrips = new RoundTripMonitor(runtime);
         archiver = new StateArchiver(runtime, rollbackCheck);
@@ -121,9 +123,8 @@ public final class SequencerNode implements Node {
                     slices.onFetchSlice(
                             link,
                             message.readVarintAsInt(),
-                            LogCursor.decode(message),
-                            message.readVarintAsInt(),
-                            HistoryTip.decode(message));
+                            LogCursor.decodeWithInputHash(message),
+                            message.readVarintAsInt());
                 case MessageType.QUERY -> cutoffs.onQuery(link, message);
                 case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
                 case MessageType.FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
@@ -310,6 +311,7 @@ public final class SequencerNode implements Node {
     private void applyEntry(LogEntry entry) {
         // Recovery applies entries before any gateway is served.
         committedState.applyEntry(entry, proposer == null ? (_, _) -> {} : gateways::onPlacement);
+        hasher.applyEntry(entry);
         appliedIndex = entry.getIndex();
         appliedTerm = entry.getTerm();
         checkFixedSettings();
@@ -357,7 +359,7 @@ public final class SequencerNode implements Node {
             // The setting trusted_sequencers makes the votes of restarted sequencers trusted, whatever their disks
             // hold.
             boolean isRestart = !(hasBeenCurrent && raft.wasElectedByTrustedMajority());
-            proposer = new Proposer(runtime, raft, log, state, isRestart);
+            proposer = new Proposer(runtime, raft, log, hasher, state, isRestart);
             archiver.onElected(proposer.hasStartedBranch());
             rollbackCheck.setLogEndState(proposer.getState());
             gateways.setProposer(proposer);

@@ -1,7 +1,6 @@
 package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.ledger.history.HistoryTip;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Slice;
@@ -14,6 +13,8 @@ import com.hexmoor.server.sequencer.log.Segment;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.state.BatchEntry;
+import com.hexmoor.server.sequencer.state.LedgerHashes;
+import com.hexmoor.server.sequencer.state.LogHasher;
 import com.hexmoor.server.sequencer.state.LogSummary;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import java.util.LinkedHashMap;
@@ -33,13 +34,16 @@ final class SliceService {
         final Link link;
         final int ledger;
         final Slice slice;
-        final HistoryTip tip;
+
         LogCursor end;
+        /** The ledger's hash at end, once {@link #checkInputHash} has passed. */
+        long inputHash;
+
         int stepCount;
         int maxBytes;
 
-        Scan(Link link, int ledger, LogCursor start, HistoryTip tip) {
-            this.tip = tip;
+        Scan(Link link, int ledger, LogCursor start) {
+            inputHash = start.inputHash();
             this.link = link;
             this.ledger = ledger;
             slice = new Slice(start);
@@ -47,18 +51,20 @@ final class SliceService {
         }
 
         /** Adds batches until the slice has maxBytes, and returns whether they continue from the current end. */
-        boolean addEntries(List<LogEntry> entries) {
+        boolean addEntries(List<LogEntry> entries, boolean areHashed) {
             for (LogEntry entry : entries) {
                 if (slice.getByteCount() >= maxBytes) {
                     break;
                 }
                 if (entry.getType() == SequencerState.BATCH_ENTRY) {
                     BatchEntry decoded = BatchEntry.decode(entry);
-                    if (!decoded.batch().start().equals(end)) {
+                    if (!decoded.batch().start().hasSamePrefix(end)) {
                         return false;
                     }
                     if (decoded.ledgers().get(ledger)) {
-                        slice.addBatch(decoded.batch(), ledger);
+                        long sum = slice.addBatch(decoded.batch(), ledger);
+                        inputHash += areHashed ? sum : 0;
+                        slice.setInputHash(inputHash);
                     }
                     end = decoded.batch().end();
                 }
@@ -69,6 +75,7 @@ final class SliceService {
 
     private final Raft raft;
     private final SegmentLog log;
+    private final LogHasher hasher;
     private final SequencerState committedState;
     private final BackgroundQueue readQueue;
     private final int maxSliceBytes;
@@ -78,17 +85,18 @@ final class SliceService {
 
     private boolean isScanning;
 
-    SliceService(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
+    SliceService(NodeRuntime runtime, Raft raft, SegmentLog log, LogHasher hasher, SequencerState committedState) {
         this.raft = raft;
         this.log = log;
+        this.hasher = hasher;
         this.committedState = committedState;
         readQueue = runtime.createBackgroundQueue("slice-read");
         maxSliceBytes = runtime.getCluster().settings().getInt("slice_max_bytes", 1 << 20);
     }
 
     /** The reply ends with the batch that brings it to maxBytes, because the replica executes it in one piece. */
-    void onFetchSlice(Link link, int ledger, LogCursor cursor, int maxBytes, HistoryTip tip) {
-        var scan = new Scan(link, ledger, cursor, tip);
+    void onFetchSlice(Link link, int ledger, LogCursor cursor, int maxBytes) {
+        var scan = new Scan(link, ledger, cursor);
         scan.maxBytes = Math.clamp(maxBytes, 1, maxSliceBytes);
         waitingScans.put(new Requester(link.getPeer(), ledger), scan);
     }
@@ -107,9 +115,15 @@ final class SliceService {
     }
 
     private void startScan(Scan scan) {
-        LogCursor committed = committedState.getCursor();
+        hasher.completePendingEntries();
+        LogCursor committed =
+                committedState.getCursor().withInputHash(hasher.getHead().getHash(scan.ledger));
         if (scan.end.position() < committed.position()) {
-            checkTipAndScan(scan);
+            isScanning = true;
+            hasher.findHashes(
+                    readQueue,
+                    scan.end.position(),
+                    found -> finishStep(scan, found.map(hashes -> checkInputHash(scan, hashes))));
         } else {
             boolean isContradicted = scan.end.position() == committed.position() && !scan.end.equals(committed);
             sendReply(scan, isContradicted ? Slice.STATUS_CONTRADICTED : Slice.STATUS_NOT_REACHED);
@@ -117,34 +131,14 @@ final class SliceService {
     }
 
     /**
-     * The log has no checksum for a cursor in a dropped segment. The replica's last record must then be from the last
-     * batch of its ledger before the next retained segment.
+     * Returns false if hashes contradict the replica's. For a cursor in a dropped segment they are those of the next segment, and
+     * apply only if the ledger has no record in between. Otherwise the scan ends as truncated.
      */
-    private void checkTipAndScan(Scan scan) {
-        Segment next = log.getSegments().get(log.findIndexAfter(scan.end.position()));
-        if (next == null || scan.tip.equals(HistoryTip.NONE) || scan.tip.endPosition() > scan.end.position()) {
-            continueScan(scan);
-            return;
-        }
-        long lastPosition = LogSummary.readAtStart(next).getLastPosition(scan.ledger);
-        long noOpIndex = next.getFirstIndex() + 1;
-        if (scan.tip.endPosition() < lastPosition) {
-            // The replica lacks that batch, or has received and not yet executed it.
-            continueScan(scan);
-        } else if (scan.tip.position() > lastPosition) {
-            sendReply(scan, Slice.STATUS_CONTRADICTED);
-        } else if (noOpIndex > raft.getCommitIndex()) {
-            sendReply(scan, Slice.STATUS_NOT_REACHED);
-        } else {
-            isScanning = true;
-            log.read(
-                    readQueue,
-                    noOpIndex,
-                    noOpIndex,
-                    1,
-                    entries -> SequencerState.readLastBatchTime(entries.getFirst(), scan.ledger),
-                    lastTime -> finishStep(scan, lastTime.map(scan.tip::matchesTime)));
-        }
+    private boolean checkInputHash(Scan scan, LedgerHashes hashes) {
+        Segment afterGap = log.getSegments().get(log.findIndexAfter(scan.end.position()));
+        return hashes.getHash(scan.ledger) == scan.inputHash
+                || (afterGap != null
+                        && LogSummary.readAtStart(afterGap).getLastPosition(scan.ledger) > scan.end.position());
     }
 
     private void continueScan(Scan scan) {
@@ -162,12 +156,13 @@ final class SliceService {
             return;
         }
         isScanning = true;
+        boolean areHashed = hasher.isHashedAfter(scan.end.position());
         log.readAfterPosition(
                 readQueue,
                 scan.end.position(),
                 raft.getCommitIndex(),
                 READ_STEP_BYTES,
-                scan::addEntries,
+                entries -> scan.addEntries(entries, areHashed),
                 isContinuous -> finishStep(scan, isContinuous));
     }
 
@@ -202,7 +197,7 @@ final class SliceService {
     }
 
     private void finishScan(Scan scan, int statusWithoutProgress) {
-        sendReply(scan, scan.end.equals(scan.slice.getStart()) ? statusWithoutProgress : Slice.STATUS_OK);
+        sendReply(scan, scan.end.hasSamePrefix(scan.slice.getStart()) ? statusWithoutProgress : Slice.STATUS_OK);
     }
 
     private static void sendReply(Scan scan, int status) {

@@ -66,10 +66,17 @@ final class PublishedLog {
         assertThat(placements).isEqualTo(gateway.placements);
     }
 
+    long computeInputHash(int ledger, long position) {
+        return batches.headMap(position).values().stream()
+                .mapToLong(batch -> new Slice(batch.start()).addBatch(batch, ledger))
+                .sum();
+    }
+
     byte[] encodeSlice(int ledger, LogCursor start, LogCursor sliceEnd) {
         var slice = new Slice(start);
         batches.subMap(start.position(), sliceEnd.position()).values().forEach(batch -> slice.addBatch(batch, ledger));
         var out = new ByteWriter();
+        slice.setInputHash(computeInputHash(ledger, sliceEnd.position()));
         slice.drainTo(sliceEnd, out);
         return out.toByteArray();
     }

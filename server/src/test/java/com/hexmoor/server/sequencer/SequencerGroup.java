@@ -10,7 +10,6 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
-import com.hexmoor.server.ledger.history.HistoryTip;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Slice;
@@ -165,10 +164,6 @@ final class SequencerGroup {
         return fetchSlice(sequencer, ledger, encodeSliceRequest(ledger, cursor, maxBytes));
     }
 
-    ByteReader fetchSlice(int sequencer, int ledger, LogCursor cursor, HistoryTip tip) {
-        return fetchSlice(sequencer, ledger, tip.encode(encodeSliceRequest(ledger, cursor, Integer.MAX_VALUE)));
-    }
-
     private ByteReader fetchSlice(int sequencer, int ledger, ByteWriter request) {
         sliceReplies.clear();
         send(ledgerProcesses.getFirst(), sequencer, request);
@@ -184,10 +179,12 @@ final class SequencerGroup {
         send(ledgerProcesses.getFirst(), sequencer, encodeSliceRequest(ledger, cursor, maxBytes));
     }
 
-    private static ByteWriter encodeSliceRequest(int ledger, LogCursor cursor, int maxBytes) {
+    /** A cursor without an input hash gets that of the published log. */
+    private ByteWriter encodeSliceRequest(int ledger, LogCursor cursor, int maxBytes) {
+        long inputHash =
+                cursor.inputHash() == 0 ? publishedLog.computeInputHash(ledger, cursor.position()) : cursor.inputHash();
         var request = new ByteWriter().writeByte(MessageType.FETCH_SLICE).writeVarint(ledger);
-        cursor.encode(request);
-        return request.writeVarint(maxBytes);
+        return cursor.withInputHash(inputHash).encodeWithInputHash(request).writeVarint(maxBytes);
     }
 
     /** Checks that sequencer serves exactly the published records of ledger from start to the end of the log. */

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.ledger.history.HistoryTip;
+import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.DiskFile;
@@ -15,7 +15,6 @@ import com.hexmoor.server.sequencer.log.SegmentRewriter;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import com.hexmoor.server.sequencer.state.SessionTable;
 import com.hexmoor.server.sequencer.state.TestGateway;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import java.util.ArrayList;
@@ -150,7 +149,6 @@ class SequencerStorageTest {
 
     /** The no-ops of format version 2 end after the log id. */
     @Test
-    @ExpectedFailure("the status for another log's tip")
     void refusesTipOfAnotherLogBeforeASegmentOfThePreviousRelease() {
         requireOtherTipRefused(() -> {
             IntStream.range(0, 3)
@@ -178,12 +176,13 @@ class SequencerStorageTest {
         reportAllDurable(USD, 3);
         reportAllDurable(EUR, 3);
         var cursor = new LogCursor(position, 42);
-        assertThat(group.fetchSlice(0, EUR, cursor, new HistoryTip(position, placement.timeMillis(), position))
-                        .readByte())
-                .isEqualTo(Slice.STATUS_OK);
+        assertThat(group.fetchSlice(0, EUR, cursor).readByte()).isEqualTo(Slice.STATUS_OK);
 
-        assertThat(group.fetchSlice(0, EUR, cursor, new HistoryTip(position, placement.timeMillis() - 1000, position))
-                        .readByte())
+        Batch last = group.publishedLog.batches.lowerEntry(position).getValue();
+        var earlier = new Batch(last.start(), last.end(), last.timeMillis() - 1000, last.chunks());
+        long otherHash = group.publishedLog.computeInputHash(EUR, last.start().position())
+                + new Slice(last.start()).addBatch(earlier, EUR);
+        assertThat(group.fetchSlice(0, EUR, cursor.withInputHash(otherHash)).readByte())
                 .as("the status for another log's tip")
                 .isEqualTo(Slice.STATUS_CONTRADICTED);
     }

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * Makes one replica diverge in a way that no checksum of its own can detect, as a defect in its execution would: it
- * receives a different opening balance than its siblings. Only the comparison of state hashes can find that.
+ * executes and stores a different opening balance than its siblings. Only the comparison of state hashes can find that.
  */
 final class Divergence {
     static final long ACCOUNT = 3_000_000;
@@ -66,9 +66,18 @@ final class Divergence {
         }
         for (int start = 0, end = encodedBalance.length; end <= bytes.length && !isAltered; start++, end++) {
             if (Arrays.equals(bytes, start, end, encodedBalance, 0, encodedBalance.length)) {
-                bytes[start] ^= 2;
+                flipBit(bytes, start);
                 isAltered = true;
             }
+        }
+    }
+
+    /** A replica checks its input on receipt and executes it in a later event, so there the bit flips in between. */
+    private void flipBit(byte[] bytes, int offset) {
+        if (target.getConfig().ledgers().isEmpty()) {
+            bytes[offset] ^= 2;
+        } else {
+            context.getScheduler().schedule(0, () -> bytes[offset] ^= 2);
         }
     }
 }

@@ -120,7 +120,10 @@ class DivergencePropagationTest {
         cluster.runFor(5);
         new Divergence(cluster.context, findRelays(cluster).getFirst()).alterOpening(cluster.started.workload, 0);
         cluster.runFor(5);
-        assertThat(getBalance(cluster.replicas.getFirst())).isNotEqualTo(Divergence.OPENING_BALANCE);
+        assertThat(cluster.findEvents(cluster.replicas.getFirst(), "input_hash_mismatch"))
+                .isNotEmpty();
+        assertThat(getBalance(cluster.replicas.getFirst())).isEqualTo(Divergence.OPENING_BALANCE);
+        requireNoRebuild(cluster, cluster.replicas.getFirst());
         requireCorrectBalances(cluster);
         requireNoRebuild(cluster, cluster.replicas.get(1));
     }
@@ -242,10 +245,10 @@ class DivergencePropagationTest {
         cluster.replicas.get(1).crash();
         findRelays(cluster).forEach(relay -> restartRelay.accept(cluster, relay));
         lagging.start(NodeFactory::createNode);
-        cluster.waitUntilReady(lagging);
+        cluster.runFor(10);
         cluster.restartMachine(lagging, SimulatedDisk::losePower);
-        cluster.waitUntilReady(lagging);
-        assertThat(getBalance(lagging)).isNotEqualTo(Divergence.OPENING_BALANCE);
+        cluster.runFor(10);
+        requireRecordRefused(cluster, lagging);
         cluster.replicas.get(1).start(NodeFactory::createNode);
         return cluster;
     }
@@ -257,7 +260,12 @@ class DivergencePropagationTest {
         SimulatedMachine stopped = isSourceDiverged ? cluster.replicas.get(1) : diverged;
         stopped.crash();
         lagging.start(NodeFactory::createNode);
-        cluster.waitUntilReady(lagging);
+        if (isSourceDiverged) {
+            cluster.runFor(10);
+            requireRecordRefused(cluster, lagging);
+        } else {
+            cluster.waitUntilReady(lagging);
+        }
         stopped.start(NodeFactory::createNode);
         requireCorrectBalances(cluster);
     }
@@ -269,6 +277,12 @@ class DivergencePropagationTest {
                         .map(DivergencePropagationTest::getBalance))
                 .as(PROMISE)
                 .containsOnly(Divergence.OPENING_BALANCE);
+    }
+
+    static void requireRecordRefused(DamageCluster cluster, SimulatedMachine machine) {
+        assertThat(cluster.findEvents(machine, "input_hash_mismatch")).isNotEmpty();
+        assertThat(DivergedReplicaTest.getAccountTable(machine).find(Divergence.ACCOUNT))
+                .isNegative();
     }
 
     private static void requireNoRebuild(DamageCluster cluster, SimulatedMachine machine) {

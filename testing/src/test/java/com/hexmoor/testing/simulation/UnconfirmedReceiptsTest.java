@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
@@ -28,21 +27,13 @@ class UnconfirmedReceiptsTest {
         SimulatedMachine source = cluster.replicas.get(sourceIndex);
         SimulatedMachine copy = cluster.replicas.get(copyIndex);
         long alteredPosition = spreadAlteredRecord(source, copy);
-        cluster.commitTransfers("USD", 500);
         cluster.runFor(70);
-        for (SimulatedMachine machine : List.of(source, copy)) {
-            assertThat(getArchivedPosition(machine)).isLessThan(alteredPosition);
-            assertThat(machine.getStatus().warnings())
-                    .anyMatch(warning -> warning.contains("wait for a second replica's confirmation"));
-        }
 
-        // An operator ends the tie.
+        assertThat(List.of(source, copy)).allMatch(machine -> getArchivedPosition(machine) < alteredPosition);
+        assertThat(source.getStatus().warnings())
+                .anyMatch(warning -> warning.contains("wait for a second replica's confirmation"));
+
         correct.start(NodeFactory::createNode);
-        cluster.runFor(10);
-        // It has fetched later records into the disputed segment, so it serves but is not ready.
-        assertThat(correct.getStatus().position()).isEqualTo(source.getStatus().position());
-        assertThat(correct.getStatus().problems()).singleElement().asString().contains("without a majority");
-        List.of(source, copy).forEach(cluster::restartWithEmptyDisk);
         cluster.runFor(60);
         assertThat(cluster.replicas).allMatch(machine -> getArchivedPosition(machine) > alteredPosition);
         cluster.auditCluster();
@@ -67,10 +58,8 @@ class UnconfirmedReceiptsTest {
         correct.crash();
         cluster.context.findMachines(node -> node.role() == Role.RELAY).forEach(cluster::restartWithEmptyDisk);
         copy.start(NodeFactory::createNode);
-        cluster.waitUntilReady(copy);
-        cluster.runFor(1);
-        AccountTable table = DivergedReplicaTest.getAccountTable(copy);
-        assertThat(table.getBalance(table.find(Divergence.ACCOUNT))).isNotEqualTo(Divergence.OPENING_BALANCE);
+        cluster.runFor(10);
+        DivergencePropagationTest.requireRecordRefused(cluster, copy);
         return alteredPosition;
     }
 

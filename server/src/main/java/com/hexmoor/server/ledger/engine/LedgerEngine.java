@@ -373,7 +373,7 @@ public final class LedgerEngine {
 
     /** Encodes the state that the account table and the id index do not hold. */
     public void encodeState(ByteWriter out) {
-        getCursor().encode(out);
+        getCursor().encodeWithInputHash(out);
         out.writeSizedBytes(accounts.getIssued().toByteArray());
         recorder.outcomeHash.encode(out);
         GraphCodec.encode(graph, out);
@@ -381,14 +381,14 @@ public final class LedgerEngine {
 
     /** Returns the positions of the undecided operations in the output of {@link #encodeState}. Any thread may call it. */
     public static LongHashSet decodeUndecidedPositions(ByteReader in) {
-        LogCursor.decode(in);
+        LogCursor.decodeWithInputHash(in);
         in.readSizedBytes();
         new OutcomeHash(0).decode(in);
         return GraphCodec.decodePositions(in);
     }
 
     public void restoreState(ByteReader in) {
-        inputs.restoreCursor(LogCursor.decode(in));
+        inputs.restoreCursor(LogCursor.decodeWithInputHash(in));
         accounts.restoreIssued(new BigInteger(in.readSizedBytes()));
         recorder.outcomeHash.decode(in);
         GraphCodec.decode(in, graph, account -> accounts.restoreQueue(account));

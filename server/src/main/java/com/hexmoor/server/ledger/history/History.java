@@ -274,20 +274,6 @@ public final class History {
     }
 
     /**
-     * Passes to onChecked whether this history contradicts a sibling's tip. Local records that are unavailable do not. It runs
-     * onUnavailable instead if the archive fails, because the next read might succeed.
-     */
-    public void checkTip(HistoryTip tip, Consumer<Boolean> onChecked, Runnable onUnavailable) {
-        if (tip.equals(HistoryTip.NONE)) {
-            onChecked.accept(false);
-        } else if (tip.endPosition() < getLocalPosition()) {
-            scan(archiveQueue, tip::isContradictedBy, onChecked, _ -> onUnavailable.run());
-        } else {
-            scan(readQueue, tip::isContradictedBy, onChecked, _ -> onChecked.accept(false));
-        }
-    }
-
-    /**
      * Looks up positions in the background, and then adds those that are decided and available to the stream. onDone gets
      * the positions of the repeats whose originals are only archived, for {@link #resolveArchivedRepeats}.
      */

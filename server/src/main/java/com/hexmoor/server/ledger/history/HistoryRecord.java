@@ -17,24 +17,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  *  0 short  record length; bit 15 is set in a mark
- *  2 short  outcome
- *  4 96-bit position (52 bits) and time in milliseconds (44 bits)
- * 16        payload: varint principal, operation; in a mark, the cursor's checksum
+ *  2 int    outcome
+ *  6 96-bit position (52 bits) and time in milliseconds (44 bits)
+ * 18        payload: varint principal, operation; in a mark, the cursor's checksum and input hash
  * </pre>
  *
  * <p>In the archive's tails and in a restore's image, an <i>id result</i> follows each record whose id may have been in use.
  * It is a mark with the record's position and outcome, the original's time, and the original's position as its payload.
  */
 public final class HistoryRecord {
-    private static final int HEADER_BYTES = 16;
+    private static final int HEADER_BYTES = 18;
 
-    public static final int MARK_BYTES = HEADER_BYTES + Long.BYTES;
+    public static final int MARK_BYTES = HEADER_BYTES + 2 * Long.BYTES;
 
     static final int MAX_PAYLOAD_BYTES = 10 + OperationCodec.MAX_ENCODED_BYTES;
 
     private static final int OUTCOME_OFFSET = 2;
-    private static final int POSITION_OFFSET = 4;
-    private static final int TIME_OFFSET = 12;
+    private static final int POSITION_OFFSET = 6;
+    private static final int TIME_OFFSET = 14;
     private static final int MARK_FLAG = 0x8000;
     private static final int POSITION_BITS = 52;
     private static final int TIME_LOW_BITS = Long.SIZE - POSITION_BITS;
@@ -87,7 +87,8 @@ public final class HistoryRecord {
 
     /** Returns the cursor of a mark. */
     public LogCursor getCursor() {
-        return new LogCursor(position, Bytes.getLong(bytes, payloadOffset));
+        return new LogCursor(
+                position, Bytes.getLong(bytes, payloadOffset), Bytes.getLong(bytes, payloadOffset + Long.BYTES));
     }
 
     /** Returns the size of the records at offset through the first mark that makes it at least minBytes. */
@@ -117,7 +118,7 @@ public final class HistoryRecord {
                     "history record has length=" + length + " with availableBytes=" + availableBytes);
         }
         loadPositionAndTime(source, offset + POSITION_OFFSET);
-        outcome = Bytes.getUnsignedShort(source, offset + OUTCOME_OFFSET);
+        outcome = Bytes.getInt(source, offset + OUTCOME_OFFSET);
         bytes = source;
         payloadOffset = offset + HEADER_BYTES;
         payloadLength = length - HEADER_BYTES;
@@ -148,20 +149,20 @@ public final class HistoryRecord {
         encode(out);
         if (outcome != Outcome.UNDECIDED && !Outcome.isFirstUse(outcome)) {
             encodeHeader(MARK_BYTES | MARK_FLAG, outcome, position, originalTimeMillis, out);
-            out.writeLong(originalPosition);
+            out.writeLong(originalPosition).writeLong(0);
         }
     }
 
     public static void encodeMark(LogCursor cursor, ByteWriter out) {
         encodeHeader(MARK_BYTES | MARK_FLAG, Outcome.UNDECIDED, cursor.position(), 0, out);
-        out.writeLong(cursor.checksum());
+        out.writeLong(cursor.checksum()).writeLong(cursor.inputHash());
     }
 
     private static void encodeHeader(int lengthWord, int outcome, long position, long timeMillis, ByteWriter out) {
         int offset = out.reserve(HEADER_BYTES);
         byte[] target = out.getArray();
         Bytes.putShort(target, offset, lengthWord);
-        Bytes.putShort(target, offset + OUTCOME_OFFSET, outcome);
+        Bytes.putInt(target, offset + OUTCOME_OFFSET, outcome);
         Bytes.putLong(target, offset + POSITION_OFFSET, position | timeMillis << POSITION_BITS);
         Bytes.putInt(target, offset + TIME_OFFSET, (int) (timeMillis >>> TIME_LOW_BITS));
     }

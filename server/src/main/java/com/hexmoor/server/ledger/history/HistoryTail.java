@@ -270,7 +270,7 @@ final class HistoryTail {
         if (isComplete) {
             frame.writeByte(HistoryFormat.VERSION).writeVarint(segmentBytes);
         }
-        mark.encode(frame);
+        mark.encodeWithInputHash(frame);
         store.encodePrefixes(frame);
         store.activeMarks.encode(isComplete ? 0 : journaledPosition, mark.position(), frame);
         (isComplete ? lateOutcomes : unjournaledOutcomes).encode(frame);

@@ -128,7 +128,7 @@ final class JournalState {
     }
 
     private void restoreFrame(ByteReader frame) {
-        mark = LogCursor.decode(frame);
+        mark = LogCursor.decodeWithInputHash(frame);
         sealed = SegmentPrefix.decode(frame);
         archived = SegmentPrefix.decode(frame);
         deleted = SegmentPrefix.decode(frame);

@@ -41,12 +41,12 @@ final class MarkList {
                 .subMap(fromPosition, true, throughPosition, true)
                 .values();
         out.writeVarint(marks.size());
-        marks.forEach(mark -> mark.encode(out));
+        marks.forEach(mark -> mark.encodeWithInputHash(out));
     }
 
     void addEncoded(ByteReader in) {
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            add(LogCursor.decode(in));
+            add(LogCursor.decodeWithInputHash(in));
         }
     }
 }

@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.input;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.runtime.CorruptDataException;
 
 /** Reads a replica's own history after its checkpoint into the inbox, in the background, while earlier records execute. */
 final class HistoryPrefetcher {
@@ -27,13 +28,22 @@ final class HistoryPrefetcher {
         }
         if (hasFailed) {
             // This read throws the cause, which a background read does not report.
-            hasFailed = !inbox.addHistory(position, new ByteReader(history.readForReplay(position, readBytes)));
+            hasFailed = !addRecords(position, new ByteReader(history.readForReplay(position, readBytes)));
             return;
         }
         isReading = true;
         history.fetchAfter(position, readBytes, new ByteWriter(readBytes + readBytes / 8), records -> {
             isReading = false;
-            hasFailed = !inbox.addHistory(position, new ByteReader().wrap(records.getArray(), 0, records.getLength()));
+            hasFailed = !addRecords(position, new ByteReader().wrap(records.getArray(), 0, records.getLength()));
         });
+    }
+
+    private boolean addRecords(long afterPosition, ByteReader records) {
+        Inbox.Admission admission = inbox.addHistory(afterPosition, records);
+        if (admission == Inbox.Admission.HASH_MISMATCH && hasFailed) {
+            throw new CorruptDataException(
+                    "its history after position=" + afterPosition + " does not match the sequencers' input hash");
+        }
+        return admission == Inbox.Admission.ADDED;
     }
 }

@@ -2,13 +2,24 @@ package com.hexmoor.server.ledger.input;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.history.RecordVerifier;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.Slice;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A replica's received input that it has not yet executed, in order and without gaps, whatever its source. */
+/** A replica's received input that it has not yet executed, in order and without gaps, whatever its source. It takes only records that match the sequencers' {@link InputHash}. */
 public final class Inbox {
+    /** What became of offered input. */
+    public enum Admission {
+        ADDED,
+        /** It does not start at the cursor, or does not pass it. */
+        NOT_CONTIGUOUS,
+        /** It is altered, or is of another log than the earlier input. */
+        HASH_MISMATCH
+    }
+
     sealed interface Item {
         int getByteCount();
     }
@@ -35,6 +46,7 @@ public final class Inbox {
     private long restoredPosition;
     private int historyItemBytes = Integer.MAX_VALUE;
     private long byteCount;
+    private RecordVerifier.Listener recordListener = (_, _) -> {};
 
     /**
      * Returns the end of the received input. The log of a restored cluster starts at restoredPosition with checksum 0, whereas
@@ -71,24 +83,34 @@ public final class Inbox {
         return scannedItems.isEmpty() && newerItems.isEmpty();
     }
 
-    /** Adds the slice if it starts at the cursor, and returns whether it does. */
-    public boolean addSlice(LogCursor start, LogCursor end, ByteReader sliceItems, boolean live) {
-        if (!start.equals(getCursor())) {
-            return false;
+    /** live says that the slice comes from a relay. */
+    public Admission addSlice(Slice.Received slice, boolean live) {
+        LogCursor start = getCursor();
+        if (!slice.start().hasSamePrefix(start)) {
+            return Admission.NOT_CONTIGUOUS;
         }
-        cursor = end;
-        add(new SliceItem(detachIfBacklogged(sliceItems), end, live, sliceItems.getRemaining()));
-        return true;
+        boolean hasItems = slice.items().hasRemaining();
+        if (hasItems && !SliceVerifier.verifyItems(start.inputHash(), slice, recordListener)) {
+            return Admission.HASH_MISMATCH;
+        }
+        cursor = hasItems ? slice.end() : slice.end().withInputHash(start.inputHash());
+        add(new SliceItem(
+                detachIfBacklogged(slice.items()), cursor, live, slice.items().getRemaining()));
+        return Admission.ADDED;
     }
 
-    /** Adds a sibling's records that follow afterPosition, and returns whether they advance the cursor. */
-    public boolean addHistory(long afterPosition, ByteReader records) {
+    /** Adds history records that follow afterPosition. Those through restoredPosition are of another log, and are not checked. */
+    public Admission addHistory(long afterPosition, ByteReader records) {
         if (afterPosition > cursor.position() || !records.hasRemaining()) {
-            return false;
+            return Admission.NOT_CONTIGUOUS;
         }
         LogCursor end = findEndCursor(records);
         if (end.position() <= cursor.position()) {
-            return false;
+            return Admission.NOT_CONTIGUOUS;
+        }
+        LogCursor start = cursor.position() <= restoredPosition ? new LogCursor(restoredPosition, 0) : cursor;
+        if (RecordVerifier.findMismatch(start, records, recordListener) != null) {
+            return Admission.HASH_MISMATCH;
         }
         cursor = end;
         while (records.hasRemaining()) {
@@ -98,7 +120,7 @@ public final class Inbox {
             LogCursor itemEnd = findEndCursor(new ByteReader().wrap(records.getArray(), offset, byteCount));
             add(new HistoryItem(records.getArray(), offset, itemEnd, byteCount));
         }
-        return true;
+        return Admission.ADDED;
     }
 
     /** Returns the cursor of the mark that ends records. */

@@ -8,6 +8,7 @@ import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,14 +92,8 @@ final class FeedClient {
     private void onReplicaSection(Replica replica, RelayConnection relay, int kind, ByteReader message, long nowNanos) {
         switch (kind) {
             case FeedProtocol.SLICE -> {
-                LogCursor start = LogCursor.decode(message);
-                LogCursor end = LogCursor.decode(message);
-                ByteReader items = message.readSection();
-                if (relay == source
-                        && accepted
-                        && (!replica.inbox.addSlice(start, end, items, true)
-                                || replica.inbox.getByteCount() > maxInboxBytes)) {
-                    unsubscribe();
+                if (relay == source && accepted) {
+                    onSlice(replica, relay, Slice.decode(message), nowNanos);
                 }
             }
             case FeedProtocol.RESULTS -> {
@@ -146,6 +141,18 @@ final class FeedClient {
                 throw new CorruptDataException(
                         "the state hash at position=" + message.readVarint() + " differs from two other replicas'");
             default -> throw new IllegalStateException("unknown feed section kind=" + kind);
+        }
+    }
+
+    private void onSlice(Replica replica, RelayConnection relay, Slice.Received slice, long nowNanos) {
+        Inbox.Admission admission = replica.inbox.addSlice(slice, true);
+        if (admission == Inbox.Admission.HASH_MISMATCH) {
+            replica.catchUp.reportMismatch(relay.link.getPeer());
+            // Meanwhile the replica fetches those records from a sibling or the log.
+            nextSubscribeNanos = nowNanos + RESUBSCRIBE_INTERVAL_NANOS;
+        }
+        if (admission != Inbox.Admission.ADDED || replica.inbox.getByteCount() > maxInboxBytes) {
+            unsubscribe();
         }
     }
 

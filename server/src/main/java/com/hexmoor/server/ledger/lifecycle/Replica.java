@@ -11,7 +11,6 @@ import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.history.ArchivedHistory;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryMaintenance;
-import com.hexmoor.server.ledger.history.HistoryTip;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.input.Inbox;
@@ -143,13 +142,8 @@ public final class Replica implements ReplicaView {
                 directory.openMigratedHistory(),
                 memory,
                 OutcomeRepair.DELAY_NANOS);
-        catchUp = new CatchUp(
-                runtime,
-                ledger,
-                inbox,
-                () -> HistoryTip.readTip(history),
-                services.transferLinks(),
-                memory.getTotalBytes());
+        catchUp = new CatchUp(runtime, ledger, inbox, services.transferLinks(), memory.getTotalBytes());
+
         historyServer = new HistoryServer(ledger, history, services.transfers());
         inputAudit = new InputAudit(runtime, history);
         repair = new OutcomeRepair(runtime, ledger, engine, services.peers());

@@ -5,7 +5,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.ledger.history.HistoryTip;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
@@ -13,8 +12,8 @@ import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import java.lang.System.Logger.Level;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +24,7 @@ public final class CatchUp {
     private static final long REPLY_TIMEOUT_NANOS = 1_000_000_000;
     private static final long IDLE_INTERVAL_NANOS = 50_000_000;
 
+    private static final long MISMATCH_EXCLUSION_NANOS = 5_000_000_000L;
     private static final double MIN_RELATIVE_WINDOW = 1 / 32.0;
 
     private record Request(Link link, boolean isToSibling, long deadlineNanos) {}
@@ -32,7 +32,7 @@ public final class CatchUp {
     private final NodeRuntime runtime;
     private final int ledger;
     private final Inbox inbox;
-    private final Supplier<HistoryTip> tipReader;
+
     private final PeerLinks peers;
     /** The size of a request, and of the inbox below which the next one is sent. */
     private final int windowBytes;
@@ -60,20 +60,16 @@ public final class CatchUp {
     /** The last position after which a sequencer no longer had the operations. */
     private long truncatedPosition = -1;
 
+    private long mismatchPosition = -1;
     private @Nullable String problem;
 
     /** memoryBytes is the replica's share of the heap. */
-    public CatchUp(
-            NodeRuntime runtime,
-            int ledger,
-            Inbox inbox,
-            Supplier<HistoryTip> tipReader,
-            PeerLinks peers,
-            long memoryBytes) {
+    public CatchUp(NodeRuntime runtime, int ledger, Inbox inbox, PeerLinks peers, long memoryBytes) {
+
         this.runtime = runtime;
         this.ledger = ledger;
         this.inbox = inbox;
-        this.tipReader = tipReader;
+
         this.peers = peers;
         maxSliceBytes = Math.clamp(memoryBytes / 512, 8 << 10, Integer.MAX_VALUE);
         // Windows in proportion to the load let a node's ledgers finish together; with equal ones the busiest is last
@@ -129,6 +125,24 @@ public final class CatchUp {
                 + inbox.getCursor().position() + ", so it refuses to follow the log";
     }
 
+    /** Reports that the inbox has refused input from the node with index peer. */
+    public void reportMismatch(int peer) {
+        String peerId = runtime.getCluster().getPeer(peer).id();
+        problem = "the input from %s after position %d contradicts its input hash".formatted(peerId, getPosition());
+        if (mismatchPosition != getPosition()) {
+            mismatchPosition = getPosition();
+            runtime.log(
+                    Level.ERROR,
+                    "input_hash_mismatch",
+                    "ledger",
+                    runtime.getCluster().ledgers().get(ledger),
+                    "peer",
+                    peerId,
+                    "position",
+                    getPosition());
+        }
+    }
+
     /** Reports that the replica follows a relay again. */
     public void finish() {
         problem = null;
@@ -170,10 +184,10 @@ public final class CatchUp {
         if (positions == null) {
             return;
         }
-        boolean advanced = inbox.addHistory(piece.afterPosition(), piece.records());
-        problem = advanced ? null : problem;
-        if (piece.afterPosition() == HistoryPiece.CONTRADICTED) {
-            setContradicted();
+        Inbox.Admission admission = inbox.addHistory(piece.afterPosition(), piece.records());
+        boolean advanced = recordAdmission(link, admission);
+        if (admission == Inbox.Admission.HASH_MISMATCH) {
+            positions.rejectHistory(link.getPeer(), getPosition(), toActiveNanos(nowNanos) + MISMATCH_EXCLUSION_NANOS);
         }
         // A reply after the timeout often means that this node is the busy one.
         positions.setExcludedUntil(link.getPeer(), 0);
@@ -192,11 +206,9 @@ public final class CatchUp {
         int status = message.readByte();
         boolean advanced = false;
         if (status == Slice.STATUS_OK) {
-            LogCursor start = LogCursor.decode(message);
-            LogCursor end = LogCursor.decode(message);
-            ByteReader items = message.readSection();
-            advanced = end.position() > start.position() && inbox.addSlice(start, end, items, false);
-            problem = advanced ? null : problem;
+            Slice.Received slice = Slice.decode(message);
+            advanced = slice.end().position() > slice.start().position()
+                    && recordAdmission(link, inbox.addSlice(slice, false));
         } else if (status == Slice.STATUS_CONTRADICTED) {
             setContradicted();
         } else if (status == Slice.STATUS_TRUNCATED && isPending(link)) {
@@ -207,6 +219,16 @@ public final class CatchUp {
         if (isPending(link)) {
             completeSliceRequest(advanced, toActiveNanos(nowNanos));
         }
+    }
+
+    /** Returns whether the input from link has advanced the cursor. */
+    private boolean recordAdmission(Link link, Inbox.Admission admission) {
+        if (admission == Inbox.Admission.HASH_MISMATCH) {
+            reportMismatch(link.getPeer());
+        } else if (admission == Inbox.Admission.ADDED) {
+            problem = null;
+        }
+        return admission == Inbox.Admission.ADDED;
     }
 
     private long toActiveNanos(long nowNanos) {
@@ -223,10 +245,11 @@ public final class CatchUp {
         Integer sibling = known.findFurthestAhead(cursor.position(), nowNanos);
         var message = new ByteWriter();
         if (sibling != null) {
-            message = tipReader.get().encode(HistoryServer.encodeRequest(ledger, cursor.position(), windowBytes));
+            message = HistoryServer.encodeRequest(ledger, cursor.position(), windowBytes);
         } else if (nowNanos >= nextSliceNanos && !known.isAwaitingFirstReplies(nowNanos)) {
-            cursor.encode(message.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger));
-            tipReader.get().encode(message.writeVarint(maxSliceBytes));
+            cursor.encodeWithInputHash(
+                            message.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger))
+                    .writeVarint(maxSliceBytes);
         } else {
             return null;
         }

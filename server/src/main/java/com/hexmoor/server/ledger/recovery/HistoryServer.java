@@ -3,7 +3,6 @@ package com.hexmoor.server.ledger.recovery;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.history.History;
-import com.hexmoor.server.ledger.history.HistoryTip;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
@@ -36,28 +35,8 @@ public final class HistoryServer {
 
     public void onFetchHistory(Link link, ByteReader request) {
         var transfer = new HistoryTransfer(link, request.readVarint(), request.readVarintAsInt());
-        HistoryTip tip = HistoryTip.decode(request);
         transfers.put(link.getPeer(), transfer);
-        history.checkTip(
-                tip,
-                isContradicted -> {
-                    if (isContradicted) {
-                        sendEmptyReply(transfer, HistoryPiece.CONTRADICTED);
-                    } else {
-                        queue.addTransfer(transfer);
-                    }
-                },
-                () -> sendEmptyReply(transfer, transfer.afterPosition));
-    }
-
-    private void sendEmptyReply(HistoryTransfer transfer, long afterPosition) {
-        if (transfers.remove(transfer.link.getPeer(), transfer)) {
-            transfer.link.send(new ByteWriter()
-                    .writeByte(MessageType.HISTORY)
-                    .writeVarint(ledger)
-                    .writeVarint(afterPosition)
-                    .writeBoolean(true));
-        }
+        queue.addTransfer(transfer);
     }
 
     public void close() {

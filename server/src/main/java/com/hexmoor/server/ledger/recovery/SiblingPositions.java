@@ -20,6 +20,8 @@ public final class SiblingPositions {
         long position;
         boolean isAwaited = true;
         long excludedUntilNanos;
+        long rejectedPosition;
+        long rejectedUntilNanos;
     }
 
     private final NodeRuntime runtime;
@@ -92,6 +94,15 @@ public final class SiblingPositions {
         }
     }
 
+    /** Keeps node from being asked for the records after position before untilNanos. */
+    void rejectHistory(int node, long position, long untilNanos) {
+        Sibling sibling = siblingsByNode.get(node);
+        if (sibling != null) {
+            sibling.rejectedPosition = position;
+            sibling.rejectedUntilNanos = untilNanos;
+        }
+    }
+
     boolean hasSiblingAt(long position) {
         return siblingsByNode.values().stream().anyMatch(sibling -> sibling.position >= position);
     }
@@ -109,7 +120,8 @@ public final class SiblingPositions {
         long furthestPosition = position;
         for (var entry : siblingsByNode.entrySet()) {
             Sibling sibling = entry.getValue();
-            if (sibling.position > furthestPosition && nowNanos >= sibling.excludedUntilNanos) {
+            boolean isRejected = sibling.rejectedPosition == position && nowNanos < sibling.rejectedUntilNanos;
+            if (sibling.position > furthestPosition && nowNanos >= sibling.excludedUntilNanos && !isRejected) {
                 furthestNode = entry.getKey();
                 furthestPosition = sibling.position;
             }

@@ -76,6 +76,7 @@ public final class Feeds {
             for (ReplicaPeer replica : getReplicas(ledger)) {
                 if (replica.slice != null && replica.backfillCursor == null) {
                     sliced.copyRun(ledger, batch.timeMillis(), replica.slice);
+                    replica.slice.setInputHash(batch.getInputHash(ledger));
                     replica.sendSliceIfLarge(batch.end(), nowNanos);
                 }
             }
@@ -170,6 +171,7 @@ public final class Feeds {
             for (int index = 0; index < participantCount; index++) {
                 if (participants[index] == replica.ledger) {
                     slice.addRecord(position, batch.timeMillis(), bytes, offset, length);
+                    slice.setInputHash(batch.getInputHash(replica.ledger));
                     int outcome = participantCount > 1 ? exchange.findReleasedOutcome(position) : Outcome.UNDECIDED;
                     if (outcome != Outcome.UNDECIDED && !Outcome.isDuplicate(outcome)) {
                         replica.results.addOutcome(position, outcome, 0, 0);

@@ -26,6 +26,8 @@ import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.state.AdminCommand;
 import com.hexmoor.server.sequencer.state.BatchEntry;
+import com.hexmoor.server.sequencer.state.LedgerHashes;
+import com.hexmoor.server.sequencer.state.LogHasher;
 import com.hexmoor.server.sequencer.state.LogLineage;
 import com.hexmoor.server.sequencer.state.LogSummary;
 import com.hexmoor.server.sequencer.state.SequencerState;
@@ -56,6 +58,7 @@ public final class Proposer {
     private final Raft raft;
     private final ClockRounds clockRounds;
     private final SegmentLog log;
+    private final LogHasher hasher;
     private final long term;
     private final boolean hasStartedBranch;
     private final int maxBatchBytes;
@@ -78,7 +81,14 @@ public final class Proposer {
     private boolean isAdminTokenApplied;
 
     /** Appends the entries that open the term. They add a branch if isRestart, or if an earlier build has left no {@link LogLineage}. */
-    public Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState, boolean isRestart) {
+    public Proposer(
+            NodeRuntime runtime,
+            Raft raft,
+            SegmentLog log,
+            LogHasher hasher,
+            SequencerState committedState,
+            boolean isRestart) {
+        this.hasher = hasher;
         this.runtime = runtime;
         this.raft = raft;
         clockRounds = raft.getClockRounds();
@@ -393,6 +403,9 @@ public final class Proposer {
                 && segment.getEndPosition() > segment.getStartPosition()
                 && !hasRoom(segment, buffer.getLength())) {
             endSegment();
+        } else if (segment != null && !segment.isSealed() && !LedgerHashes.isPresent(segment.readSnapshot())) {
+            // A batch in a segment of an earlier format version would not be hashed.
+            endSegment();
         }
         appendEntry(SequencerState.BATCH_ENTRY, end.position(), buffer);
     }
@@ -404,7 +417,7 @@ public final class Proposer {
             endSegment();
         }
         if (segment == null || segment.isSealed()) {
-            ByteWriter snapshot = state.encodeSnapshot(LogEntry.createBuffer(1024));
+            ByteWriter snapshot = state.encodeSnapshot(hasher.computeAtLogEnd().encode(LogEntry.createBuffer(1024)));
             state.applyEntry(raft.append(LogEntry.SEGMENT_START, state.getPosition(), snapshot), (_, _) -> {});
             if (type != SequencerState.NO_OP_ENTRY) {
                 ByteWriter noOp = state.encodeNoOp(

@@ -50,7 +50,9 @@ public final class LogSummary {
         Arrays.stream(lastPositions).forEach(out::writeVarint);
     }
 
+    /** Skips the {@link LedgerHashes} with which the snapshot of a segment starts. */
     static LogSummary decode(ByteReader in) {
+        LedgerHashes.decode(0, in);
         var summary = new LogSummary();
         summary.cursor = LogCursor.decode(in);
         summary.lastPositions = new long[in.readCount()];

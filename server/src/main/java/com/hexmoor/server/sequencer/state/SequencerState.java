@@ -189,15 +189,6 @@ public final class SequencerState {
                 .toList();
     }
 
-    /** Returns the time of the last batch of ledger before entry, or 0 if entry does not record it. */
-    public static long readLastBatchTime(LogEntry entry, int ledger) {
-        var state = new SequencerState();
-        if (entry.getType() == NO_OP_ENTRY) {
-            state.applyNoOp(entry.readPayload());
-        }
-        return ledger < state.lastBatchTimes.length ? state.lastBatchTimes[ledger] : 0;
-    }
-
     public SequencerState createCopy() {
         var copy = new SequencerState();
         copy.restoreSnapshot(new ByteReader(encodeSnapshot(new ByteWriter()).toByteArray()));

@@ -55,7 +55,7 @@ class WaitingMemoryTest {
                 .forEach(account -> accounts.restoreAccount(account, 0, 0, Operation.STATE_OPEN));
         var graph = new DependencyGraph(accounts.queues, (_, _) -> {});
         var in = new ByteReader(state.toByteArray());
-        LogCursor.decode(in);
+        LogCursor.decodeWithInputHash(in);
         in.readSizedBytes();
         new OutcomeHash(0).decode(in);
         GraphCodec.decode(in, graph, accounts::restoreQueue);

@@ -12,6 +12,7 @@ import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.recovery.ConservationCheck;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
+import com.hexmoor.server.messages.InputHash;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.messages.Slice;
@@ -68,6 +69,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     private final LongArrayList sliceNanos = new LongArrayList();
 
     private long position;
+    private long inputHash;
 
     private ReplicaBenchmark(BenchmarkRuntime runtime, int sliceOperations, int answerDelaySlices, long pauseNanos) {
         this.runtime = runtime;
@@ -189,6 +191,8 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         OperationCodec.encode(operation, scratch.clear().writeVarint(1));
         record.clear().writeVarint(scratch.getLength()).writeBytes(scratch);
         slice.addRecord(++position, TIME_MILLIS, record.getArray(), 0, record.getLength());
+        inputHash += InputHash.hashPrefixedRecord(position, TIME_MILLIS, record.getArray(), 0, record.getLength());
+        slice.setInputHash(inputHash);
         int index = (int) (position % ROUND_OPERATIONS);
         localIdRanks[index] = (byte) operation.findParticipant(0);
         remoteLegs[index] = 0;
@@ -222,7 +226,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
             LockSupport.parkNanos(pauseNanos);
             long startNanos = System.nanoTime();
             var in = new ByteReader(sliceBytes);
-            replica.inbox.addSlice(LogCursor.decode(in), LogCursor.decode(in), in.readSection(), true);
+            replica.inbox.addSlice(Slice.decode(in), true);
             replica.inbox.add(new Inbox.ResultsItem(new ByteReader(answers), answers.length));
             runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), replica.inbox::isEmpty);
             replica.engine.collectPublication(true).drainTo(record.clear());
