@@ -10,6 +10,7 @@
     <module>protocol</module>
     <module>client</module>
     <module>server</module>
+    <module>migration</module>
     <module>cli</module>
     <module>testing</module>
   </modules>

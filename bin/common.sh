@@ -58,7 +58,7 @@ find_or_build_libraries() {
         return
     fi
     local builds=$root/target/builds source_hash
-    source_hash=$(cd "$root" && find pom.xml {protocol,client,server,cli}/{pom.xml,src/main} -type f -print0 2>/dev/null |
+    source_hash=$(cd "$root" && find pom.xml {protocol,client,server,migration,cli}/{pom.xml,src/main} -type f -print0 2>/dev/null |
         LC_ALL=C sort -z | xargs -0 cksum | cksum) || true
     library_directory=$builds/${source_hash// /-}
     [[ -d $library_directory ]] && return

@@ -6,6 +6,7 @@ import com.hexmoor.cli.cluster.ClusterCommand;
 import com.hexmoor.cli.cluster.InitCommand;
 import com.hexmoor.cli.cluster.LedgerCommand;
 import com.hexmoor.cli.cluster.NodeCommand;
+import com.hexmoor.cli.cluster.PrepareUpgradeCommand;
 import com.hexmoor.cli.cluster.ReplaceCommand;
 import com.hexmoor.cli.cluster.RestoreCommand;
 import com.hexmoor.cli.cluster.RotateKeysCommand;
@@ -48,6 +49,7 @@ public final class Main {
             ReplaceCommand.class,
             RotateKeysCommand.class,
             NodeCommand.class,
+            PrepareUpgradeCommand.class,
             StatusCommand.class,
             AccountsCommand.class,
             SubmitCommand.class,

@@ -1,6 +1,5 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.server.bootstrap.NodeMain;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.NodeConfig;
 import java.io.File;
@@ -60,7 +59,7 @@ final class LocalNode {
                 .results()
                 .forEach(option -> command.add(option.group()));
         command.addAll(List.of(
-                NodeMain.class.getName(),
+                LocalNodeMain.class.getName(),
                 files.directory().toString(),
                 config.id(),
                 getDataDirectory().toString()));

@@ -1,6 +1,7 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.migration.NodeMigration;
 import com.hexmoor.server.bootstrap.NodeMain;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterFiles;
@@ -58,7 +59,7 @@ public final class NodeCommand implements Callable<Integer> {
                 // The launcher then starts the node without options, and it logs its removal and exits 0.
             }
         } else {
-            NodeMain.run(files, nodeId, dataDirectory, settings);
+            NodeMain.run(files, nodeId, dataDirectory, settings, NodeMigration::migrateAtStart);
         }
         return 0;
     }

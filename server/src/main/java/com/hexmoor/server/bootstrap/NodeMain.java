@@ -8,7 +8,9 @@ import com.hexmoor.server.cluster.ClusterValidator;
 import com.hexmoor.server.cluster.RemovedNodeException;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.HeapPrefaulter;
+import com.hexmoor.server.process.disk.DataDirectory;
 import com.hexmoor.server.process.disk.SyncFailure;
+import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.SettingConflictException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /** Runs one node as this process, until a signal or a fatal error ends it. */
 public final class NodeMain {
@@ -39,18 +42,31 @@ public final class NodeMain {
 
     private NodeMain() {}
 
-    /** The entry point of a local cluster's nodes, which skips the command-line parser: DIRECTORY ID DATA_DIRECTORY. */
+    /** Runs a node whose data needs no migration; see {@link #runOrExit}. */
     public static void main(String[] arguments) throws InterruptedException {
+        runOrExit(arguments, _ -> {});
+    }
+
+    /** arguments are DIRECTORY ID DATA_DIRECTORY. */
+    public static void runOrExit(String[] arguments, Consumer<NodeRuntime> migration) throws InterruptedException {
         try {
-            run(new ClusterFiles(Path.of(arguments[0])), arguments[1], Path.of(arguments[2]), Map.of());
+            run(new ClusterFiles(Path.of(arguments[0])), arguments[1], Path.of(arguments[2]), Map.of(), migration);
         } catch (IOException | RuntimeException e) {
-            System.err.println("hexmoor: " + (e instanceof IllegalArgumentException ? e.getMessage() : e));
+            System.err.println("hexmoor: "
+                    + (e instanceof IllegalArgumentException || e instanceof IllegalStateException
+                            ? e.getMessage()
+                            : e));
             System.exit(1);
         }
     }
 
-    /** Throws if the node cannot start, and otherwise never returns. */
-    public static void run(ClusterFiles files, String nodeId, Path dataDirectory, Map<String, String> overrides)
+    /** Throws if the node cannot start, and otherwise never returns. migration runs before any port is bound. */
+    public static void run(
+            ClusterFiles files,
+            String nodeId,
+            Path dataDirectory,
+            Map<String, String> overrides,
+            Consumer<NodeRuntime> migration)
             throws IOException, InterruptedException {
         // By default the JVM remembers a replaced machine's old address for 30 s.
         Security.setProperty("networkaddress.cache.ttl", "1");
@@ -75,6 +91,16 @@ public final class NodeMain {
             log.close();
             System.exit(0);
             return;
+        }
+        try {
+            migration.accept(process);
+        } catch (RuntimeException failure) {
+            log.close();
+            throw failure;
+        }
+        if (process.getDisk().exists(DataDirectory.MIGRATION_MARKER)) {
+            throw new IllegalArgumentException(
+                    "data directory " + dataDirectory + " needs a migration; use hexmoor node");
         }
         process.start(NodeFactory::createNode);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, log), "shutdown"));

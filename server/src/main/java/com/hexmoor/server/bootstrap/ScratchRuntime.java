@@ -3,6 +3,7 @@ package com.hexmoor.server.bootstrap;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.process.ThreadedWorkerPool;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
@@ -186,6 +187,10 @@ final class ScratchRuntime implements NodeRuntime {
 
         @Override
         public void send(byte[] bytes, int offset, int length) {
+            // The group has no membership layer to answer it, and all of its clocks are equal.
+            if (peer != Link.CLIENT && bytes[offset] == MessageType.FETCH_CLOCK) {
+                return;
+            }
             sentBytes += length;
             unsentMessages.add(new ByteReader(Arrays.copyOfRange(bytes, offset, offset + length)));
             Node receiver = group.nodes.get(peer);

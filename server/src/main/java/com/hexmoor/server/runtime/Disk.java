@@ -1,6 +1,7 @@
 package com.hexmoor.server.runtime;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's data directory. Paths are relative and use "/". Methods block, are thread-safe, and throw {@link
@@ -10,6 +11,11 @@ import java.util.List;
 public interface Disk {
     /** Opens path, creating the file, and durably its directories, if absent. */
     DiskFile open(String path);
+
+    /** Opens path, or returns null if it is absent. */
+    default @Nullable DiskFile openIfPresent(String path) {
+        return exists(path) ? open(path) : null;
+    }
 
     boolean exists(String path);
 

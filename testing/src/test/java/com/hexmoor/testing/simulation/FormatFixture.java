@@ -2,7 +2,10 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.migration.MigrationContext;
+import com.hexmoor.migration.NodeMigration;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
@@ -27,6 +30,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -58,6 +63,10 @@ record FormatFixture(Path directory) {
             "history_local_bytes", "4096",
             "id_partition_positions", "128",
             "common_checkpoint_positions", "256"));
+
+    static FormatFixture open(String name) {
+        return new FormatFixture(Path.of(System.getProperty("hexmoor.checkout"), "testing/src/test/fixtures", name));
+    }
 
     /** Runs the current code to write a new fixture. */
     void writeFiles() throws IOException {
@@ -107,8 +116,36 @@ record FormatFixture(Path directory) {
         Files.writeString(getOrderFile(), formatOrder(recoverOrder()));
     }
 
-    /** Returns a stopped cluster whose disks hold the fixture's files. */
+    /** Returns a stopped cluster whose disks hold the fixture's files after their migration. */
     SimulationContext loadCluster() throws IOException {
+        SimulationContext context = loadFiles();
+        context.getCluster().getMachines().forEach(machine -> migrateMachine(context, machine));
+        return context;
+    }
+
+    /** Runs what precedes the start of a real node. */
+    static void migrateMachine(SimulationContext context, SimulatedMachine machine) {
+        var events = new ArrayList<String>();
+        NodeMigration.migrateNode(createMigrationContext(context, machine, events), Runnable::run);
+        assertThat(events)
+                .noneMatch(event -> event.startsWith("replica_rebuilding") || event.startsWith("migration_restarted"));
+    }
+
+    /** The migration adds the name and fields of each log event to events. */
+    static MigrationContext createMigrationContext(
+            SimulationContext context, SimulatedMachine machine, List<String> events) {
+        return new MigrationContext(
+                machine.getFileConfig(),
+                machine.getConfig(),
+                machine.getDisk(),
+                context.getCluster().getArchive(),
+                machine.getMemoryBytes(),
+                context.getScheduler().getRandom().nextLong(),
+                (_, event, fields) -> events.add(event + Arrays.toString(fields)));
+    }
+
+    /** Returns a stopped cluster whose disks hold the fixture's files. */
+    SimulationContext loadFiles() throws IOException {
         ClusterConfig config = ClusterToml.read(directory.resolve("cluster.toml"));
         SimulationContext context = createContext(config);
         for (SimulatedMachine machine : context.getCluster().getMachines()) {
@@ -117,7 +154,12 @@ record FormatFixture(Path directory) {
                 throw new IOException("the fixture lacks " + root);
             }
             // A DataDirectory would upgrade the fixture's marker file.
-            readFiles(root).forEach((path, bytes) -> {
+            Map<String, byte[]> files = readFiles(root);
+            if (!Files.exists(root.resolve("hexmoor.v4." + config.clusterId() + "."
+                    + machine.getConfig().id() + ".lock"))) {
+                files.put(DataDirectory.MIGRATION_MARKER, new byte[0]);
+            }
+            files.forEach((path, bytes) -> {
                 try (DiskFile target = machine.getDisk().open(path)) {
                     target.write(0, bytes, 0, bytes.length);
                     target.sync();

@@ -13,13 +13,11 @@ import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.LogEvent;
-import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.ClientHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Disabled;
@@ -36,20 +34,17 @@ class FormatVersionTest {
     }
 
     @Test
-    @Disabled("needs the migration to format version 4")
     void readsVersion2() throws IOException {
         verifyFixture(new FormatFixture(FIXTURES.resolve("format-v2")));
     }
 
     @Test
-    @Disabled("needs the migration to format version 4")
     void readsVersion3() throws IOException {
         verifyFixture(new FormatFixture(FIXTURES.resolve("format-v3")));
     }
 
     /** Commit 905586be wrote format-v3-release. An earlier build of the same version wrote format-v3. */
     @Test
-    @Disabled("needs the migration to format version 4")
     void readsReleasedVersion3() throws IOException {
         verifyFixture(new FormatFixture(FIXTURES.resolve("format-v3-release")));
     }
@@ -79,46 +74,6 @@ class FormatVersionTest {
                 .isEqualTo(order.subList(0, order.size() - FormatFixture.UNDECIDED_COUNT));
     }
 
-    /** All ledger nodes migrate at once with no sequencer, and lose power before each disk operation in turn. */
-    @Test
-    void migrationSurvivesAPowerLossAtAnyStep() throws IOException {
-        var fixture = new FormatFixture(FIXTURES.resolve("format-v1"));
-        List<NodeStatus.Replica> expected = migrateReplicas(fixture.loadCluster());
-        assertThat(expected).allMatch(replica -> replica.position() > 0);
-        int operationCount = 0;
-        for (var crashes = new ArrayList<Throwable>(); operationCount == 0 || !crashes.isEmpty(); operationCount++) {
-            crashes.clear();
-            SimulationContext context = fixture.loadCluster();
-            for (SimulatedMachine machine :
-                    context.findMachines(node -> !node.ledgers().isEmpty())) {
-                machine.setFailureHandler(crashes::add);
-                machine.getDisk().crashAfterOperations(operationCount);
-                machine.start(NodeFactory::createNode);
-            }
-            context.getScheduler().runFor(2 * SECOND);
-            assertThat(migrateReplicas(context))
-                    .as("operationCount=" + operationCount)
-                    .isEqualTo(expected);
-            assertThat(crashes).allMatch(SimulatedDisk.InjectedCrash.class::isInstance);
-            assertThat(context.getCluster().getLogEvents()).map(LogEvent::name).doesNotContain("replica_rebuilding");
-        }
-        assertThat(operationCount).isGreaterThan(20);
-    }
-
-    private static List<NodeStatus.Replica> migrateReplicas(SimulationContext context) {
-        List<SimulatedMachine> machines =
-                context.findMachines(node -> !node.ledgers().isEmpty());
-        for (SimulatedMachine machine : machines) {
-            machine.losePower();
-            machine.getDisk().cancelPendingFaults();
-            machine.start(NodeFactory::createNode);
-        }
-        context.getScheduler().runFor(SECOND / 2);
-        return machines.stream()
-                .flatMap(machine -> machine.getStatus().replicas().stream())
-                .toList();
-    }
-
     /** With -Dhexmoor.newFixture=NAME, keeps the files as a new fixture. */
     @Test
     void readsWhatTheCurrentCodeWrites(@TempDir Path temporaryDirectory) throws IOException {
@@ -134,7 +89,11 @@ class FormatVersionTest {
         assertThat(parseOrder(FormatFixture.formatOrder(order)))
                 .isEqualTo(parseOrder(Files.readString(fixture.getOrderFile())));
 
-        SimulationContext context = fixture.loadCluster();
+        verifyCluster(fixture.loadCluster(), order);
+    }
+
+    /** Starts the stopped cluster of context, repeats every operation of order, and audits the result. */
+    static void verifyCluster(SimulationContext context, List<LogEntry> order) {
         // The simulated wall clock starts again where the fixture's did, and must pass the last batch's time.
         context.getScheduler().runFor(60 * SECOND);
         verifyReplicasAlone(context);

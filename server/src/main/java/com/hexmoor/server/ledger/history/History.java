@@ -99,6 +99,15 @@ public final class History {
         return store.sealed.lastPosition();
     }
 
+    public long getSealedCount() {
+        return store.sealed.segmentCount();
+    }
+
+    /** Returns whether every segment is sealed that was full, durable and decided at the last {@link #doWork}. */
+    public boolean isSealingComplete() {
+        return sealer.isComplete(tail.decidedPosition);
+    }
+
     /** Returns the end of the segments that two replicas have confirmed in the archive. */
     public long getArchivedPosition() {
         return store.archived.lastPosition();

@@ -49,6 +49,11 @@ final class SegmentSealer {
         }
     }
 
+    boolean isComplete(long decidedPosition) {
+        return !isBusy
+                && (store.sealed.segmentCount() == tail.getDurable().fullCount() || decidedPosition < blockedPosition);
+    }
+
     private void startSealing(long fullCount, long decidedPosition) {
         isBusy = true;
         LateOutcomes outcomes = tail.lateOutcomes;

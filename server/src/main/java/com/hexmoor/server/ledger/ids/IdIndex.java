@@ -250,6 +250,10 @@ public final class IdIndex {
         }
     }
 
+    public boolean hasPendingChecks() {
+        return checks.hasChecks();
+    }
+
     /** Returns whether an operation waits for the archive or for a retry. */
     public boolean hasSlowChecks() {
         return checks.hasChecks() && runner.getSlowCount() > 0;

@@ -124,6 +124,11 @@ public final class Checkpointer {
         return snapshot;
     }
 
+    /** Starts a checkpoint at the engine's cursor. None may be in progress. */
+    void startCheckpoint() {
+        attempt = new Attempt();
+    }
+
     /** Must be called between inputs, and not while the replica replays its own history. */
     long doWork(long nowNanos) {
         boolean isBusy = engine.getDecidedCount() - checkpointedDecidedCount >= BUSY_OPERATION_COUNT;

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * history until the new one has caught up, so that a fault on every replica at once destroys nothing.
  */
 public final class ReplicaDirectory {
+    /** The generation that a migration writes. If it exists, the earlier ones have another format version, and are only deleted. */
+    public static final int MIGRATED_GENERATION = 1_000_000;
+
     private static final String MARKER_PREFIX = "generation-";
 
     /** Marks a generation after its successor's marker is durable, so that a start detects the loss of that marker. */
@@ -49,6 +52,7 @@ public final class ReplicaDirectory {
                 ? lastMarked.getAsInt()
                 : IntStream.concat(listMarkers(), listHistories()).max().orElse(0);
         hasLostMarker = !hasCurrentMarker && generation > 0;
+        firstKeptGeneration = generation >= MIGRATED_GENERATION ? MIGRATED_GENERATION : 0;
         if (!hasCurrentMarker) {
             startGeneration();
         } else {
@@ -65,7 +69,7 @@ public final class ReplicaDirectory {
     }
 
     /** Returns whether disk has any file of a generation of the ledger. */
-    static boolean hasFiles(Disk disk, String ledgerCode) {
+    public static boolean hasFiles(Disk disk, String ledgerCode) {
         String root = FileOwner.ofLedger(ledgerCode).root();
         return disk.listDirectories(root).stream()
                 .anyMatch(name -> !disk.list(root + "/" + name).isEmpty());

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,7 +34,13 @@ import org.jspecify.annotations.Nullable;
  * to file contents cannot change them.
  */
 public final class DataDirectory implements Disk, AutoCloseable {
-    static final int FORMAT_VERSION = 3;
+    /** Exists from the first opening of a directory of an earlier format version until its migration is complete. */
+    public static final String MIGRATION_MARKER = "migration-pending";
+
+    static final int FORMAT_VERSION = 4;
+
+    /** Locked by the process that prepares a migration. Earlier releases ignore names that start with a dot. */
+    private static final String PREPARATION_LOCK = ".migration.lock";
 
     private static final int OLDEST_VERSION = 1;
     private static final Pattern MARKER = Pattern.compile("hexmoor\\.v([0-9]{1,9})\\.([^.]+)\\.([^.]+)\\.lock");
@@ -55,24 +63,53 @@ public final class DataDirectory implements Disk, AutoCloseable {
     /** Opens root, or creates it if it is absent or empty. Refuses a directory that is not this node's. */
     public DataDirectory(Path root, UUID clusterId, String nodeId, Consumer<Throwable> onFatalError)
             throws IOException {
+        this(root, clusterId, nodeId, onFatalError, false);
+    }
+
+    private DataDirectory(
+            Path root, UUID clusterId, String nodeId, Consumer<Throwable> onFatalError, boolean isPreparation)
+            throws IOException {
         this.root = root.toAbsolutePath().normalize();
         this.onFatalError = onFatalError;
-        createDirectories(this.root);
+        if (!isPreparation) {
+            createDirectories(this.root);
+        }
         int storedVersion = checkOwner(clusterId, nodeId);
-        markerFile = this.root.resolve("hexmoor.v" + FORMAT_VERSION + "." + clusterId + "." + nodeId + ".lock");
-        Path migratedMarker = this.root.resolve("hexmoor.v" + storedVersion + "." + clusterId + "." + nodeId + ".lock");
-        boolean isMigrated = storedVersion != FORMAT_VERSION;
-        marker = isMigrated
-                ? FileChannel.open(migratedMarker, StandardOpenOption.WRITE)
-                : FileChannel.open(markerFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        acquireLock();
-        if (isMigrated) {
-            // The lock follows the file. From here on, the earlier release refuses the directory.
-            Files.move(migratedMarker, markerFile, StandardCopyOption.ATOMIC_MOVE);
+        IntFunction<Path> getMarkerFile =
+                version -> this.root.resolve("hexmoor.v" + version + "." + clusterId + "." + nodeId + ".lock");
+        Path storedMarkerFile = getMarkerFile.apply(storedVersion);
+        markerFile = isPreparation ? this.root.resolve(PREPARATION_LOCK) : getMarkerFile.apply(FORMAT_VERSION);
+        if (isPreparation && storedVersion == FORMAT_VERSION) {
+            throw refuse("has no data of an earlier format version");
+        }
+        marker = lockFile(isPreparation ? markerFile : storedMarkerFile);
+        if (isPreparation) {
+            requireSameUser(storedMarkerFile);
+        } else if (storedVersion != FORMAT_VERSION) {
+            startMigration(storedMarkerFile);
         }
         markerKey = Files.readAttributes(markerFile, BasicFileAttributes.class).fileKey();
         forceDirectory(this.root);
         store = Files.getFileStore(this.root);
+    }
+
+    /** Opens a directory of an earlier format version, whose node may be running. It excludes only this release's processes. */
+    public static DataDirectory openBesideEarlierRelease(Path root, UUID clusterId, String nodeId) throws IOException {
+        return new DataDirectory(root, clusterId, nodeId, _ -> {}, true);
+    }
+
+    /** Creates no file even if another process deletes path meanwhile. */
+    @Override
+    public @Nullable DiskFile openIfPresent(String path) {
+        Path file = root.resolve(path);
+        try {
+            return new ChannelFile(
+                    file, FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE), onFatalError);
+        } catch (NoSuchFileException absent) {
+            return null;
+        } catch (IOException e) {
+            throw ChannelFile.describeFailure("open", file, e);
+        }
     }
 
     @Override
@@ -201,15 +238,40 @@ public final class DataDirectory implements Disk, AutoCloseable {
         throw failure;
     }
 
-    private void acquireLock() throws IOException {
+    /** The node could not write the files that another user has prepared. */
+    private void requireSameUser(Path storedMarkerFile) throws IOException {
+        UserPrincipal user = Files.getOwner(storedMarkerFile);
+        if (!Files.getOwner(markerFile).equals(user)) {
+            Files.delete(markerFile);
+            marker.close();
+            throw refuse("belongs to the user " + user.getName() + "; run the command as that user");
+        }
+    }
+
+    private void startMigration(Path storedMarkerFile) throws IOException {
+        try (FileChannel _ = lockFile(root.resolve(PREPARATION_LOCK))) {
+            Files.write(root.resolve(MIGRATION_MARKER), new byte[0]);
+            forceDirectory(root);
+            // The lock follows the file. From here on, the earlier release refuses the directory.
+            Files.move(storedMarkerFile, markerFile, StandardCopyOption.ATOMIC_MOVE);
+            Files.delete(root.resolve(PREPARATION_LOCK));
+        }
+    }
+
+    private FileChannel lockFile(Path file) throws IOException {
+        FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         long deadlineNanos = NodeLoop.getNanoTime() + LOCK_TIMEOUT_NANOS;
-        while (marker.tryLock() == null) {
+        while (channel.tryLock() == null) {
             if (NodeLoop.getNanoTime() > deadlineNanos) {
-                marker.close();
-                throw refuse("is in use by another process");
+                channel.close();
+                throw refuse(
+                        file.endsWith(PREPARATION_LOCK)
+                                ? "is in use by hexmoor prepare-upgrade"
+                                : "is in use by another process");
             }
             LockSupport.parkNanos(20_000_000);
         }
+        return channel;
     }
 
     private IllegalArgumentException refuse(String reason) {

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The newest layout that a node has seen, in a file for each version, so that a torn write leaves the previous one. */
-final class LayoutStore {
+public final class LayoutStore {
     private static final String DIRECTORY = "layout";
 
     private final Disk disk;
@@ -20,17 +20,30 @@ final class LayoutStore {
         this.disk = disk;
     }
 
+    /** Like {@link #loadLayout}, but changes no file, so the node may be running. */
+    public static @Nullable Layout readLayout(Disk disk) {
+        for (long version : new LayoutStore(disk).listVersions().reversed()) {
+            try (DiskFile file = disk.openIfPresent(getPath(version))) {
+                if (file != null) {
+                    return decodeFile(file, version);
+                }
+            } catch (CorruptDataException _) {
+                // The previous version remains until this one is durable.
+            }
+        }
+        return null;
+    }
+
     /** Returns the newest intact layout, or null. */
     @Nullable
     Layout loadLayout() {
         for (long version : listVersions().reversed()) {
             try (DiskFile file = disk.open(getPath(version))) {
-                var in = new ByteReader(ChecksummedBlock.read(file, getPath(version), 0));
-                in.skip(ChecksummedBlock.HEADER_BYTES);
+                Layout layout = decodeFile(file, version);
                 // The previous process may have stopped before its fsync.
                 file.sync();
                 disk.syncDirectory(DIRECTORY);
-                return Layout.decode(in);
+                return layout;
             } catch (CorruptDataException e) {
                 // Any peer supplies the layout again.
                 disk.delete(getPath(version));
@@ -52,6 +65,12 @@ final class LayoutStore {
         listVersions().stream()
                 .filter(version -> version < layout.version())
                 .forEach(version -> disk.delete(getPath(version)));
+    }
+
+    private static Layout decodeFile(DiskFile file, long version) {
+        var in = new ByteReader(ChecksummedBlock.read(file, getPath(version), 0));
+        in.skip(ChecksummedBlock.HEADER_BYTES);
+        return Layout.decode(in);
     }
 
     private List<Long> listVersions() {

@@ -39,7 +39,7 @@ final class LogRecovery {
     private final ArrayDeque<Segment> uncountedSegments = new ArrayDeque<>();
     private final long compactionThresholdBytes;
     private long indexBytes;
-    private int newestVersion;
+
     private long commitIndex;
 
     LogRecovery(NodeRuntime runtime, LogFiles files, long compactionThresholdBytes) {
@@ -99,8 +99,6 @@ final class LogRecovery {
         segment.hasCommitMarker = content.hasCommitMarker();
         if (content.header() == null) {
             segmentsWithoutHeader.add(segment);
-        } else {
-            newestVersion = Math.max(newestVersion, content.header().version());
         }
         if (chains.isEmpty() || !segment.isSuccessorOf(chains.getLast().segments.getLast())) {
             chains.add(new Chain());
@@ -146,7 +144,7 @@ final class LogRecovery {
             discardSegment(segment, "damaged or incomplete");
         } else if (segment.getLastIndex() + 1 >= next.getFirstIndex() && !next.isSuccessorOf(segment)) {
             discardSegment(segment, "contradicts the next segment");
-        } else if (segment.getLastIndex() > chainCommitIndex && newestVersion != FileHeader.FIRST_VERSION) {
+        } else if (segment.getLastIndex() > chainCommitIndex) {
             discardSegment(segment, "not known to be committed");
         } else {
             segments.addFirst(segment);

@@ -161,17 +161,18 @@ class DataDirectoryTest {
 
     @Test
     void refusesANewerFormat() throws IOException {
-        Files.createFile(Files.createDirectory(root.resolve("data")).resolve("hexmoor.v4." + CLUSTER_ID + ".a.lock"));
-        assertThatThrownBy(() -> open(CLUSTER_ID, "a")).hasMessageContaining("has format version 4");
+        Files.createFile(Files.createDirectory(root.resolve("data")).resolve("hexmoor.v5." + CLUSTER_ID + ".a.lock"));
+        assertThatThrownBy(() -> open(CLUSTER_ID, "a")).hasMessageContaining("has format version 5");
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void marksAnOlderDirectoryAsVersion3(int version) throws IOException {
+    void marksAnOlderDirectoryAsVersion4(int version) throws IOException {
         Path data = Files.createDirectory(root.resolve("data"));
         Files.createFile(data.resolve("hexmoor.v" + version + "." + CLUSTER_ID + ".a.lock"));
         open(CLUSTER_ID, "a").close();
-        assertThat(data.toFile().list()).containsExactly("hexmoor.v3." + CLUSTER_ID + ".a.lock");
+        assertThat(data.toFile().list())
+                .containsExactlyInAnyOrder(DataDirectory.MIGRATION_MARKER, "hexmoor.v4." + CLUSTER_ID + ".a.lock");
     }
 
     @Test

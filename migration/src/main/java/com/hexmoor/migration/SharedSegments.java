@@ -1,0 +1,162 @@
+package com.hexmoor.migration;
+
+import com.hexmoor.migration.legacy.ArchivedSegments;
+import com.hexmoor.migration.legacy.SegmentChecksum;
+import com.hexmoor.migration.legacy.Version2History;
+import com.hexmoor.server.ledger.history.OmittedSegments;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.DiskFile;
+import java.lang.System.Logger.Level;
+import java.util.HexFormat;
+import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares each sealed segment that the replay has written with the checksum on which two zones agreed, or else with the old file. An
+ * equal segment is <em>shared</em>: the new file is deleted, so the migration needs no disk space for the history.
+ */
+final class SharedSegments {
+    private final MigrationContext context;
+    private final Disk disk;
+    private final Version2History source;
+    private final String directory;
+    private final Pattern pathPattern;
+
+    /** Null without an archive, and after it has failed: an outage must not delay a replica that has its segments. */
+    private @Nullable ArchivedSegments receipts;
+
+    private long count;
+
+    /** directory is that of the new history, whose first count segments are shared. */
+    SharedSegments(MigrationContext context, String ledgerCode, Version2History source, String directory, long count) {
+        this.context = context;
+        this.source = source;
+        this.directory = directory;
+        this.count = count;
+        disk = context.disk();
+        pathPattern = Pattern.compile(Pattern.quote(directory) + "/[0-9a-f]{16}\\.segment");
+        Archive archive = context.archive();
+        receipts = archive == null ? null : new ArchivedSegments(archive, ledgerCode);
+        if (count > source.getSealedCount()) {
+            throw new ReplayMismatchException(
+                    "sharedSegmentCount=%d exceeds sealedCount=%d".formatted(count, source.getSealedCount()));
+        }
+    }
+
+    boolean containsPath(String path) {
+        return pathPattern.matcher(path).matches() && parseNumber(path) < count && !disk.exists(path);
+    }
+
+    DiskFile openFile(String path) {
+        return source.openSegment(parseNumber(path)).file();
+    }
+
+    /** Shares the new history's first sealedCount segments, as far as the old ones are sealed. saveCount must make the new count durable. */
+    void shareSegments(long sealedCount, LongConsumer saveCount) {
+        long newCount = Math.min(sealedCount, source.getSealedCount());
+        if (newCount > count) {
+            long[] redundantNumbers = LongStream.range(count, newCount)
+                    .filter(this::verifySegment)
+                    .toArray();
+            // The history never syncs its catalog, and could rebuild a lost entry only from the archive.
+            try (DiskFile catalog = disk.open(directory + "/catalog")) {
+                catalog.sync();
+            }
+            disk.syncDirectory(directory);
+            saveCount.accept(newCount);
+            count = newCount;
+            LongStream.of(redundantNumbers).forEach(number -> disk.delete(getPath(number, ".segment")));
+        }
+    }
+
+    /** Gives the new history a hard link to each shared segment on disk, and records that the others are only in the archive. */
+    void linkSegments() {
+        Version2History.Prefix deleted = source.getDeletedPrefix();
+        if (deleted.segmentCount() > count) {
+            throw new ReplayMismatchException(
+                    "deletedCount=%d exceeds sharedSegmentCount=%d".formatted(deleted.segmentCount(), count));
+        }
+        for (long number = deleted.segmentCount(); number < count; number++) {
+            // The replica repairs a file that was lost after its comparison.
+            if (!disk.exists(getPath(number, ".segment")) && disk.exists(source.getSegmentPath(number))) {
+                disk.link(source.getSegmentPath(number), getPath(number, ".segment"));
+            }
+        }
+        deleteArchivedFiles();
+        if (deleted.segmentCount() > 0) {
+            OmittedSegments.writeBase(
+                    new StagingDisk(disk, this), directory, deleted.segmentCount(), deleted.byteCount());
+        }
+        disk.syncDirectory(directory);
+    }
+
+    /** Deletes the new history's files of the shared segments that the old replica has only in the archive. */
+    void deleteArchivedFiles() {
+        long limit = Math.min(count, source.getDeletedPrefix().segmentCount());
+        disk.list(directory).stream()
+                .filter(name -> name.matches("[0-9a-f]{16}\\.(segment|marks)"))
+                .map(name -> directory + "/" + name)
+                .filter(path -> parseNumber(path) < limit)
+                .forEach(disk::delete);
+    }
+
+    /** Returns false if the new file must be kept, because it replaces a missing or damaged one. */
+    private boolean verifySegment(long number) {
+        SegmentChecksum actual = computeChecksum(getPath(number, ".segment"));
+        SegmentChecksum confirmed = findConfirmedChecksum(number);
+        if (actual == null) {
+            throw new ReplayMismatchException("file " + getPath(number, ".segment") + " is missing or unreadable");
+        }
+        if (confirmed != null && !confirmed.equals(actual)) {
+            // Every replica would fail here if the store were another log's, so none may discard its files.
+            throw new MigrationException(
+                    "the replay of %s contradicts the archive's receipt; check archive_url, and if the other replicas pass, start this node with an empty data directory"
+                            .formatted(source.getSegmentPath(number)));
+        }
+        if (actual.equals(computeChecksum(source.getSegmentPath(number)))) {
+            return true;
+        }
+        if (confirmed == null) {
+            var _ = source.readSegment(number, segment -> {
+                if (!SegmentChecksum.compute(segment.file(), segment.path()).equals(actual)) {
+                    throw new CorruptDataException(segment.path() + " differs from its replay");
+                }
+                return actual;
+            });
+        }
+        return number < source.getDeletedPrefix().segmentCount();
+    }
+
+    private @Nullable SegmentChecksum findConfirmedChecksum(long number) {
+        try {
+            return receipts == null ? null : receipts.findConfirmedChecksum(number);
+        } catch (ArchiveException outage) {
+            context.logger()
+                    .log(Level.WARNING, "migration_receipts_unavailable", "cause", String.valueOf(outage.getMessage()));
+            receipts = null;
+            return null;
+        }
+    }
+
+    /** Returns null if path is absent or unreadable. */
+    private @Nullable SegmentChecksum computeChecksum(String path) {
+        try (DiskFile file = disk.openIfPresent(path)) {
+            return file == null ? null : SegmentChecksum.compute(file, path);
+        } catch (CorruptDataException unreadable) {
+            return null;
+        }
+    }
+
+    private String getPath(long number, String suffix) {
+        return directory + "/" + HexFormat.of().toHexDigits(number) + suffix;
+    }
+
+    private long parseNumber(String path) {
+        return HexFormat.fromHexDigitsToLong(path, directory.length() + 1, directory.length() + 17);
+    }
+}
