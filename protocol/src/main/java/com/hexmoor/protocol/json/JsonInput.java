@@ -115,8 +115,11 @@ final class JsonInput {
             return "JSON exceeds a limit: " + syntaxError.getOriginalMessage().replaceFirst(", from `.*`", "");
         }
         JsonLocation location = syntaxError.getLocation();
-        String problem =
-                syntaxError.getOriginalMessage().replaceFirst("(?s)( \\(for \\w+ starting at|: enable `).*", "");
+        String problem = syntaxError
+                .getOriginalMessage()
+                .replaceFirst(
+                        "(?s)( \\(for \\w+ starting at|: enable `| \\(not recognized as one| \\(consider enabling).*",
+                        "");
         return location == null
                 ? "malformed JSON: " + problem
                 : "malformed JSON at line " + location.getLineNr() + ", column " + location.getColumnNr() + ": "

@@ -9,12 +9,15 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The state of every node, as {@code GET /v1/status} and {@code hexmoor status --json} print it. */
 public record ClusterStatus(List<NodeReport> nodes) {
+    private static final String REDACTED_MESSAGE = "the description needs an unscoped token";
+
     /** One node; if it is not up, only its identity is meaningful. ledgers omits those that are still moving to it. */
     public record NodeReport(
             String id,
@@ -28,7 +31,23 @@ public record ClusterStatus(List<NodeReport> nodes) {
             List<ReplicaReport> replicas,
             List<String> problems,
             List<String> warnings,
-            @Nullable Double diskDaysLeft) {}
+            @Nullable Double diskDaysLeft) {
+        private NodeReport withMessages(List<String> newProblems, List<String> newWarnings) {
+            return new NodeReport(
+                    id,
+                    role,
+                    zone,
+                    up,
+                    ready,
+                    leader,
+                    position,
+                    ledgers,
+                    replicas,
+                    newProblems,
+                    newWarnings,
+                    diskDaysLeft);
+        }
+    }
 
     /** One replica; see {@link NodeStatus.Replica}. */
     public record ReplicaReport(
@@ -62,19 +81,16 @@ public record ClusterStatus(List<NodeReport> nodes) {
                         + replica.position);
             }
         }
-        return new NodeReport(
-                node.id,
-                node.role,
-                node.zone,
-                node.up,
-                node.ready,
-                node.leader,
-                node.position,
-                node.ledgers,
-                node.replicas,
-                problems,
-                node.warnings,
-                node.diskDaysLeft);
+        return node.withMessages(problems, node.warnings);
+    }
+
+    /** Replaces the text of each problem and warning, which can name files and exceptions. */
+    ClusterStatus redactMessages() {
+        return new ClusterStatus(nodes.stream()
+                .map(node -> node.withMessages(
+                        Collections.nCopies(node.problems.size(), REDACTED_MESSAGE),
+                        Collections.nCopies(node.warnings.size(), REDACTED_MESSAGE)))
+                .toList());
     }
 
     public String toJson() {

@@ -97,7 +97,7 @@ public final class OperationsRoutes {
             case UNKNOWN ->
                 HttpResponses.createProblem(
                         HttpResponseStatus.SERVICE_UNAVAILABLE, "no gateway can check the token now");
-            case READS_LOG, RESTRICTED, UNCONFIRMED ->
+            case READS_LOG, RESTRICTED, SCOPED, UNCONFIRMED, UNCONFIRMED_SCOPED ->
                 path.equals("/metrics")
                         ? createBody("text/plain; version=0.0.4; charset=utf-8", readOnNodeThread(metrics::formatAll))
                         : createBody("application/json", formatStatus(verdict));
@@ -106,7 +106,11 @@ public final class OperationsRoutes {
 
     private String formatStatus(TokenChecker.TokenVerdict verdict) throws InterruptedException {
         ClusterStatus collected = StatusCollector.collect(transport.getCluster(), control);
-        return verdict == TokenChecker.TokenVerdict.READS_LOG ? collected.toJson() : collected.toJsonWithoutHashes();
+        return switch (verdict) {
+            case READS_LOG -> collected.toJson();
+            case RESTRICTED -> collected.toJsonWithoutHashes();
+            default -> collected.redactMessages().toJsonWithoutHashes();
+        };
     }
 
     private <T> T readOnNodeThread(Supplier<T> reader)

@@ -29,15 +29,24 @@ public final class TokenChecker {
     enum TokenVerdict {
         /** The token may read the log, and so anything derived from it. */
         READS_LOG,
-        /** The token is valid, but scoped or only for monitoring. */
+        /** The token is valid and unscoped, but only for monitoring. */
         RESTRICTED,
+        /** The token is valid and scoped, so it is a member's, which sees no server path or exception. */
+        SCOPED,
         /** The token is valid in the table of a gateway whose lease has expired. */
         UNCONFIRMED,
+        /** Likewise, for a scoped token. */
+        UNCONFIRMED_SCOPED,
         INVALID,
         UNKNOWN;
 
         boolean isConclusive() {
-            return this != UNCONFIRMED && this != UNKNOWN;
+            return this != UNCONFIRMED && this != UNCONFIRMED_SCOPED && this != UNKNOWN;
+        }
+
+        /** Returns the access that a valid token keeps while no gateway confirms it. */
+        TokenVerdict getFallback() {
+            return this == SCOPED || this == UNCONFIRMED_SCOPED ? SCOPED : RESTRICTED;
         }
     }
 
@@ -95,8 +104,8 @@ public final class TokenChecker {
         TokenVerdict verdict = askGateways(token, checkLocally(token).join());
         if (!verdict.isConclusive() && isRevokedAtAnySequencer(token)) {
             verdict = TokenVerdict.INVALID;
-        } else if (verdict == TokenVerdict.UNCONFIRMED) {
-            verdict = TokenVerdict.RESTRICTED;
+        } else if (!verdict.isConclusive() && verdict != TokenVerdict.UNKNOWN) {
+            verdict = verdict.getFallback();
         }
         return verdicts.resolveVerdict(TokenSecrets.hashSecret(token), verdict, System.nanoTime());
     }
@@ -111,11 +120,7 @@ public final class TokenChecker {
             @Override
             public void onFrame(ByteReader frame) {
                 if (frame.readByte() == FrameType.WELCOME) {
-                    Welcome welcome = Welcome.decode(frame);
-                    boolean readsLog = welcome.role().includes(TokenRole.READ)
-                            && welcome.scope().isEmpty();
-                    TokenVerdict confirmed = readsLog ? TokenVerdict.READS_LOG : TokenVerdict.RESTRICTED;
-                    verdict.complete(isLeaseExpired.getAsBoolean() ? TokenVerdict.UNCONFIRMED : confirmed);
+                    verdict.complete(classifyToken(Welcome.decode(frame)));
                 } else {
                     verdict.complete(
                             Reply.Failure.decodeBody(frame).code().isRetryable()
@@ -134,6 +139,17 @@ public final class TokenChecker {
         connection.send(hello.getArray(), 0, hello.getLength());
         verdict.thenRun(connection::close);
         return verdict.completeOnTimeout(TokenVerdict.UNKNOWN, ANSWER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private TokenVerdict classifyToken(Welcome welcome) {
+        boolean isScoped = !welcome.scope().isEmpty();
+        if (isLeaseExpired.getAsBoolean()) {
+            return isScoped ? TokenVerdict.UNCONFIRMED_SCOPED : TokenVerdict.UNCONFIRMED;
+        }
+        if (isScoped) {
+            return TokenVerdict.SCOPED;
+        }
+        return welcome.role().includes(TokenRole.READ) ? TokenVerdict.READS_LOG : TokenVerdict.RESTRICTED;
     }
 
     private boolean isRevokedAtAnySequencer(String token) {
@@ -169,7 +185,7 @@ public final class TokenChecker {
             if (verdict.isConclusive()) {
                 return verdict;
             }
-            fallback = verdict == TokenVerdict.UNCONFIRMED ? verdict : fallback;
+            fallback = verdict == TokenVerdict.UNKNOWN ? fallback : verdict;
             firstGateway = (start + attempt + 1) % gateways.size();
         }
         return fallback;

@@ -10,16 +10,18 @@ final class VerdictCache {
     /** Twice the longest usual interval between two scrapes. */
     static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-    private final Map<String, Long> lastUseNanosByHash = new HashMap<>();
+    private record Entry(TokenVerdict fallback, long lastUseNanos) {}
+
+    private final Map<String, Entry> entriesByHash = new HashMap<>();
 
     /** Records the gateways' verdict on the token with hash, and returns the verdict to apply. */
     synchronized TokenVerdict resolveVerdict(String hash, TokenVerdict verdict, long nowNanos) {
-        lastUseNanosByHash.values().removeIf(lastUseNanos -> nowNanos - lastUseNanos > MAX_IDLE_NANOS);
-        boolean wasAccepted = lastUseNanosByHash.remove(hash) != null;
-        if (verdict == TokenVerdict.INVALID || (verdict == TokenVerdict.UNKNOWN && !wasAccepted)) {
-            return verdict;
+        entriesByHash.values().removeIf(entry -> nowNanos - entry.lastUseNanos > MAX_IDLE_NANOS);
+        Entry cached = entriesByHash.remove(hash);
+        TokenVerdict resolved = verdict == TokenVerdict.UNKNOWN && cached != null ? cached.fallback : verdict;
+        if (resolved != TokenVerdict.INVALID && resolved != TokenVerdict.UNKNOWN) {
+            entriesByHash.put(hash, new Entry(resolved.getFallback(), nowNanos));
         }
-        lastUseNanosByHash.put(hash, nowNanos);
-        return verdict == TokenVerdict.UNKNOWN ? TokenVerdict.RESTRICTED : verdict;
+        return resolved;
     }
 }

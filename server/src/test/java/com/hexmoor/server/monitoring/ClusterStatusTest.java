@@ -24,6 +24,27 @@ class ClusterStatusTest {
                         List.of());
     }
 
+    @Test
+    void scopedTokenSeesThatThereAreProblemsButNotTheirText() {
+        var node = new ClusterStatus.NodeReport(
+                "first",
+                "ledger",
+                0,
+                true,
+                true,
+                false,
+                7,
+                List.of(),
+                List.of(),
+                List.of("IOException: /srv/archive"),
+                List.of("/srv/data is nearly full"),
+                null);
+        ClusterStatus redacted = new ClusterStatus(List.of(node)).redactMessages();
+
+        assertThat(redacted.nodes().getFirst().problems()).hasSize(1);
+        assertThat(redacted.toJsonWithoutHashes()).doesNotContain("/srv", "Exception");
+    }
+
     private static ClusterStatus.NodeReport createNode(
             String id, String ledger, long position, String stateHash, long waitingCount) {
         var replica = new ClusterStatus.ReplicaReport(ledger, position, stateHash, waitingCount);

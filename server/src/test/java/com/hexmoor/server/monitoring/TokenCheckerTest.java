@@ -92,6 +92,13 @@ class TokenCheckerTest {
     }
 
     @Test
+    void scopedTokenStaysScopedWhileNoGatewayAnswers() {
+        var cache = new VerdictCache();
+        cache.resolveVerdict("hash", TokenVerdict.SCOPED, 0);
+        assertThat(cache.resolveVerdict("hash", TokenVerdict.UNKNOWN, 1)).isEqualTo(TokenVerdict.SCOPED);
+    }
+
+    @Test
     void tokenRevokedJustBeforeAGatewayOutageIsRefused() {
         checkRevocationBeforeOutage(
                 false, cluster.findNodes(Role.SEQUENCER).getLast().index());

@@ -70,6 +70,25 @@ class HttpApiTest {
         assertThat(readBalance("USD", payee)).isEqualTo(40);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{/**/}",
+                "{'transfers':[NaN]}",
+                "{'transfers':[+1]}",
+                "{'transfers':[01]}",
+                "{'transfers':[}",
+                "{'transfers':[{]}",
+                "{'transfers':\u001e[]}",
+                "\0\0{\0",
+                "{transfers:[]}"
+            })
+    void syntaxErrorNamesNoClassOrParserFeature(String body) {
+        assertThat(ADMIN.expectProblem(400, "POST", "/v1/transfers", body))
+                .startsWith("malformed JSON")
+                .doesNotContain("Exception", "Feature", "java.", "jackson", "Source");
+    }
+
     @Test
     void readsTotalsAndAccountsAtACutoff() throws InterruptedException {
         JsonNode first = ADMIN.submitTransfers(formatTransfer(randomUUID(), payer, payee, 100))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
@@ -68,6 +69,21 @@ class HungArchiveTest {
     void queryLeavesAReplicaWhoseArchiveFails() {
         applyFault = () -> archive.setFailureProbability(1);
         requireArchivedPage();
+    }
+
+    @Test
+    void clientSeesNoCauseOfAnArchiveFailure() {
+        applyFault = () -> archive.setFailureProbability(1);
+        var replies = new ArrayList<Reply>();
+        cluster.workload.getAdmin().sendRequest(new Request.ReadTotals(200, 0, "ledger-usd-0"), replies::add);
+        scheduler.runFor(3 * SECOND);
+
+        assertThat(replies)
+                .containsExactly(new Reply.Failure(
+                        ErrorCode.LEDGER_UNAVAILABLE, "replicas of ledger=USD cannot read the requested data now"));
+        assertThat(cluster.context.getCluster().getLogEvents())
+                .anyMatch(event -> event.name().equals("query_refused")
+                        && event.fields().toString().contains("cannot read its history"));
     }
 
     @Test

@@ -3,6 +3,7 @@ package com.hexmoor.server.gateway.admission;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.connection.PrincipalUsage;
+import com.hexmoor.server.gateway.connection.WindowCharge;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.runtime.ClientContention;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -35,26 +36,13 @@ public final class AdmissionWindow {
     /** An operation that takes this much longer than the backlog explains waits for a stalled ledger, at no cost. */
     private static final int CHARGE_TIMEOUT_MILLIS = 500;
 
-    /** The unanswered operations that one principal had admitted in one interval. */
-    public static final class Charge {
-        private final PrincipalUsage principal;
-        private final long startNanos;
-        private int cost;
-        private int operationCount;
-
-        private Charge(PrincipalUsage principal, long startNanos) {
-            this.principal = principal;
-            this.startNanos = startNanos;
-        }
-    }
-
     private final ActivePrincipals activePrincipals;
     private final LatencyTarget latencyTarget;
     private final int targetDelayMillis;
     private final double initialCost;
     private final double burstCost;
     private final double smoothingMillis;
-    private final ArrayDeque<Charge> charges = new ArrayDeque<>();
+    private final ArrayDeque<WindowCharge> charges = new ArrayDeque<>();
 
     private double minCost;
     private long costInFlight;
@@ -141,10 +129,10 @@ public final class AdmissionWindow {
     }
 
     /** Returns the charge for the operations of principal that are admitted at nowNanos. */
-    public Charge openCharge(PrincipalUsage principal, long nowNanos) {
-        Charge charge = principal.newestCharge;
+    public WindowCharge openCharge(PrincipalUsage principal, long nowNanos) {
+        WindowCharge charge = principal.newestCharge;
         if (charge == null || nowNanos - charge.startNanos >= CHARGE_INTERVAL_NANOS) {
-            charge = new Charge(principal, nowNanos);
+            charge = new WindowCharge(principal, nowNanos);
             principal.newestCharge = charge;
             charges.add(charge);
         }
@@ -152,7 +140,7 @@ public final class AdmissionWindow {
     }
 
     /** Only its outcome shows that an operation is a repeat, so the principal's recent share of repeats is charged. */
-    void addOperation(Charge charge, int baseCost) {
+    void addOperation(WindowCharge charge, int baseCost) {
         int cost = baseCost + ((REPEAT_COST * charge.principal.repeatScore) >> (2 * REPEAT_HISTORY_BITS));
         charge.operationCount++;
         admittedCost += cost;
@@ -160,7 +148,7 @@ public final class AdmissionWindow {
     }
 
     /** Only an outcome frees the window: an operation that timed out or lost its connection is still executed. */
-    void completeOperation(Charge charge, boolean isRepeat) {
+    void completeOperation(WindowCharge charge, boolean isRepeat) {
         PrincipalUsage principal = charge.principal;
         principal.repeatScore +=
                 (isRepeat ? 1 << REPEAT_HISTORY_BITS : 0) - (principal.repeatScore >> REPEAT_HISTORY_BITS);
@@ -193,7 +181,7 @@ public final class AdmissionWindow {
         long timeoutNanos = (CHARGE_TIMEOUT_MILLIS + 2L * maxBacklogMillis) * GatewaySettings.NANOS_PER_MILLI;
         long expiredCost = 0;
         while (!charges.isEmpty() && nowNanos - charges.getFirst().startNanos >= timeoutNanos) {
-            Charge charge = charges.removeFirst();
+            WindowCharge charge = charges.removeFirst();
             charge.operationCount = 0;
             // Nothing was completed, so the expiry must not open the window by as much.
             meanCostInFlight = Math.max(0, meanCostInFlight - charge.cost);
@@ -216,7 +204,7 @@ public final class AdmissionWindow {
         return getMeanLatencyNanos() / 1e6 / latencyTarget.getMillis();
     }
 
-    private void changeCost(Charge charge, int change) {
+    private void changeCost(WindowCharge charge, int change) {
         PrincipalUsage principal = charge.principal;
         activePrincipalCount += Long.signum(principal.costInFlight + change) - Long.signum(principal.costInFlight);
         charge.cost += change;

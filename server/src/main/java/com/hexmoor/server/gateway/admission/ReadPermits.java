@@ -4,7 +4,9 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.connection.ClientConnection;
+import com.hexmoor.server.gateway.connection.PermitKind;
 import com.hexmoor.server.gateway.connection.PrincipalUsage;
+import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.Arrays;
 import java.util.Locale;
@@ -12,17 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Limits unanswered requests apart from operations, so that neither can starve the other. */
 public final class ReadPermits {
-    /** Cheap balance reads and expensive queries have separate limits too. */
-    public enum Kind {
-        BALANCE_ITEMS,
-        QUERIES;
-
-        @SuppressWarnings("EnumOrdinal")
-        public // It only indexes arrays in memory.
-        int getIndex() {
-            return ordinal();
-        }
-    }
 
     /** A request's fixed cost in memory, counted in balance items. */
     public static final int REQUEST_OVERHEAD_ITEMS = 3;
@@ -31,12 +22,12 @@ public final class ReadPermits {
     private static final int OPERATIONS_PER_ACCOUNT = 4;
 
     private final long[] limits;
-    private final RefusalCause[] causes = new RefusalCause[Kind.values().length];
-    private final long[] used = new long[Kind.values().length];
+    private final RefusalCause[] causes = new RefusalCause[PermitKind.values().length];
+    private final long[] used = new long[PermitKind.values().length];
 
     public ReadPermits(NodeRuntime runtime, GatewaySettings settings) {
         limits = new long[] {settings.maxBalanceItems(), settings.maxQueries()};
-        for (Kind kind : Kind.values()) {
+        for (PermitKind kind : PermitKind.values()) {
             String message = "the connection or its principal has its share of the gateway's " + limits[kind.getIndex()]
                     + " unanswered " + getName(kind);
             causes[kind.getIndex()] =
@@ -51,12 +42,12 @@ public final class ReadPermits {
     }
 
     /** Takes permitCount permits and returns null, or returns the refusal. */
-    public @Nullable RefusalCause acquirePermits(ClientConnection connection, Kind kind, int permitCount) {
+    public @Nullable RefusalCause acquirePermits(ClientConnection connection, PermitKind kind, int permitCount) {
         int index = kind.getIndex();
         long[] principalPermits = connection.getUsage().readPermits;
         // Of what the others leave, a connection may take half and a principal three quarters.
         long available = limits[index] - used[index];
-        if (connection.readPermits[index] + permitCount > available
+        if (permitCount > FairBudget.computeAvailableAmount(connection.readPermits[index], available)
                 || principalPermits[index] > 3 * (available - permitCount)) {
             return causes[index];
         }
@@ -67,7 +58,7 @@ public final class ReadPermits {
         return null;
     }
 
-    public void releasePermits(ClientConnection connection, Kind kind, int permitCount) {
+    public void releasePermits(ClientConnection connection, PermitKind kind, int permitCount) {
         connection.getUsage().requestCounts[kind.getIndex()]--;
         used[kind.getIndex()] -= permitCount;
         connection.getUsage().readPermits[kind.getIndex()] -= permitCount;
@@ -79,7 +70,7 @@ public final class ReadPermits {
      * behind a backlog as operations do, so the share grows with the principal's operations in flight.
      */
     public boolean exceedsOverloadShare(ClientConnection connection) {
-        int index = Kind.BALANCE_ITEMS.getIndex();
+        int index = PermitKind.BALANCE_ITEMS.getIndex();
         PrincipalUsage principal = connection.getUsage();
         long accountCount = principal.readPermits[index] - REQUEST_OVERHEAD_ITEMS * principal.requestCounts[index];
         return accountCount > limits[index] / OVERLOAD_DIVISOR + principal.operationsInFlight / OPERATIONS_PER_ACCOUNT;
@@ -89,7 +80,7 @@ public final class ReadPermits {
         return Arrays.stream(used).allMatch(permitCount -> permitCount == 0);
     }
 
-    private static String getName(Kind kind) {
+    private static String getName(PermitKind kind) {
         return kind.name().toLowerCase(Locale.ROOT);
     }
 }

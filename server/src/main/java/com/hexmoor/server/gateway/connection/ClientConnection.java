@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.server.cluster.tokens.Token;
-import com.hexmoor.server.gateway.admission.ReadPermits;
 import com.hexmoor.server.gateway.retry.RetryScore;
 import com.hexmoor.server.gateway.submission.QueuedFrame;
 import com.hexmoor.server.runtime.Link;
@@ -51,7 +50,7 @@ public final class ClientConnection {
     public long queuedOperationCount;
     public boolean isSubmissionScheduled;
 
-    /** When admissions last used up a heap credit without overload, by {@link AdmissionControl#getServiceNanos}. */
+    /** When admissions last used up a heap credit without overload, in admission control's service time. */
     public long creditExhaustedServiceNanos;
 
     /** The total service time for which queuedFrames has waited for lookups, without the current wait. */
@@ -69,8 +68,8 @@ public final class ClientConnection {
     /** Set when the token is revoked; no later frame is handled. */
     public boolean isRevoked;
 
-    /** The permits held of each {@link ReadPermits.Kind}. */
-    public final long[] readPermits = new long[ReadPermits.Kind.values().length];
+    /** The permits held of each {@link PermitKind}. */
+    public final long[] readPermits = new long[PermitKind.values().length];
 
     private @Nullable Token token;
     private @Nullable PrincipalUsage usage;
@@ -84,7 +83,7 @@ public final class ClientConnection {
     }
 
     boolean awaitsAnswers() {
-        return operationsInFlight > 0 || readPermits[ReadPermits.Kind.BALANCE_ITEMS.getIndex()] > 0;
+        return operationsInFlight > 0 || readPermits[PermitKind.BALANCE_ITEMS.getIndex()] > 0;
     }
 
     void markAuthenticated(Token validToken, PrincipalUsage principalUsage) {

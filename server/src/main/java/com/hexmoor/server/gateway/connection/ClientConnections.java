@@ -13,7 +13,6 @@ import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.admission.ActivePrincipals;
-import com.hexmoor.server.gateway.admission.ReadPermits;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.read.RequestHandler;
@@ -103,7 +102,7 @@ public final class ClientConnections {
             if (connection.isOpen()
                     && table.findValidToken(connection.getToken().hash()) == null) {
                 connection.isRevoked = true;
-                if (connection.readPermits[ReadPermits.Kind.QUERIES.getIndex()] == 0) {
+                if (connection.readPermits[PermitKind.QUERIES.getIndex()] == 0) {
                     endRevokedConnection(connection);
                 } else {
                     // The pending request may be this very revocation, whose reply follows the table.

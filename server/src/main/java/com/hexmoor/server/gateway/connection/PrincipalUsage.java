@@ -1,39 +1,26 @@
 package com.hexmoor.server.gateway.connection;
 
-import com.hexmoor.server.gateway.admission.AdmissionWindow;
-import com.hexmoor.server.gateway.admission.ReadPermits;
-import com.hexmoor.server.gateway.read.LargeReads;
-import com.hexmoor.server.gateway.read.RequestPacer;
 import com.hexmoor.server.gateway.retry.RetryUsage;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one principal holds of this gateway's shared resources, over all of its connections. */
 public final class PrincipalUsage {
-    /** The permits held of each {@link ReadPermits.Kind}. */
-    public final long[] readPermits = new long[ReadPermits.Kind.values().length];
+    /** The permits held of each {@link PermitKind}. */
+    public final long[] readPermits = new long[PermitKind.values().length];
 
     /** The requests that hold those permits. */
-    public final long[] requestCounts = new long[ReadPermits.Kind.values().length];
+    public final long[] requestCounts = new long[PermitKind.values().length];
 
     public long operationsInFlight;
     public final RetryUsage retries = new RetryUsage();
 
     // Maintained by AdmissionWindow.
     public long costInFlight;
-    public AdmissionWindow.@Nullable Charge newestCharge;
+    public @Nullable WindowCharge newestCharge;
 
     /** The share of repeats among the recent outcomes, in fixed point. */
     public int repeatScore;
-
-    // Maintained by RequestPacer.
-    public final ArrayDeque<RequestPacer.Task> pacedRequests = new ArrayDeque<>(1);
-    public int recentRequestBytes;
-
-    // Maintained by LargeReads.
-    public final LinkedHashSet<LargeReads.Turn> waitingReads = new LinkedHashSet<>();
-    public int runningReadAccountCount;
 
     // Maintained by SubmissionQueues.
     public final ArrayDeque<ClientConnection> readyConnections = new ArrayDeque<>(1);

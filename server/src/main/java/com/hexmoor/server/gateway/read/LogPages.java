@@ -3,25 +3,13 @@ package com.hexmoor.server.gateway.read;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.server.ledger.history.HistoryRecord;
 import java.util.List;
 
 /** Pages of the published order, which a gateway merges from the part of each ledger. */
-public final class LogPages {
+final class LogPages {
     private static final int MAX_PAGE_BYTES = 8 << 20;
 
     private LogPages() {}
-
-    public static void addRecord(HistoryRecord record, long originalPosition, RecordPage.Builder page) {
-        page.addRecord(
-                record.position,
-                record.timeMillis,
-                record.outcome,
-                originalPosition,
-                record.bytes,
-                record.payloadOffset,
-                record.payloadLength);
-    }
 
     /** Merges every ledger's part as far as all are complete. Positions are dense, so this needs no comparisons. */
     static Reply mergePages(List<Reply> parts, long fromPosition, long endPosition) {

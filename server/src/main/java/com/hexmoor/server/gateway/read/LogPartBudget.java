@@ -2,7 +2,7 @@ package com.hexmoor.server.gateway.read;
 
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.messages.Query;
-import com.hexmoor.server.rpc.PrincipalBudget;
+import com.hexmoor.server.rpc.FairBudget;
 
 /** Bounds the bytes that the ledgers send for all pending log pages. A page gets shorter as the budget fills. */
 final class LogPartBudget {
@@ -19,10 +19,10 @@ final class LogPartBudget {
     /** The limit for each ledger's part of one page. */
     record Reservation(long principal, int maxPartBytes, long reservedBytes) {}
 
-    private final PrincipalBudget budget;
+    private final FairBudget<Long> budget;
 
     LogPartBudget(long heapBytes) {
-        budget = new PrincipalBudget(Math.max(MIN_BUDGET_BYTES, heapBytes / HEAP_DIVISOR));
+        budget = new FairBudget<>(Math.max(MIN_BUDGET_BYTES, heapBytes / HEAP_DIVISOR));
     }
 
     Reservation reserveParts(long principal, int ledgerCount, long recordCount) {

@@ -29,7 +29,10 @@ final class QueryCall extends ReplicaCall {
     /** How long a single answer waits for a further computation to become live, such as a last copy's shadow. */
     private static final long NEW_COMPUTATION_TIMEOUT_NANOS = 2_000_000_000;
 
-    private final NodeRuntime runtime;
+    /** What all calls of a gateway share. */
+    record Context(NodeRuntime runtime, ReplicaClient client, ReplicaRefusals refusals) {}
+
+    private final Context context;
     private final Query query;
     private final Supplier<List<Route>> routes;
     private final QueryCaller caller;
@@ -44,21 +47,20 @@ final class QueryCall extends ReplicaCall {
 
     /** The call passes its answer or failure to onResult exactly once. */
     QueryCall(
-            NodeRuntime runtime,
-            ReplicaClient client,
+            Context context,
             int ledger,
             Query query,
             Supplier<List<Route>> routes,
             QueryCaller caller,
             Consumer<Reply> onResult) {
-        super(client, ledger);
-        this.runtime = runtime;
+        super(context.client, ledger);
+        this.context = context;
         this.query = query;
         this.routes = routes;
         this.caller = caller;
         this.onResult = onResult;
         answers = new AnswerComparison(ledger, query);
-        long timeoutNanos = caller.deadlineNanos() - runtime.getNanoTime();
+        long timeoutNanos = caller.deadlineNanos() - context.runtime.getNanoTime();
         progressDelayNanos = Math.clamp(timeoutNanos / 2, SILENCE_TIMEOUT_NANOS, MAX_PROGRESS_DELAY_NANOS);
     }
 
@@ -141,7 +143,7 @@ final class QueryCall extends ReplicaCall {
                     ErrorCode.LEDGER_UNAVAILABLE,
                     "the reachable replicas of ledger=" + getLedgerCode() + " give different answers");
         } else if (refusal != null) {
-            completeCall(refusal);
+            completeCall(context.refusals.toClientFailure(ledger, refusal));
         } else if (answers.quorum.getVoteCount() == 0) {
             failCall(
                     ErrorCode.LEDGER_UNAVAILABLE,
@@ -170,7 +172,7 @@ final class QueryCall extends ReplicaCall {
         Query nextQuery = laterQuery != null ? laterQuery : answers.findShorterQuery();
         if (nextQuery != null) {
             endCall();
-            var nextCall = new QueryCall(runtime, client, ledger, nextQuery, routes, caller, onResult);
+            var nextCall = new QueryCall(context, ledger, nextQuery, routes, caller, onResult);
             nextCall.isAtLaterPosition = isAtLaterPosition || laterQuery != null;
             client.startCall(nextCall);
         }
@@ -186,6 +188,6 @@ final class QueryCall extends ReplicaCall {
     }
 
     private String getLedgerCode() {
-        return runtime.getCluster().ledgers().get(ledger);
+        return context.runtime.getCluster().ledgers().get(ledger);
     }
 }

@@ -9,11 +9,10 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.ledger.query.CutoffSearch;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.messages.StatementCursor;
-import com.hexmoor.server.rpc.PrincipalBudget;
+import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.rpc.ReplicaClient.Route;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -44,17 +43,19 @@ public final class QueryService {
     private final NodeRuntime runtime;
     private final Supplier<@Nullable ClusterHealth> health;
     private final ReplicaClient replicas;
+    private final QueryCall.Context callContext;
     private final BackgroundQueue mergeQueue;
     private final LogPartBudget logPartBudget;
 
-    private final PrincipalBudget logRecordBudget = new PrincipalBudget(MAX_PENDING_LOG_RECORDS);
-    private final PrincipalBudget callBudget = new PrincipalBudget(MAX_PENDING_CALLS);
+    private final FairBudget<Long> logRecordBudget = new FairBudget<>(MAX_PENDING_LOG_RECORDS);
+    private final FairBudget<Long> callBudget = new FairBudget<>(MAX_PENDING_CALLS);
 
     /** health supplies the gateway's current view, which only selects and orders the nodes to ask. */
     public QueryService(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health, ReplicaClient.Relays relays) {
         this.health = health;
         this.runtime = runtime;
         replicas = new ReplicaClient(runtime, new PeerLinks(runtime), relays, MAX_QUEUED_BYTES);
+        callContext = new QueryCall.Context(runtime, replicas, new ReplicaRefusals(runtime));
         logPartBudget = new LogPartBudget(runtime.getMemoryBytes());
         mergeQueue = runtime.createBackgroundQueue("query-merge");
     }
@@ -194,8 +195,8 @@ public final class QueryService {
         List<Route> routes = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
                 .map(node -> new Route(node.index(), false))
                 .toList();
-        replicas.startCall(new QueryCall(
-                runtime, replicas, query.lostLedgers().nextSetBit(0), query, () -> routes, caller, onReply));
+        replicas.startCall(
+                new QueryCall(callContext, query.lostLedgers().nextSetBit(0), query, () -> routes, caller, onReply));
     }
 
     /** An empty nodeId allows any replica. */
@@ -209,7 +210,7 @@ public final class QueryService {
                             + runtime.getCluster().ledgers().get(ledger)));
             return;
         }
-        replicas.startCall(new QueryCall(runtime, replicas, ledger, query, routes, caller, onReply));
+        replicas.startCall(new QueryCall(callContext, ledger, query, routes, caller, onReply));
     }
 
     private List<Route> findNamedRoutes(int ledger, String nodeId) {

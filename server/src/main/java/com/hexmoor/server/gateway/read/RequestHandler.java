@@ -13,7 +13,7 @@ import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.ClientOutput;
-import com.hexmoor.server.gateway.connection.PrincipalUsage;
+import com.hexmoor.server.gateway.connection.PermitKind;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Locale;
@@ -76,7 +76,7 @@ public final class RequestHandler {
         if (frame.getRemaining() < RequestPacer.MIN_FRAME_BYTES) {
             handleBody(connection, requestId, timeoutMillis, frame);
         } else {
-            pacer.addTask(connection.getUsage(), new RequestPacer.Task(frame.getRemaining(), () -> {
+            pacer.addTask(connection.getToken().principalNumber(), new RequestPacer.Task(frame.getRemaining(), () -> {
                 if (connection.isOpen() && !connection.isRevoked) {
                     handleBody(connection, requestId, timeoutMillis, frame);
                 }
@@ -93,8 +93,7 @@ public final class RequestHandler {
             output.sendReply(connection, requestId, failure);
             return;
         }
-        ReadPermits.Kind kind =
-                request instanceof Request.ReadBalances ? ReadPermits.Kind.BALANCE_ITEMS : ReadPermits.Kind.QUERIES;
+        PermitKind kind = request instanceof Request.ReadBalances ? PermitKind.BALANCE_ITEMS : PermitKind.QUERIES;
         int permitCount = countPermits(request);
         List<String> ledgers = runtime.getCluster().ledgers();
         Reply.Failure refusal = new RequestValidator(ledgers.size()).findDefect(request);
@@ -113,12 +112,12 @@ public final class RequestHandler {
             permits.releasePermits(connection, kind, permitCount);
             output.sendReply(connection, requestId, reply);
         });
-        routeRequest(connection.getUsage(), call, request);
+        routeRequest(call, request);
     }
 
     /** Takes the request's permits and returns null, or returns why it is refused. */
     private @Nullable RefusalCause admitRequest(
-            ClientConnection connection, Request request, ReadPermits.Kind kind, int permitCount) {
+            ClientConnection connection, Request request, PermitKind kind, int permitCount) {
         // Continuous reads would otherwise keep a stopping gateway from ever draining.
         RefusalCause cause = admission.getShutdownRefusal();
         if (cause == null && request instanceof Request.ReadBalances read && permits.exceedsOverloadShare(connection)) {
@@ -143,7 +142,7 @@ public final class RequestHandler {
         };
     }
 
-    private void routeRequest(PrincipalUsage principal, PendingCall call, Request request) {
+    private void routeRequest(PendingCall call, Request request) {
         switch (request) {
             case Request.ReadPosition _ ->
                 positions.resolvePosition(
@@ -153,7 +152,6 @@ public final class RequestHandler {
                         call,
                         read.minPosition(),
                         position -> largeReads.scheduleRead(
-                                principal,
                                 call,
                                 read.accounts().size(),
                                 () -> balanceReads.startRead(call, read.accounts(), position)));

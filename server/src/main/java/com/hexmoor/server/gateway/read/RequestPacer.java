@@ -2,23 +2,27 @@ package com.hexmoor.server.gateway.read;
 
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.Timers;
-import com.hexmoor.server.gateway.connection.PrincipalUsage;
+import com.hexmoor.server.rpc.FairQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 
 /**
  * Spreads the decoding of a principal's large requests over time. One takes up to a millisecond, and a burst of them would
  * otherwise delay every frame and outcome that arrived after it.
  */
-public final class RequestPacer {
+final class RequestPacer {
     static final int MIN_FRAME_BYTES = 1024;
 
     private static final int BYTES_PER_MILLI = 16 << 10;
 
-    public record Task(int frameBytes, Runnable handleFrame) {}
+    record Task(int frameBytes, Runnable handleFrame) {}
 
     private final NodeRuntime runtime;
     private final Timers timers;
     private final long maxQueuedBytes;
+
+    /** A task counts as running for a millisecond after it was handled. */
+    private final FairQueue<Long, Task> queue = new FairQueue<>(BYTES_PER_MILLI);
+
     private long queuedBytes;
 
     RequestPacer(NodeRuntime runtime, Timers timers, long maxQueuedBytes) {
@@ -32,28 +36,28 @@ public final class RequestPacer {
     }
 
     /** Beyond the memory limit it runs task at once, where the read permits refuse it. */
-    void addTask(PrincipalUsage principal, Task task) {
+    void addTask(long principal, Task task) {
         if (queuedBytes + task.frameBytes > maxQueuedBytes) {
             task.handleFrame.run();
             return;
         }
-        principal.pacedRequests.add(task);
+        queue.addTask(principal, task, task.frameBytes);
         queuedBytes += task.frameBytes;
-        runTasks(principal);
+        runTasks();
     }
 
-    private void runTasks(PrincipalUsage principal) {
-        while (principal.recentRequestBytes < BYTES_PER_MILLI && !principal.pacedRequests.isEmpty()) {
-            if (principal.recentRequestBytes == 0) {
-                timers.scheduleAt(runtime.getNanoTime() + GatewaySettings.NANOS_PER_MILLI, () -> {
-                    principal.recentRequestBytes = 0;
-                    runTasks(principal);
-                });
-            }
-            Task task = principal.pacedRequests.removeFirst();
-            principal.recentRequestBytes += task.frameBytes;
-            queuedBytes -= task.frameBytes;
-            task.handleFrame.run();
+    private void runTasks() {
+        for (var entry = queue.startNextTask(); entry != null; entry = queue.startNextTask()) {
+            runTask(entry);
         }
+    }
+
+    private void runTask(FairQueue.Entry<Long, Task> entry) {
+        timers.scheduleAt(runtime.getNanoTime() + GatewaySettings.NANOS_PER_MILLI, () -> {
+            queue.removeEntry(entry);
+            runTasks();
+        });
+        queuedBytes -= entry.getTask().frameBytes;
+        entry.getTask().handleFrame.run();
     }
 }

@@ -1,8 +1,8 @@
 package com.hexmoor.server.gateway.retry;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.ledger.ids.IdCover;
 import com.hexmoor.server.messages.ClusterHealth;
+import com.hexmoor.server.messages.IdRanges;
 import com.hexmoor.server.messages.IdStatus;
 
 /** A gateway's knowledge of which ids of one ledger may need the archive. */
@@ -11,7 +11,11 @@ final class ArchivedIds {
     private static final long FETCH_INTERVAL_NANOS = 250_000_000;
 
     private IdStatus status = IdStatus.NONE;
-    private IdCover cover = IdCover.EMPTY;
+
+    /** Contains every id that the ledger claimed through coverPosition. */
+    private IdRanges cover = IdRanges.EMPTY;
+
+    private long coverPosition;
 
     /** False from the start of a gateway with an archive until it has a cover, or a report that it needs none. */
     private boolean isCoverKnown;
@@ -31,13 +35,14 @@ final class ArchivedIds {
                 && status.coverPosition() == 0
                 && health.available()
                 && !health.load().equals(ClusterHealth.Load.NONE)) {
-            cover = IdCover.EMPTY;
+            cover = IdRanges.EMPTY;
+            coverPosition = 0;
             isCoverKnown = true;
         }
     }
 
     boolean isEmpty() {
-        return isCoverKnown && cover.position() == 0 && !status.isArchiveStalled();
+        return isCoverKnown && coverPosition == 0 && !status.isArchiveStalled();
     }
 
     boolean isArchiveStalled() {
@@ -46,11 +51,11 @@ final class ArchivedIds {
 
     /** Returns the position through which an original may be only in the archive. */
     long getCoverPosition() {
-        return Math.max(status.coverPosition(), cover.position());
+        return Math.max(status.coverPosition(), coverPosition);
     }
 
     boolean coversId(long domain, long high, long low) {
-        return !isCoverKnown || cover.intervals().contains(domain, high, low);
+        return !isCoverKnown || cover.contains(domain, high, low);
     }
 
     /** The cover can be older than a replica's deletions, so every id counts during an outage. */
@@ -60,9 +65,8 @@ final class ArchivedIds {
 
     /** Returns whether the caller must request the intervals now. */
     boolean startFetchIfDue(long nowNanos) {
-        boolean isDue =
-                (!hasReceivedCover || (status.coverPosition() > 0 && status.coverPosition() != cover.position()))
-                        && nowNanos >= nextFetchNanos;
+        boolean isDue = (!hasReceivedCover || (status.coverPosition() > 0 && status.coverPosition() != coverPosition))
+                && nowNanos >= nextFetchNanos;
         unansweredFetchCount += isDue ? 1 : 0;
         nextFetchNanos = isDue ? nowNanos + FETCH_INTERVAL_NANOS : nextFetchNanos;
         return isDue;
@@ -74,12 +78,14 @@ final class ArchivedIds {
 
     /** The reported position is the highest of the live replicas, so it can also fall. */
     void onIntervals(ByteReader message) {
-        IdCover received = IdCover.decode(message);
+        IdRanges received = IdRanges.decode(message);
+        long receivedPosition = message.readVarint();
         unansweredFetchCount = 0;
         hasReceivedCover = true;
-        boolean isReported = received.position() > 0 && received.position() == status.coverPosition();
-        if (isReported || received.position() > cover.position()) {
+        boolean isReported = receivedPosition > 0 && receivedPosition == status.coverPosition();
+        if (isReported || receivedPosition > coverPosition) {
             cover = received;
+            coverPosition = receivedPosition;
             isCoverKnown = true;
         }
     }

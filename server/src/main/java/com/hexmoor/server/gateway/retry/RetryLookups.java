@@ -8,10 +8,11 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.gateway.retry.RetryLookup.Original;
 import com.hexmoor.server.gateway.retry.RetryLookup.State;
-import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.messages.ClusterHealth;
+import com.hexmoor.server.messages.IdRanges;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RetryProtocol;
+import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -98,9 +99,9 @@ public final class RetryLookups {
         return hasArchivedIds && selectLedgers(principal, operation) > 0;
     }
 
-    /** A principal may take half of what the others leave. */
     public boolean hasCapacity(RetryUsage usage) {
-        return usage.searchingBytes <= MAX_SEARCHING_BYTES - totalUsage.searchingBytes;
+        return FairBudget.computeAvailableAmount(usage.searchingBytes, MAX_SEARCHING_BYTES - totalUsage.searchingBytes)
+                >= 0;
     }
 
     /** Looks a valid operation up on the ledgers where it may need the archive, or else on one of its ledgers. */
@@ -159,7 +160,7 @@ public final class RetryLookups {
     }
 
     private static long getDomain(long principal, Operation operation) {
-        return IdKey.getDomain(IdKeys.getSpace(principal, operation), operation.idHigh, IdKeys.getLow(operation));
+        return IdRanges.getDomain(IdKeys.getSpace(principal, operation), operation.idHigh, IdKeys.getLow(operation));
     }
 
     private int selectLedgers(long principal, Operation operation) {
@@ -262,7 +263,9 @@ public final class RetryLookups {
             setState(lookup, state);
         } else {
             lookup.archiveStartNanos = nowNanos;
-            boolean fits = lookup.usage.archivedBytes <= maxArchivedBytes - totalUsage.archivedBytes;
+            boolean fits = FairBudget.computeAvailableAmount(
+                            lookup.usage.archivedBytes, maxArchivedBytes - totalUsage.archivedBytes)
+                    >= 0;
             setState(lookup, fits ? state : State.UNREADABLE);
         }
     }

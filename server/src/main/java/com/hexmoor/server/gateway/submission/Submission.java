@@ -1,9 +1,9 @@
 package com.hexmoor.server.gateway.submission;
 
 import com.hexmoor.protocol.frame.FrameLimits;
-import com.hexmoor.server.gateway.admission.AdmissionWindow;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.connection.ClientConnection;
+import com.hexmoor.server.gateway.connection.WindowCharge;
 
 /** What the operations of one SUBMIT frame that were admitted together share. */
 public record Submission(
@@ -11,7 +11,7 @@ public record Submission(
         long firstOperationNumber,
         long arrivalNanos,
         int timeoutMillis,
-        AdmissionWindow.Charge charge) {
+        WindowCharge charge) {
     /** Returns the deadline of a frame that arrived at arrivalNanos. */
     public static long computeDeadline(long arrivalNanos, int timeoutMillis) {
         return arrivalNanos + Math.min(timeoutMillis, FrameLimits.MAX_TIMEOUT_MILLIS) * GatewaySettings.NANOS_PER_MILLI;

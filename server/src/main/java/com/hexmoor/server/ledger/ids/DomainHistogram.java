@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.SipHash;
+import com.hexmoor.server.messages.IdRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -93,7 +94,7 @@ final class DomainHistogram {
     DomainHistogram(long domain, int initialShift, SipHash hasher) {
         this.hasher = hasher;
         this.domain = domain;
-        setShift(IdKey.isRandomDomain(domain) ? ID_BITS : initialShift);
+        setShift(IdRanges.isRandomDomain(domain) ? ID_BITS : initialShift);
     }
 
     static DomainHistogram decode(ByteReader in, SipHash hasher) {

@@ -1,10 +1,12 @@
 package com.hexmoor.server.ledger.ids;
 
+import com.hexmoor.server.messages.IdRanges;
+
 /** A range of unsigned 128-bit ids in one domain, both ends included, that holds idCount claimed ids. */
 record IdInterval(long domain, long firstHigh, long firstLow, long lastHigh, long lastLow, long idCount)
         implements Comparable<IdInterval> {
     static int compareIds(long high, long low, long otherHigh, long otherLow) {
-        return high == otherHigh ? Long.compareUnsigned(low, otherLow) : Long.compareUnsigned(high, otherHigh);
+        return IdRanges.compareIds(high, low, otherHigh, otherLow);
     }
 
     /** Orders by domain and first id. */

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.IdRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,7 +11,7 @@ import java.util.TreeSet;
 
 /** An immutable, bounded set of disjoint intervals that covers a set of ids. An id outside it is certainly not among them. */
 public final class IdIntervals {
-    public static final IdIntervals EMPTY = new IdIntervals(List.of());
+    public static final IdIntervals EMPTY = new IdIntervals(IdRanges.EMPTY);
 
     /** An interval's size in the heap. */
     static final int INTERVAL_BYTES = 48;
@@ -18,18 +19,17 @@ public final class IdIntervals {
     /** A gap with room for fewer ids is not worth an interval. */
     private static final double MIN_GAP_SCORE = 16_384;
 
-    private static final int INTERVAL_LONGS = 6;
+    private final IdRanges ranges;
 
-    /** The components of each interval, in one array so that a lookup misses the cache only once or twice. */
-    private final long[] fields;
-
-    private final long lastDomain;
     private final long idCount;
 
-    private IdIntervals(List<IdInterval> sorted) {
-        fields = new long[INTERVAL_LONGS * sorted.size()];
-        lastDomain = sorted.isEmpty() ? Long.MIN_VALUE : sorted.getLast().domain();
-        idCount = sorted.stream().mapToLong(IdInterval::idCount).sum();
+    private IdIntervals(IdRanges ranges) {
+        this.ranges = ranges;
+        idCount = asList().stream().mapToLong(IdInterval::idCount).sum();
+    }
+
+    private static IdRanges toRanges(List<IdInterval> sorted) {
+        long[] fields = new long[IdRanges.FIELD_COUNT * sorted.size()];
         int offset = 0;
         for (IdInterval interval : sorted) {
             fields[offset++] = interval.domain();
@@ -39,6 +39,7 @@ public final class IdIntervals {
             fields[offset++] = interval.lastLow();
             fields[offset++] = interval.idCount();
         }
+        return new IdRanges(fields);
     }
 
     /**
@@ -63,36 +64,15 @@ public final class IdIntervals {
             closeGaps(domains.get(index), quota, result);
         }
         result.sort(null);
-        return new IdIntervals(result);
+        return new IdIntervals(toRanges(result));
     }
 
     public static IdIntervals decode(ByteReader in) {
-        List<IdInterval> intervals = new ArrayList<>();
-        long high = 0;
-        long low = 0;
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            long domain = in.readSignedVarint();
-            long firstHigh = high + in.readSignedVarint();
-            long firstLow = low + in.readSignedVarint();
-            high = firstHigh + in.readSignedVarint();
-            low = firstLow + in.readSignedVarint();
-            intervals.add(new IdInterval(domain, firstHigh, firstLow, high, low, in.readVarint()));
-        }
-        return new IdIntervals(intervals);
+        return new IdIntervals(IdRanges.decode(in));
     }
 
     public void encode(ByteWriter out) {
-        out.writeVarint(getCount());
-        long high = 0;
-        long low = 0;
-        for (IdInterval interval : asList()) {
-            out.writeSignedVarint(interval.domain());
-            out.writeSignedVarint(interval.firstHigh() - high).writeSignedVarint(interval.firstLow() - low);
-            high = interval.lastHigh();
-            low = interval.lastLow();
-            out.writeSignedVarint(high - interval.firstHigh()).writeSignedVarint(low - interval.firstLow());
-            out.writeVarint(interval.idCount());
-        }
+        ranges.encode(out);
     }
 
     /** Returns a cover of these intervals and parts. */
@@ -104,7 +84,8 @@ public final class IdIntervals {
 
     List<IdInterval> asList() {
         List<IdInterval> intervals = new ArrayList<>();
-        for (int offset = 0; offset < fields.length; offset += INTERVAL_LONGS) {
+        long[] fields = ranges.copyFields();
+        for (int offset = 0; offset < fields.length; offset += IdRanges.FIELD_COUNT) {
             intervals.add(new IdInterval(
                     fields[offset],
                     fields[offset + 1],
@@ -121,31 +102,11 @@ public final class IdIntervals {
     }
 
     int getCount() {
-        return fields.length / INTERVAL_LONGS;
+        return ranges.getCount();
     }
 
     public boolean contains(long domain, long high, long low) {
-        if (domain > lastDomain) {
-            return false;
-        }
-        // Finds the first interval that does not end before the id.
-        int index = 0;
-        for (int limit = getCount(); index < limit; ) {
-            int middle = (index + limit) >>> 1;
-            int offset = INTERVAL_LONGS * middle;
-            boolean endsBefore = fields[offset] == domain
-                    ? IdInterval.compareIds(fields[offset + 3], fields[offset + 4], high, low) < 0
-                    : fields[offset] < domain;
-            if (endsBefore) {
-                index = middle + 1;
-            } else {
-                limit = middle;
-            }
-        }
-        int offset = INTERVAL_LONGS * index;
-        return offset < fields.length
-                && fields[offset] == domain
-                && IdInterval.compareIds(fields[offset + 1], fields[offset + 2], high, low) <= 0;
+        return ranges.contains(domain, high, low);
     }
 
     /**

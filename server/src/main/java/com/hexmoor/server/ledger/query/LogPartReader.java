@@ -6,7 +6,6 @@ import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.server.gateway.read.LogPages;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
@@ -110,7 +109,7 @@ final class LogPartReader {
                 unreadOriginals.add(record.originalPosition);
                 endPosition = unreadOriginals.size() >= maxOriginalCount ? record.position : endPosition;
             }
-            LogPages.addRecord(record, Outcome.isDuplicate(record.outcome) ? record.originalPosition : 0, page);
+            RecordDecoder.addRecord(record, Outcome.isDuplicate(record.outcome) ? record.originalPosition : 0, page);
             endPosition = page.getByteCount() >= maxPartBytes ? record.position : endPosition;
         }
         return isFirstScan && !unreadOriginals.isEmpty()

@@ -8,6 +8,7 @@ import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A query that a replica has received, and the way back to its gateway. */
 final class PendingQuery {
@@ -20,7 +21,10 @@ final class PendingQuery {
     /** Whether the replica has reached the query's position and is computing the answer. */
     boolean isStarted;
 
-    boolean hasRequestedPermit;
+    /** Returns the permit, or withdraws the request for it. It is null unless the query has requested one. */
+    @Nullable
+    Runnable permitRelease;
+
     boolean hasSentProgress;
 
     /** Fixed once the query has requested a permit. */
@@ -50,7 +54,19 @@ final class PendingQuery {
     /** Finishes the query without a reply, if it is the one that sender numbered cancelledId. */
     void cancelIfMatching(Link sender, long cancelledId) {
         if (requestId == cancelledId && link.equals(sender)) {
-            isFinished = true;
+            markFinished();
+        }
+    }
+
+    boolean hasRequestedPermit() {
+        return permitRelease != null;
+    }
+
+    /** The query may then request a permit again. */
+    void releasePermit() {
+        if (permitRelease != null) {
+            permitRelease.run();
+            permitRelease = null;
         }
     }
 
@@ -72,7 +88,7 @@ final class PendingQuery {
         if (link.getQueuedBytes() > MAX_QUEUED_BYTES) {
             fail(ErrorCode.OVERLOADED, "the gateway has not read queuedBytes=" + link.getQueuedBytes());
         } else if (!isFinished) {
-            isFinished = true;
+            markFinished();
             MessageFragments.sendMessage(link, message);
         }
     }
@@ -80,13 +96,18 @@ final class PendingQuery {
     void fail(ErrorCode code, String text) {
         if (!isFinished) {
             link.send(encodeAnswer(() -> new Reply.Failure(code, text)));
-            isFinished = true;
+            markFinished();
         }
     }
 
     void sendProgress() {
         hasSentProgress = true;
         link.send(createMessage());
+    }
+
+    private void markFinished() {
+        isFinished = true;
+        releasePermit();
     }
 
     private ByteWriter createMessage() {

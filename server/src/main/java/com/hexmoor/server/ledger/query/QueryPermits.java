@@ -1,8 +1,7 @@
 package com.hexmoor.server.ledger.query;
 
-import java.util.ArrayDeque;
+import com.hexmoor.server.rpc.FairQueue;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 
 /**
@@ -12,9 +11,7 @@ import java.util.List;
 final class QueryPermits {
     private final int permitCount;
     private final List<PendingQuery> holders = new ArrayList<>();
-
-    /** By principal, least recently served first. */
-    private final LinkedHashMap<Long, ArrayDeque<PendingQuery>> waiting = new LinkedHashMap<>();
+    private final FairQueue<Long, PendingQuery> queue = new FairQueue<>(Long.MAX_VALUE);
 
     QueryPermits(int permitCount) {
         this.permitCount = permitCount;
@@ -22,36 +19,20 @@ final class QueryPermits {
 
     /** Returns whether pending has a permit, which it keeps until it finishes. The first call queues it for one. */
     boolean tryAcquire(PendingQuery pending) {
-        if (!pending.hasRequestedPermit) {
-            pending.hasRequestedPermit = true;
-            ArrayDeque<PendingQuery> queue = waiting.computeIfAbsent(pending.principal, _ -> new ArrayDeque<>());
-            queue.removeIf(PendingQuery::isFinished);
-            queue.add(pending);
+        if (!pending.hasRequestedPermit()) {
+            FairQueue.Entry<Long, PendingQuery> entry = queue.addTask(pending.principal, pending, 1);
+            pending.permitRelease = () -> {
+                queue.removeEntry(entry);
+                holders.remove(pending);
+            };
         }
-        holders.forEach(holder -> endTurn(holder.principal));
-        holders.removeIf(PendingQuery::isFinished);
-        while (!waiting.isEmpty() && holders.size() < permitCount) {
-            PendingQuery next = waiting.firstEntry().getValue().poll();
+        while (holders.size() < permitCount) {
+            FairQueue.Entry<Long, PendingQuery> next = queue.startNextTask();
             if (next == null) {
-                waiting.pollFirstEntry();
-            } else if (!next.isFinished()) {
-                holders.add(next);
-                endTurn(next.principal);
+                break;
             }
+            holders.add(next.getTask());
         }
         return holders.contains(pending);
-    }
-
-    /** Takes the permit of pending, which may request one again. */
-    void releasePermit(PendingQuery pending) {
-        holders.remove(pending);
-        pending.hasRequestedPermit = false;
-    }
-
-    private void endTurn(long principal) {
-        ArrayDeque<PendingQuery> queue = waiting.get(principal);
-        if (queue != null) {
-            waiting.putLast(principal, queue);
-        }
     }
 }

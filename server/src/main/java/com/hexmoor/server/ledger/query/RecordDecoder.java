@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.runtime.CorruptDataException;
 
@@ -34,5 +35,16 @@ final class RecordDecoder {
         in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
         OperationCodec.decode(in, operation);
         return operation;
+    }
+
+    static void addRecord(HistoryRecord record, long originalPosition, RecordPage.Builder page) {
+        page.addRecord(
+                record.position,
+                record.timeMillis,
+                record.outcome,
+                originalPosition,
+                record.bytes,
+                record.payloadOffset,
+                record.payloadLength);
     }
 }

@@ -6,13 +6,13 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.server.gateway.read.LogPages;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.Query;
+import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
@@ -102,8 +102,8 @@ public final class ReplicaQueries {
         long ownCount = pendingQueries.stream()
                 .filter(other -> other.principal == principal)
                 .count();
-        // A principal may take half of what the others leave.
-        if (ownCount < MAX_PENDING_QUERIES - pendingQueries.size() || evictStalledQuery(ownCount, nowNanos)) {
+        if (FairBudget.computeAvailableAmount(ownCount, MAX_PENDING_QUERIES - pendingQueries.size()) > 0
+                || evictStalledQuery(ownCount, nowNanos)) {
             pendingQueries.add(pending);
         } else {
             pending.fail(
@@ -138,7 +138,7 @@ public final class ReplicaQueries {
                 // A query that waits for its position is acknowledged once, which shows the gateway that the link
                 // works.
                 if (isProgressDue
-                        && (pending.hasRequestedPermit || !pending.hasSentProgress)
+                        && (pending.hasRequestedPermit() || !pending.hasSentProgress)
                         && isComputing(pending, nowNanos)) {
                     pending.sendProgress();
                 }
@@ -290,7 +290,7 @@ public final class ReplicaQueries {
 
     /** Takes the permit of pending, which starts again once the operation at awaitedPosition is decided. */
     private void deferQuery(PendingQuery pending, long awaitedPosition) {
-        Objects.requireNonNull(findPermits(pending)).releasePermit(pending);
+        pending.releasePermit();
         pending.awaitedPosition = awaitedPosition;
         pending.isStarted = false;
     }
@@ -380,7 +380,7 @@ public final class ReplicaQueries {
     }
 
     private boolean tryAcquirePermit(PendingQuery pending) {
-        if (!pending.hasRequestedPermit) {
+        if (!pending.hasRequestedPermit()) {
             pending.readsArchive = readsArchive(pending.query);
         }
         QueryPermits permits = findPermits(pending);
@@ -455,7 +455,7 @@ public final class ReplicaQueries {
     private static Reply createLookupReply(PendingQuery pending, HistoryRecord original) {
         RecordDecoder.getDecidedOutcome(original);
         var page = new RecordPage.Builder();
-        LogPages.addRecord(original, 0, page);
+        RecordDecoder.addRecord(original, 0, page);
         return new Reply.Records(Math.max(pending.query.position(), original.position), List.of(), page.buildPage());
     }
 

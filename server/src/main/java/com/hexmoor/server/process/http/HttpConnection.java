@@ -259,7 +259,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         Throwable failure = message.decoderResult().cause();
         HexmoorException malformed = null;
         if (failure != null) {
-            malformed = ApiRequest.createInvalid("malformed HTTP request: " + failure.getMessage());
+            malformed =
+                    new HexmoorException(ResultCode.INVALID_REQUEST, "malformed HTTP request: " + failure.getMessage());
             dropInput();
         }
         isBodyConsumed = message instanceof LastHttpContent;

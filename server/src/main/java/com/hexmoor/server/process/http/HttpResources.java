@@ -18,15 +18,15 @@ public final class HttpResources {
     final BandwidthLimiter discardBandwidth;
 
     /** One request at a time waits for the bandwidth, so that a change of the rate applies to the others. */
-    final TurnQueue bandwidthWaits = new TurnQueue(1);
+    final ConcurrencyLimiter bandwidthWaits = new ConcurrencyLimiter(1);
 
     /** On a link that is slower than a principal's rate, this bounds its bytes in flight, and so the others' delay. */
-    final TurnQueue uploads;
+    final ConcurrencyLimiter uploads;
 
     public HttpResources(BufferBudget budget, int maxBodyBytes, int coreCount, Supplier<ClientContention> contention) {
         this.budget = budget;
         this.maxBodyBytes = maxBodyBytes;
-        uploads = new TurnQueue(Math.max(1, coreCount / 2));
+        uploads = new ConcurrencyLimiter(Math.max(1, coreCount / 2));
         workers = new FairExecutor(coreCount);
         bandwidth = new BandwidthLimiter(coreCount * PRINCIPAL_BYTES_PER_CORE_SECOND, System::nanoTime, contention);
         discardBandwidth = new BandwidthLimiter(

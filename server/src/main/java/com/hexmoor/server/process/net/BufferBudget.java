@@ -1,21 +1,18 @@
 package com.hexmoor.server.process.net;
 
-import java.util.HashMap;
-import java.util.Map;
+import com.hexmoor.server.rpc.FairBudget;
 
 /**
- * Shares the memory for clients' requests and responses among their owners. An owner may hold as much as stays free, so
- * n busy owners converge on 1/(n+1) each and leave as much for a new one. Thread-safe.
+ * Shares the memory for clients' requests and responses among their owners. Thread-safe.
  */
 public final class BufferBudget {
     /** What each connection may use without a reservation; the limit on connections bounds the sum. */
     public static final int UNRESERVED_BYTES = 16 << 10;
 
-    private final Map<String, Long> bytesByOwner = new HashMap<>();
-    private long freeBytes;
+    private final FairBudget<String> budget;
 
     public BufferBudget(long maxBytes) {
-        freeBytes = maxBytes;
+        budget = new FairBudget<>(maxBytes);
     }
 
     public Reservation createReservation(String owner) {
@@ -23,14 +20,15 @@ public final class BufferBudget {
     }
 
     private synchronized boolean replaceBytes(String owner, long oldBytes, long newBytes) {
-        long otherBytes = bytesByOwner.getOrDefault(owner, 0L) - oldBytes;
-        long remainingBytes = freeBytes + oldBytes - newBytes;
+        long addedBytes = newBytes - oldBytes;
+        long usedBytes = budget.getUsedAmount(owner) + addedBytes;
         // An owner's only reservation may exceed its share, or a small heap could never take the largest request.
-        if (newBytes > oldBytes && remainingBytes < (otherBytes == 0 ? 0 : otherBytes + newBytes)) {
+        long countedBytes = usedBytes == newBytes ? 0 : usedBytes;
+        if (addedBytes > 0
+                && FairBudget.computeAvailableAmount(countedBytes, budget.getFreeAmount() - addedBytes) < 0) {
             return false;
         }
-        freeBytes = remainingBytes;
-        bytesByOwner.compute(owner, (_, _) -> otherBytes + newBytes == 0 ? null : otherBytes + newBytes);
+        budget.acquire(owner, addedBytes);
         return true;
     }
 

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class TurnQueueTest {
+class ConcurrencyLimiterTest {
     @Test
     void aTaskWaitsOnlyForEarlierOnesOfItsOwner() {
-        var queue = new TurnQueue(2);
+        var queue = new ConcurrencyLimiter(2);
         var first = new CompletableFuture<Boolean>();
         assertThat(queue.addTask("busy", first)).isDone();
         assertThat(queue.addTask("busy", new CompletableFuture<>())).isDone();

@@ -1,4 +1,4 @@
-package com.hexmoor.server.ledger.query;
+package com.hexmoor.server.gateway.read;
 
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.messages.ClusterHealth;
@@ -15,17 +15,17 @@ import org.jspecify.annotations.Nullable;
  * the highest answer of all ledgers. Without some, the others' answer is exact if one of them has the next position; if none has, a
  * sequencer searches its log.
  */
-public record CutoffSearch(
+record CutoffSearch(
         long endPosition,
         long timeMillis,
         LedgerSender ledgerSender,
         BiConsumer<Query.LogPositionAt, Consumer<Reply>> sequencerSender,
         Consumer<Reply> onReply) {
-    public interface LedgerSender {
+    interface LedgerSender {
         void sendQuery(List<Integer> ledgers, Query query, Consumer<Reply> onFailure, Consumer<List<Reply>> onAnswers);
     }
 
-    public void startSearch(List<Integer> ledgers, @Nullable ClusterHealth health) {
+    void startSearch(List<Integer> ledgers, @Nullable ClusterHealth health) {
         var lostLedgers = new BitSet();
         for (int ledger = 0; health != null && ledger < health.ledgers().size(); ledger++) {
             lostLedgers.set(ledger, !health.ledgers().get(ledger).available());
