@@ -11,6 +11,7 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.Welcome;
+import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.List;
@@ -49,6 +50,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     private volatile String principal = "";
     private volatile List<ScopeRange> scope = List.of();
     private volatile long highestPosition;
+    private volatile HistoryMark historyMark = HistoryMark.NONE;
     private long nowNanos;
     private long connectedNanos;
     private long resendDeadlineNanos;
@@ -86,6 +88,10 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     LedgerCodes getLedgers() {
         return ledgers;
+    }
+
+    HistoryMark getHistoryMark() {
+        return historyMark;
     }
 
     long getHighestPosition() {
@@ -167,6 +173,9 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         isSequencerUnreachable = false;
         isGatewayStopping = false;
         onWelcome(welcome);
+        if (historyMark.position() > 0) {
+            connector.send(historyMark.encode(new ByteWriter().writeByte(FrameType.HISTORY_MARK)));
+        }
         queue.addResends(calls.streamUnsentBatches());
         calls.getRequests().forEach(queue::addDelayedRequest);
         queue.releaseDueRequests(nowNanos);
@@ -235,6 +244,12 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             }
         } else if (type == FrameType.REPLY) {
             handleReply(ReplyFrame.decode(body));
+        } else if (type == FrameType.HISTORY_MARK) {
+            HistoryMark mark = HistoryMark.decode(body);
+            if (mark.position() > historyMark.position()) {
+                historyMark = mark;
+            }
+            return;
         } else if (type == FrameType.RESUMED) {
             rounds.finishRound();
             resendDeadlineNanos = nowNanos;

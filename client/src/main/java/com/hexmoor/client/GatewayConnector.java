@@ -91,7 +91,7 @@ final class GatewayConnector implements GatewayConnection.Owner {
             Handler handler) {
         this.windowBytes = windowBytes;
         this.transport = transport;
-        hello = new Hello(Hello.VERSION, token, options.retryRefusals());
+        hello = new Hello(Hello.VERSION, token, options.retryRefusals(), true);
         this.handler = handler;
         nextGateway = Math.floorMod(firstGateway, getGatewayCount());
         selector = new GatewaySelector(
@@ -230,6 +230,8 @@ final class GatewayConnector implements GatewayConnection.Owner {
             handler.onFrame(type, body);
         } else if (connection.equals(draining) && type == FrameType.RESULTS) {
             handler.onDrainedResults(body);
+        } else if (connection.equals(draining) && type == FrameType.HISTORY_MARK) {
+            handler.onFrame(type, body);
         }
     }
 

@@ -13,6 +13,7 @@ import com.hexmoor.protocol.model.AccountPage;
 import com.hexmoor.protocol.model.AccountRange;
 import com.hexmoor.protocol.model.Balances;
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LedgerTotals;
@@ -124,6 +125,19 @@ public final class HexmoorClient implements AutoCloseable {
     /** Returns the highest position of any result or read that this client has seen, or 0. */
     public long getHighestPosition() {
         return dispatcher.getSession().getHighestPosition();
+    }
+
+    /**
+     * Returns a mark that covers every result that this client has received. The client presents it to each gateway that it connects to, and if the
+     * cluster has lost that history, every call gets history_lost. Store it with the results, for {@link #checkHistory} after a restart.
+     */
+    public HistoryMark getHistoryMark() {
+        return dispatcher.getSession().getHistoryMark();
+    }
+
+    /** Completes if the cluster has the history through mark, and fails with history_lost otherwise. */
+    public CompletableFuture<Void> checkHistory(HistoryMark mark) {
+        return sendRequest(new Request.CheckHistory(mark), Reply.Position.class).thenAccept(reply -> {});
     }
 
     /** Submits a transfer, an account opening or an account update. Operations are sent in the order of the calls. */

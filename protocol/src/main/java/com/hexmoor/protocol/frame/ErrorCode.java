@@ -18,7 +18,9 @@ public enum ErrorCode {
     UNAUTHENTICATED,
     INVALID_REQUEST,
     NOT_FOUND,
-    UNSUPPORTED_VERSION;
+    UNSUPPORTED_VERSION,
+    /** Only for a client that has sent a history mark. */
+    HISTORY_LOST;
 
     private static final ErrorCode[] VALUES = values();
 

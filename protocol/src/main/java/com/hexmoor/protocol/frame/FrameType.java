@@ -39,5 +39,11 @@ public final class FrameType {
 
     public static final int RESUMED = 11;
 
+    /**
+     * A history mark, on a connection whose {@link Hello} has tracksHistory. From the gateway, it covers the results and replies that follow. From
+     * the client, it is the highest mark of its earlier connections: if the cluster has lost that, every later call gets HISTORY_LOST.
+     */
+    public static final int HISTORY_MARK = 12;
+
     private FrameType() {}
 }

@@ -3,6 +3,7 @@ package com.hexmoor.protocol.frame;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.model.HistoryMark;
 import java.util.List;
 
 /**
@@ -51,6 +52,7 @@ public sealed interface Request {
             case ReadTotals.KIND -> new ReadTotals(in.readSignedVarint(), (int) in.readSignedVarint(), in.readString());
             case FindPosition.KIND -> new FindPosition(in.readSignedVarint());
             case ReadLog.KIND -> new ReadLog(in.readVarint(), in.readVarintAsInt());
+            case CheckHistory.KIND -> new CheckHistory(HistoryMark.decode(in));
             case ListNodes.KIND -> new ListNodes();
             case CreateToken.KIND -> new CreateToken(in.readString(), TokenRole.decode(in), ScopeRange.decodeList(in));
             case ListTokens.KIND -> new ListTokens();
@@ -181,6 +183,16 @@ public sealed interface Request {
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeVarint(fromPosition).writeVarint(limit);
+        }
+    }
+
+    /** Gets a {@link Reply.Position} with the position of mark, or HISTORY_LOST. It does not affect the connection's other calls. */
+    record CheckHistory(HistoryMark mark) implements Request {
+        private static final int KIND = 13;
+
+        @Override
+        public void encode(ByteWriter out) {
+            mark.encode(out.writeByte(KIND));
         }
     }
 

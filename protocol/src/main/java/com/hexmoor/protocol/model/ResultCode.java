@@ -32,6 +32,8 @@ public enum ResultCode {
     UNSUPPORTED_VERSION(Status.REFUSED),
     INVALID_REQUEST(Status.REFUSED),
     NOT_FOUND(Status.REFUSED),
+    /** The cluster has lost operations that this client has seen; see {@link HistoryMark}. */
+    HISTORY_LOST(Status.REFUSED),
     TIMEOUT(Status.UNKNOWN);
 
     private final Status status;

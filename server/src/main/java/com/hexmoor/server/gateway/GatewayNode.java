@@ -84,7 +84,7 @@ public final class GatewayNode implements Node {
         var window = new AdmissionWindow(runtime, settings, activePrincipals);
         admission = new AdmissionControl(runtime, settings, sequencer, relayViews, window);
         var ticks = new TickIntervals(runtime, settings, window);
-        output = new ClientOutput(runtime, settings, timers, ticks);
+        output = new ClientOutput(runtime, settings, timers, ticks::findClientTickEnd, sequencer.getHistory());
         tracker = new OutcomeTracker(runtime, settings, admission, output, relayViews);
         tokenLease = new TokenLease(runtime, settings, sequencer);
         lookups = new RetryLookups(runtime, relayViews::getLedger, relayViews);
@@ -101,8 +101,13 @@ public final class GatewayNode implements Node {
         var tokens = new TokenAdministration(runtime, sequencer, positions);
         requests = new RequestHandler(
                 runtime, settings, timers, output, admission, positions, balanceReads, queries, tokens);
-        connections =
-                new ClientConnections(runtime, settings, sequencer, timers, output, queues, requests, activePrincipals);
+        connections = new ClientConnections(
+                runtime,
+                settings,
+                sequencer,
+                timers,
+                output,
+                new ClientCalls(runtime, queues, requests, activePrincipals));
     }
 
     @Override
@@ -244,6 +249,12 @@ public final class GatewayNode implements Node {
         @Override
         public void onOperationsRemoved(long sequenceNumber, BitSet offsets, boolean mayBeSequenced) {
             tracker.removeRevokedOperations(sequenceNumber, offsets, mayBeSequenced);
+        }
+
+        @Override
+        public void onBranchesChanged() {
+            connections.endRolledBackConnections(
+                    () -> submissions.refuseUnsentOperations(admission.getSequencerOutageCause()));
         }
 
         @Override

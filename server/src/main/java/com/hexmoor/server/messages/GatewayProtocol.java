@@ -10,7 +10,7 @@ public final class GatewayProtocol {
     /**
      * Sequencer to gateway, on each change and as the leader's heartbeat: varint term, boolean leader, varint
      * admission epoch, varint committed position. The epoch is 0 while the leader drops chunks; a new non-zero value
-     * asks the gateway to resend. A sized bit set of the ledgers to refuse may follow.
+     * asks the gateway to resend. A sized bit set of the ledgers to refuse and the {@link LogBranches} follow.
      */
     public static final int LEADER_STATE = 21;
 

@@ -70,7 +70,6 @@ public final class Quorum<V> {
         return null;
     }
 
-    /** Returns the bit set of the computations that support value. */
     @SuppressWarnings(
             "ReferenceEquality") // A vote supports its own value without a comparison, which can be expensive.
     /** Returns the computations whose votes support value. */

@@ -5,7 +5,9 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.AdminCommand;
 import com.hexmoor.server.messages.GatewayProtocol;
+import com.hexmoor.server.messages.Placement;
 import com.hexmoor.server.messages.SubmittedChunk;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
 import com.hexmoor.server.rpc.chunks.ChunkCopy;
@@ -14,9 +16,7 @@ import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.sequencer.archive.RollbackCheck;
 import com.hexmoor.server.sequencer.batching.Proposer;
 import com.hexmoor.server.sequencer.raft.Raft;
-import com.hexmoor.server.sequencer.state.AdminCommand;
 import com.hexmoor.server.sequencer.state.SequencerState;
-import com.hexmoor.server.sequencer.state.SessionTable.Placement;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -316,7 +316,11 @@ final class GatewayService {
     private void sendLeaderState(Gateway gateway) {
         out.clear().writeByte(GatewayProtocol.LEADER_STATE).writeVarint(raft.getTerm());
         out.writeBoolean(proposer != null).writeVarint(isAdmitting && !gateway.isBlocked ? admissionEpoch : 0);
-        gateway.link.send(out.writeVarint(committedState.getPosition()).writeSizedBytes(refusedLedgers.toByteArray()));
+        out.writeVarint(committedState.getPosition()).writeSizedBytes(refusedLedgers.toByteArray());
+        // The gateway must know this term's branch before it sends a chunk, although that branch may not be committed
+        // yet.
+        SequencerState state = proposer == null ? committedState : proposer.getState();
+        MessageFragments.sendMessage(gateway.link, state.getLogBranches().encode(out));
     }
 
     private void sendTokenReplies(Gateway gateway) {

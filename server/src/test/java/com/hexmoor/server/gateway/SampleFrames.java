@@ -25,6 +25,7 @@ import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.SubmitFrame;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.frame.Welcome;
+import com.hexmoor.protocol.model.HistoryMark;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -54,6 +55,7 @@ final class SampleFrames {
     static List<Request> listRequests() {
         return List.of(
                 new Request.ReadPosition(),
+                new Request.CheckHistory(new HistoryMark(7, -1)),
                 createBalanceRead(Request.LATEST, EUR, 1, 2, Long.MAX_VALUE),
                 new Request.LookupTransfer(3, USD, 0, 1, "admin"),
                 new Request.ReadStatement(Request.LATEST, USD, 1, 0, Long.MAX_VALUE, "", 100),

@@ -17,6 +17,7 @@ import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.Placement;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.sequencer.archive.ArchivedState;
@@ -40,7 +41,7 @@ class SequencerLimitsTest {
         var sessions = new SessionTable();
         for (long session = 1; session <= 1000; session++) {
             for (long number = 1; number <= 512; number++) {
-                sessions.addPlacement(session, new SessionTable.Placement(number, 1L << 40, 1L << 40), 1);
+                sessions.addPlacement(session, new Placement(number, 1L << 40, 1L << 40), 1);
             }
         }
         var out = new ByteWriter();

@@ -9,11 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.Placement;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.sequencer.log.SegmentRewriter;
 import com.hexmoor.server.sequencer.state.SequencerState;
-import com.hexmoor.server.sequencer.state.SessionTable;
 import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -168,7 +168,7 @@ class SequencerStorageTest {
     /** The tip has the position of the ledger's last operation, and another time. */
     private void requireOtherTipRefused(Runnable changeLog) {
         group.commitChunks(EUR, 1);
-        SessionTable.Placement placement = group.gateways.getFirst().placements.getLast();
+        Placement placement = group.gateways.getFirst().placements.getLast();
         long position = placement.firstPosition() + 4;
         group.commitChunks(USD, 100);
         group.checkAcknowledgements();

@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Map;
 
 /** Blocking calls to one gateway's HTTP API, for tests and benchmarks. */
 final class HttpCaller implements AutoCloseable {
@@ -23,7 +24,11 @@ final class HttpCaller implements AutoCloseable {
     private final String baseUrl;
 
     /** A response. */
-    record Response(int status, String contentType, byte[] body) {
+    record Response(int status, String contentType, byte[] body, String historyMark) {
+        Response(int status, String contentType, byte[] body) {
+            this(status, contentType, body, "");
+        }
+
         JsonNode parseJson() {
             try {
                 return MAPPER.readTree(body);
@@ -59,9 +64,14 @@ final class HttpCaller implements AutoCloseable {
 
     /** Sends no Content-Type, and no Authorization header if token is empty. */
     Response send(String token, String method, String target, String body) {
+        return send(token, method, target, body, Map.of());
+    }
+
+    Response send(String token, String method, String target, String body, Map<String, String> headers) {
         var request = HttpRequest.newBuilder(URI.create(baseUrl + target))
                 .timeout(Duration.ofMinutes(2))
                 .method(method, HttpRequest.BodyPublishers.ofString(body));
+        headers.forEach(request::header);
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }
@@ -70,7 +80,8 @@ final class HttpCaller implements AutoCloseable {
             return new Response(
                     response.statusCode(),
                     response.headers().firstValue("Content-Type").orElse(""),
-                    response.body());
+                    response.body(),
+                    response.headers().firstValue("Hexmoor-History").orElse(""));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InterruptedException e) {

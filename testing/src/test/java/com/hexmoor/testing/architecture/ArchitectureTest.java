@@ -57,12 +57,9 @@ class ArchitectureTest {
             "Archives",
             "BackupUploader",
             "FencedArchive",
-            "HttpConnection",
             "IdKeys",
             "LedgerNode",
-            "LogPartReader",
-            "Membership",
-            "ReplicaQueries");
+            "Membership");
 
     private static final Set<String> NONDETERMINISTIC_METHODS = Set.of(
             "java.lang.System.nanoTime",
@@ -136,6 +133,36 @@ class ArchitectureTest {
                                 origin -> CLASSES_WITH_UPWARD_IMPORTS.contains(
                                         origin.getName().replaceAll(".*\\.|\\$.*", ""))),
                         DescribedPredicate.alwaysTrue())
+                .check(CLASSES);
+    }
+
+    @Test
+    void gatewayPackagesHaveNoCycle() {
+        slices().matching("com.hexmoor.server.gateway.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES);
+    }
+
+    @Test
+    void theGatewayAndTheOtherRolesDoNotImportEachOther() {
+        String gateway = "com.hexmoor.server.gateway..";
+        String[] otherRoles = {
+            "com.hexmoor.server.ledger..", "com.hexmoor.server.relay..", "com.hexmoor.server.sequencer.."
+        };
+        noClasses()
+                .that()
+                .resideInAPackage(gateway)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(otherRoles)
+                .check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAnyPackage(otherRoles)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage(gateway)
                 .check(CLASSES);
     }
 

@@ -25,6 +25,7 @@ import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -330,10 +331,34 @@ class OldRetryTest {
         assertThat(submitArchivedIdOnce(1, true).duplicate()).isTrue();
     }
 
-    /** The sequencers are paused so that the outage starts between the lookups and the execution. */
     @Test
-    void siblingsTakeTheResultsOfTheReplicaThatAnsweredTheLookups() {
+    void siblingTakesTheResultsOfTheReplicasThatAnsweredTheLookups() {
         fillArchive(true);
+        requireResultsInAnOutageAfterTheLookups();
+    }
+
+    /** In the first reply that each replica gets, a conflict is reported as a repeat. */
+    @Test
+    void oneSiblingsWrongIdResultIsNotTaken() {
+        fillArchive(true);
+        var misinformedNodes = new HashSet<String>();
+        for (SimulatedMachine replica :
+                cluster.context.findMachines(node -> node.ledgers().contains(0))) {
+            replica.getRunningProcess().setMessageInterceptor(message -> {
+                byte[] bytes = message.getArray();
+                if (bytes[message.getOffset()] == MessageType.ID_RESULTS
+                        && message.getRemaining() > 2
+                        && misinformedNodes.add(replica.getConfig().id())) {
+                    bytes[message.getOffset() + message.getRemaining() - 1] = 1;
+                }
+            });
+        }
+        requireResultsInAnOutageAfterTheLookups();
+        assertThat(misinformedNodes).isNotEmpty();
+    }
+
+    /** The sequencers are paused so that the outage starts between the lookups and the execution. */
+    private void requireResultsInAnOutageAfterTheLookups() {
         List<SimulatedMachine> sequencers = Stream.of(0, 1, 2)
                 .map(zone -> cluster.getMachine("sequencer-" + zone))
                 .toList();

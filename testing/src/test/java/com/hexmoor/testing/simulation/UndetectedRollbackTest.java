@@ -13,7 +13,6 @@ import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.sequencer.archive.ArchivedState;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -36,13 +35,6 @@ class UndetectedRollbackTest {
     void leaderWithoutAnArchiveUrlDetectsARollback() {
         rollBackDisks(30 * SECOND);
         ArchivedConfigurationTest.editSettings(nextLeader, Map.of("archive_url", ""));
-        requireNoAdmission();
-    }
-
-    @Test
-    @ExpectedFailure(PROMISE)
-    void rollbackOfUnarchivedTransfersIsDetected() {
-        rollBackDisks(0);
         requireNoAdmission();
     }
 

@@ -75,7 +75,7 @@ public final class AccessPolicy {
             return checkRole(token, TokenRole.READ);
         }
         return switch (request) {
-            case Request.ReadPosition _, Request.FindPosition _ -> null;
+            case Request.ReadPosition _, Request.CheckHistory _, Request.FindPosition _ -> null;
             case Request.ReadBalances read -> checkAccounts(token, read.accounts());
             case Request.LookupTransfer lookup ->
                 lookup.principal().isEmpty() || lookup.principal().equals(token.principal())

@@ -12,7 +12,7 @@ import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.PrincipalUsage;
 import com.hexmoor.server.gateway.connection.RefusalFences;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
-import com.hexmoor.server.gateway.submission.Submission;
+import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -163,7 +163,7 @@ public final class AdmissionControl {
     }
 
     /** Counts an operation that has passed {@link #checkOperation} as in flight. */
-    public void admitOperation(Submission submission, Operation operation, int encodedBytes) {
+    public void admitOperation(AdmittedOperations submission, Operation operation, int encodedBytes) {
         changeOperationsInFlight(submission.connection(), 1);
         window.addOperation(submission.charge(), AdmissionWindow.computeCost(operation, encodedBytes));
         if (operation.opensAccount()) {
@@ -188,14 +188,14 @@ public final class AdmissionControl {
     }
 
     /** Counts an operation of submission as answered with outcome. */
-    public void completeOperation(Submission submission, int outcome) {
+    public void completeOperation(AdmittedOperations submission, int outcome) {
         changeOperationsInFlight(submission.connection(), -1);
         window.completeOperation(
                 submission.charge(), Outcome.isDuplicate(outcome) || Outcome.getCode(outcome) == Outcome.ID_CONFLICT);
     }
 
     /** Counts an operation of submission as answered without an outcome. */
-    public void abandonOperation(Submission submission) {
+    public void abandonOperation(AdmittedOperations submission) {
         changeOperationsInFlight(submission.connection(), -1);
     }
 
@@ -361,13 +361,12 @@ public final class AdmissionControl {
                 : null;
     }
 
-    /** A principal may take half of what the others leave. */
     private @Nullable RefusalCause checkMemory(PrincipalUsage principal) {
         long freeCount = settings.maxOperationsInFlight() - operationsInFlight;
         if (freeCount <= 0) {
             return gatewayFull;
         }
-        return principal.operationsInFlight >= freeCount ? principalFull : null;
+        return FairBudget.computeAvailableAmount(principal.operationsInFlight, freeCount) <= 0 ? principalFull : null;
     }
 
     private @Nullable RefusalCause checkLoad(PrincipalUsage principal, Operation operation, boolean isCleared) {
@@ -474,7 +473,7 @@ public final class AdmissionControl {
         connection.getUsage().operationsInFlight += change;
     }
 
-    private RefusalCause getSequencerOutageCause() {
+    public RefusalCause getSequencerOutageCause() {
         return sequencer.isLeaderKnown() ? leaderNotAccepting : noLeader;
     }
 

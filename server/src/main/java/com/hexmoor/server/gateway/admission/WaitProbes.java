@@ -5,8 +5,8 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.SubmitFrame;
 import com.hexmoor.server.gateway.connection.ClientConnection;
-import com.hexmoor.server.gateway.submission.QueuedFrame;
-import com.hexmoor.server.gateway.submission.RetryFilter;
+import com.hexmoor.server.gateway.connection.FrameProbe;
+import com.hexmoor.server.gateway.connection.QueuedFrame;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReservationIds;
 import com.hexmoor.server.runtime.Link;
@@ -41,54 +41,9 @@ public final class WaitProbes {
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_REQUEST_COUNT = 16_384;
 
-    /** The answers for the items of one frame, by item index. */
-    public final class Probe {
-        private final BitSet probedItems = new BitSet();
-        private final BitSet waitingItems = new BitSet();
-
-        /** The items that would wait on some ledger if an operation in flight stalled. */
-        private final BitSet uncertainItems = new BitSet();
-
-        /** The items of which some ledger has no heap for that case. */
-        private final BitSet strictItems = new BitSet();
-        /** The ledgers that have yet to answer. */
-        private final byte[] pendingCounts;
-
-        private final long creditRenewalCount = admission.getCreditRenewalCount();
-
-        private final long startNanos;
-        private final long holdEndNanos;
-        private long expiryNanos;
-
-        private Probe(QueuedFrame frame, long nowNanos) {
-            pendingCounts = new byte[frame.itemCount];
-            startNanos = nowNanos;
-            holdEndNanos = frame.arrivalNanos + MAX_HOLD_NANOS;
-        }
-
-        /** Returns whether only strictness refuses the item, so that it is probed again while operations in flight are decided. */
-        private boolean isHeld(int itemIndex, long nowNanos) {
-            return nowNanos < holdEndNanos && mayWait(itemIndex) && !waitingItems.get(itemIndex);
-        }
-
-        private boolean mayWait(int itemIndex) {
-            return waitingItems.get(itemIndex) || (uncertainItems.get(itemIndex) && strictItems.get(itemIndex));
-        }
-
-        /** A replica clears uncertain items only for one credit, because all of them may stall. */
-        private boolean coversItem(int itemIndex, long nowNanos) {
-            return nowNanos < expiryNanos
-                    && probedItems.get(itemIndex)
-                    && (nowNanos < startNanos + HELD_RETRY_NANOS || !isHeld(itemIndex, nowNanos))
-                    && (!uncertainItems.get(itemIndex)
-                            || mayWait(itemIndex)
-                            || creditRenewalCount == admission.getCreditRenewalCount());
-        }
-    }
-
     /** The items of probe about which ledger is asked. */
     private static final class Request {
-        final Probe probe;
+        final FrameProbe probe;
         final int ledger;
 
         /** Empty after the first answer. */
@@ -96,7 +51,7 @@ public final class WaitProbes {
 
         int pendingAnswerCount;
 
-        Request(Probe probe, int ledger, BitSet items, int pendingAnswerCount) {
+        Request(FrameProbe probe, int ledger, BitSet items, int pendingAnswerCount) {
             this.probe = probe;
             this.ledger = ledger;
             this.items = items;
@@ -130,17 +85,17 @@ public final class WaitProbes {
     }
 
     /** Returns whether it is known if the next item of frame would wait. */
-    public static boolean hasAnswer(QueuedFrame frame, long nowNanos) {
-        Probe probe = frame.probe;
+    public boolean hasAnswer(QueuedFrame frame, long nowNanos) {
+        FrameProbe probe = frame.probe;
         return probe != null
-                && probe.coversItem(frame.nextItemIndex, nowNanos)
+                && coversItem(probe, frame.nextItemIndex, nowNanos)
                 && !probe.isHeld(frame.nextItemIndex, nowNanos)
                 && (probe.pendingCounts[frame.nextItemIndex] == 0 || probe.mayWait(frame.nextItemIndex));
     }
 
     /** Returns whether the next item of frame is known not to wait. */
-    public static boolean isCleared(QueuedFrame frame, long nowNanos) {
-        Probe probe = frame.probe;
+    public boolean isCleared(QueuedFrame frame, long nowNanos) {
+        FrameProbe probe = frame.probe;
         return probe != null && hasAnswer(frame, nowNanos) && !probe.mayWait(frame.nextItemIndex);
     }
 
@@ -150,9 +105,9 @@ public final class WaitProbes {
     }
 
     /** Unless a probe covers the next item of connection, probes its frame and each later one that has no valid probe. */
-    public void startProbes(ClientConnection connection, RetryFilter.ItemDecoder decoder, long nowNanos) {
+    public void startProbes(ClientConnection connection, QueuedFrame.ItemDecoder decoder, long nowNanos) {
         QueuedFrame first = connection.queuedFrames.getFirst();
-        if (first.probe != null && first.probe.coversItem(first.nextItemIndex, nowNanos)) {
+        if (first.probe != null && coversItem(first.probe, first.nextItemIndex, nowNanos)) {
             return;
         }
         if (first.probe != null && first.probe.isHeld(first.nextItemIndex, nowNanos)) {
@@ -188,7 +143,7 @@ public final class WaitProbes {
             strictEndNanos.put(request.ledger, nowNanos + VALIDITY_NANOS);
         }
         if (!request.items.isEmpty()) {
-            Probe probe = request.probe;
+            FrameProbe probe = request.probe;
             probe.waitingItems.or(waitingItems);
             probe.uncertainItems.or(uncertainItems);
             if (nowNanos < strictEndNanos.getOrDefault(request.ledger, Long.MIN_VALUE)) {
@@ -204,7 +159,7 @@ public final class WaitProbes {
      * first frame, and each later one with a debit on an account whose funds an earlier such frame needs. A debit must not count
      * against an item that is admitted before it.
      */
-    private void releaseCompetingDebits(ClientConnection connection, RetryFilter.ItemDecoder decoder) {
+    private void releaseCompetingDebits(ClientConnection connection, QueuedFrame.ItemDecoder decoder) {
         var reprobedAccounts = new HashSet<AccountKey>();
         var messagesByLedger = new TreeMap<Integer, ByteWriter>();
         for (QueuedFrame frame : connection.queuedFrames) {
@@ -262,8 +217,9 @@ public final class WaitProbes {
 
     /** Returns whether the requests were sent. */
     private boolean probeFrame(
-            ClientConnection connection, QueuedFrame frame, RetryFilter.ItemDecoder decoder, long nowNanos) {
-        var probe = new Probe(frame, nowNanos);
+            ClientConnection connection, QueuedFrame frame, QueuedFrame.ItemDecoder decoder, long nowNanos) {
+        var probe = new FrameProbe(
+                frame.itemCount, admission.getCreditRenewalCount(), nowNanos, frame.arrivalNanos + MAX_HOLD_NANOS);
         frame.probe = probe;
         var requestsByLedger = new TreeMap<Integer, UnsentRequest>();
         ByteReader items = frame.createItemReader();
@@ -307,5 +263,15 @@ public final class WaitProbes {
                 .map(links::getLink)
                 .filter(link -> link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES)
                 .toList();
+    }
+
+    /** A replica clears uncertain items only for one credit, because all of them may stall. */
+    private boolean coversItem(FrameProbe probe, int itemIndex, long nowNanos) {
+        return nowNanos < probe.expiryNanos
+                && probe.probedItems.get(itemIndex)
+                && (nowNanos < probe.startNanos + HELD_RETRY_NANOS || !probe.isHeld(itemIndex, nowNanos))
+                && (!probe.uncertainItems.get(itemIndex)
+                        || probe.mayWait(itemIndex)
+                        || probe.creditRenewalCount == admission.getCreditRenewalCount());
     }
 }

@@ -2,10 +2,11 @@ package com.hexmoor.server.gateway.connection;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ResultFrame;
+import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.retry.RetryScore;
-import com.hexmoor.server.gateway.submission.QueuedFrame;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,10 +28,22 @@ public final class ClientConnection {
     final Link link;
     State state = State.AWAITING_HELLO;
 
-    /** Frames that arrived while the state was AUTHENTICATING. */
-    final List<ByteReader> heldFrames = new ArrayList<>();
+    /** The highest mark that the client has sent or been sent. It is null unless the client tracks the history. */
+    @Nullable
+    HistoryMark historyMark;
 
-    long heldBytes;
+    /** The highest position of a new operation among the unsent results. */
+    long highestUnsentPosition;
+
+    boolean awaitsHistoryCheck;
+
+    /** The answer to every call once the client has sent a mark that the log lacks. */
+    Reply.@Nullable Failure historyLoss;
+
+    /** Frames that arrived while the state was AUTHENTICATING, or during awaitsHistoryCheck. */
+    final List<ByteReader> deferredFrames = new ArrayList<>();
+
+    long deferredBytes;
 
     /** Results that wait for the next tick. */
     ResultFrame results = new ResultFrame();

@@ -6,18 +6,18 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Welcome;
+import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.cluster.tokens.TokenTable;
-import com.hexmoor.server.gateway.admission.ActivePrincipals;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.Timers;
-import com.hexmoor.server.gateway.read.RequestHandler;
+import com.hexmoor.server.gateway.sequencing.HistoryChecks;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
-import com.hexmoor.server.gateway.submission.SubmissionQueues;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.Collections;
@@ -32,25 +32,32 @@ import org.agrona.collections.Long2ObjectHashMap;
 /** Keeps the clients' connections, authenticates them, and passes on the frames of the authenticated ones. */
 public final class ClientConnections {
 
-    /** What a held frame costs beyond its bytes. */
-    private static final int HELD_FRAME_OVERHEAD_BYTES = 64;
+    /** What a deferred frame costs beyond its bytes. */
+    private static final int DEFERRED_FRAME_OVERHEAD_BYTES = 64;
 
     private static final long REVOCATION_REPLY_NANOS = 100_000_000;
     private static final String INVALID_TOKEN_MESSAGE = "the token is unknown or revoked";
+
+    /** Handles the calls of authenticated clients. Each frame is positioned after its type byte. */
+    public interface CallHandler {
+        void onSubmit(ClientConnection connection, ByteReader frame);
+
+        void onRequest(ClientConnection connection, ByteReader frame);
+
+        void onResume(ClientConnection connection);
+    }
 
     private final NodeRuntime runtime;
     private final GatewaySettings settings;
     private final SequencerClient sequencer;
     private final Timers timers;
     private final ClientOutput output;
-    private final SubmissionQueues submissions;
-    private final RequestHandler requests;
-    private final ActivePrincipals activePrincipals;
+    private final CallHandler calls;
     private final Long2ObjectHashMap<PrincipalUsage> usageByPrincipal = new Long2ObjectHashMap<>();
     private final Map<Link, ClientConnection> connections = new LinkedHashMap<>();
-    private final Set<ClientConnection> holdingConnections = new LinkedHashSet<>();
+    private final Set<ClientConnection> deferringConnections = new LinkedHashSet<>();
     private List<String> endpoints;
-    private long heldBytes;
+    private long deferredBytes;
 
     public ClientConnections(
             NodeRuntime runtime,
@@ -58,18 +65,15 @@ public final class ClientConnections {
             SequencerClient sequencer,
             Timers timers,
             ClientOutput output,
-            SubmissionQueues submissions,
-            RequestHandler requests,
-            ActivePrincipals activePrincipals) {
-        this.activePrincipals = activePrincipals;
+            CallHandler calls) {
+        this.calls = calls;
         this.runtime = runtime;
         endpoints = listEndpoints(runtime.getCluster());
         this.settings = settings;
         this.sequencer = sequencer;
         this.timers = timers;
         this.output = output;
-        this.submissions = submissions;
-        this.requests = requests;
+
         runtime.registerMetric("hexmoor_gateway_connections", "Open client connections", connections::size);
     }
 
@@ -96,6 +100,22 @@ public final class ClientConnections {
         }
     }
 
+    /** Ends the connections whose history marks the log no longer has. Their clients then present those marks again.
+     * If there are any, refuseUnsentOperations runs first. */
+    public void endRolledBackConnections(Runnable refuseUnsentOperations) {
+        List<ClientConnection> rolledBack = connections.values().stream()
+                .filter(connection -> connection.isOpen()
+                        && !connection.awaitsHistoryCheck
+                        && connection.historyMark != null
+                        && !sequencer.getHistory().hasBranchOf(connection.historyMark))
+                .toList();
+        if (!rolledBack.isEmpty()) {
+            refuseUnsentOperations.run();
+        }
+        rolledBack.forEach(connection ->
+                output.endConnection(connection, ErrorCode.SEQUENCER_UNAVAILABLE, "the log was rolled back"));
+    }
+
     /** Ends the connections whose tokens are revoked in table. */
     public void endRevokedConnections(TokenTable table) {
         for (ClientConnection connection : connections.values()) {
@@ -120,9 +140,15 @@ public final class ClientConnections {
     private void handleFrame(ClientConnection connection, ByteReader frame) {
         try {
             switch (connection.state) {
-                case OPEN -> dispatchFrame(connection, frame);
+                case OPEN -> {
+                    if (connection.awaitsHistoryCheck) {
+                        deferFrame(connection, frame);
+                    } else {
+                        dispatchFrame(connection, frame);
+                    }
+                }
                 case AWAITING_HELLO -> startAuthentication(connection, frame);
-                case AUTHENTICATING -> holdFrame(connection, frame);
+                case AUTHENTICATING -> deferFrame(connection, frame);
                 case ENDED -> {}
             }
         } catch (MalformedDataException e) {
@@ -140,16 +166,47 @@ public final class ClientConnections {
                     "length=" + frame.getRemaining() + " exceeds " + FrameLimits.MAX_CLIENT_FRAME_BYTES + " bytes");
         }
         int type = frame.readByte();
-        if (type == FrameType.SUBMIT || type == FrameType.REQUEST) {
-            activePrincipals.onClientCall(connection.getToken().principalNumber(), runtime.getNanoTime());
+        if (connection.historyLoss != null && (type == FrameType.SUBMIT || type == FrameType.REQUEST)) {
+            refuseCalls(connection, type, frame, connection.historyLoss);
+            return;
         }
         switch (type) {
-            case FrameType.SUBMIT -> submissions.onSubmit(connection, frame);
-            case FrameType.REQUEST -> requests.onRequest(connection, frame);
+            case FrameType.SUBMIT -> calls.onSubmit(connection, frame);
+            case FrameType.REQUEST -> calls.onRequest(connection, frame);
+            case FrameType.HISTORY_MARK -> checkHistory(connection, HistoryMark.decode(frame));
             case FrameType.PING -> output.sendPong(connection);
-            case FrameType.RESUME -> submissions.onResume(connection);
+            case FrameType.RESUME -> calls.onResume(connection);
             default -> throw new MalformedDataException("unexpected type=" + type);
         }
+    }
+
+    private void checkHistory(ClientConnection connection, HistoryMark mark) {
+        if (connection.historyMark == null) {
+            throw new MalformedDataException("a history mark needs a HELLO with tracksHistory");
+        }
+        connection.historyMark = mark;
+        connection.awaitsHistoryCheck = true;
+        HistoryChecks.checkMark(sequencer, mark, refusal -> {
+            if (refusal != null && refusal.code().isRetryable()) {
+                output.endConnection(connection, refusal.code(), refusal.message());
+            } else if (refusal != null) {
+                connection.historyLoss = refusal;
+            }
+            connection.awaitsHistoryCheck = false;
+            handleDeferredFrames(connection);
+        });
+    }
+
+    private void refuseCalls(ClientConnection connection, int type, ByteReader frame, Reply.Failure refusal) {
+        if (type == FrameType.REQUEST) {
+            output.sendReply(connection, frame.readVarint(), refusal);
+            return;
+        }
+        var submitted = new QueuedFrame(frame, 0, 0);
+        for (int index = 0; index < submitted.itemCount; index++) {
+            output.addError(connection, submitted.firstOperationNumber + index, refusal);
+        }
+        output.flushLargeResults(connection);
     }
 
     private void startAuthentication(ClientConnection connection, ByteReader frame) {
@@ -164,6 +221,7 @@ public final class ClientConnections {
             return;
         }
         connection.fences = hello.fencesRefusals() ? new RefusalFences() : null;
+        connection.historyMark = hello.tracksHistory() ? HistoryMark.NONE : null;
         String hash = TokenSecrets.hashSecret(hello.token());
         TokenTable table = sequencer.getTokenTable();
         Token token = table == null ? null : table.findByHash(hash);
@@ -216,30 +274,35 @@ public final class ClientConnections {
                 output.endConnection(connection, ErrorCode.UNAUTHENTICATED, INVALID_TOKEN_MESSAGE);
             }
         }
-        connection.heldFrames.forEach(frame -> handleFrame(connection, frame));
-        releaseHeldFrames(connection);
+        handleDeferredFrames(connection);
     }
 
-    private void releaseHeldFrames(ClientConnection connection) {
-        holdingConnections.remove(connection);
-        connection.heldFrames.clear();
-        heldBytes -= connection.heldBytes;
-        connection.heldBytes = 0;
+    private void handleDeferredFrames(ClientConnection connection) {
+        List<ByteReader> frames = List.copyOf(connection.deferredFrames);
+        releaseDeferredFrames(connection);
+        frames.forEach(frame -> handleFrame(connection, frame));
     }
 
-    private void holdFrame(ClientConnection connection, ByteReader frame) {
-        int byteCount = frame.getArray().length + HELD_FRAME_OVERHEAD_BYTES;
-        holdingConnections.add(connection);
-        connection.heldFrames.add(frame);
-        connection.heldBytes += byteCount;
-        heldBytes += byteCount;
-        if (heldBytes > settings.maxBufferedBytes()) {
+    private void releaseDeferredFrames(ClientConnection connection) {
+        deferringConnections.remove(connection);
+        connection.deferredFrames.clear();
+        deferredBytes -= connection.deferredBytes;
+        connection.deferredBytes = 0;
+    }
+
+    private void deferFrame(ClientConnection connection, ByteReader frame) {
+        int byteCount = frame.getArray().length + DEFERRED_FRAME_OVERHEAD_BYTES;
+        deferringConnections.add(connection);
+        connection.deferredFrames.add(frame);
+        connection.deferredBytes += byteCount;
+        deferredBytes += byteCount;
+        if (deferredBytes > settings.maxBufferedBytes()) {
             // The largest holds at least byteCount, so ending it restores the limit.
             ClientConnection largest =
-                    Collections.max(holdingConnections, Comparator.comparingLong(holder -> holder.heldBytes));
+                    Collections.max(deferringConnections, Comparator.comparingLong(holder -> holder.deferredBytes));
             String message = "input that awaits authentication exceeds " + settings.maxBufferedBytes() + " bytes";
             output.endConnection(largest, ErrorCode.OVERLOADED, message);
-            releaseHeldFrames(largest);
+            releaseDeferredFrames(largest);
         }
     }
 }

@@ -2,19 +2,22 @@ package com.hexmoor.server.gateway.connection;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ReplyFrame;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.protocol.frame.Welcome;
-import com.hexmoor.server.gateway.admission.TickIntervals;
+import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.server.gateway.common.GatewayMetrics;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.Timers;
+import com.hexmoor.server.gateway.sequencing.KnownHistory;
 import com.hexmoor.server.runtime.Histogram;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.function.LongUnaryOperator;
 
 /** Encodes everything that goes to clients, and collects results and small replies for one write. */
 public final class ClientOutput {
@@ -28,19 +31,27 @@ public final class ClientOutput {
     private final GatewayMetrics metrics;
     private final Histogram replyDurations;
     private final Timers timers;
+    private final KnownHistory history;
+    private final ByteWriter markFrame = new ByteWriter();
     private final BoundedSender sender;
     private final FlushScheduler flushes;
     private final ByteWriter out = new ByteWriter();
     private final ByteReader pendingReplies = new ByteReader();
 
-    public ClientOutput(NodeRuntime runtime, GatewaySettings settings, Timers timers, TickIntervals ticks) {
+    public ClientOutput(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            Timers timers,
+            LongUnaryOperator findTickEndNanos,
+            KnownHistory history) {
+        this.history = history;
         this.runtime = runtime;
         this.settings = settings;
         this.timers = timers;
         metrics = new GatewayMetrics(runtime);
         sender = new BoundedSender(runtime, settings, metrics);
         replyDurations = Histogram.forStage(runtime, "reply");
-        flushes = new FlushScheduler(ticks::findClientTickEnd, this::flushOutput);
+        flushes = new FlushScheduler(findTickEndNanos, this::flushOutput);
     }
 
     public void addOutcome(
@@ -48,6 +59,9 @@ public final class ClientOutput {
         metrics.countOutcome(outcome);
         if (connection.unsentOutcomeCount++ == 0) {
             connection.firstOutcomeNanos = runtime.getNanoTime();
+        }
+        if (position > connection.highestUnsentPosition && !Outcome.isDuplicate(outcome)) {
+            connection.highestUnsentPosition = position;
         }
         prepareResults(connection).addOutcome(operationNumber, outcome, position, timeMillis);
     }
@@ -79,6 +93,7 @@ public final class ClientOutput {
             flushes.scheduleFlush(connection);
         } else {
             flushReplies(connection);
+            sendHistoryMark(connection);
             sender.sendFrame(connection, out);
         }
     }
@@ -133,7 +148,26 @@ public final class ClientOutput {
         flushReplies(connection);
     }
 
+    /** A client whose own mark is lost or unchecked gets no later one, which would replace it. */
+    private void sendHistoryMark(ClientConnection connection) {
+        if (connection.historyMark == null
+                || connection.awaitsHistoryCheck
+                || connection.historyLoss != null
+                || !history.hasBranchOf(connection.historyMark)) {
+            return;
+        }
+        HistoryMark mark = history.createMark(connection.highestUnsentPosition);
+        connection.highestUnsentPosition = 0;
+        if (mark.position() > connection.historyMark.position()) {
+            connection.historyMark = mark;
+            sender.sendFrame(connection, mark.encode(markFrame.clear().writeByte(FrameType.HISTORY_MARK)));
+        }
+    }
+
     private void flushReplies(ClientConnection connection) {
+        if (!connection.replies.isEmpty()) {
+            sendHistoryMark(connection);
+        }
         byte[] frames = connection.replies.getArray();
         pendingReplies.wrap(frames, 0, connection.replies.getLength());
         while (pendingReplies.hasRemaining()) {
@@ -151,6 +185,7 @@ public final class ClientOutput {
         replyDurations.recordDuration(
                 runtime.getNanoTime() - connection.firstOutcomeNanos, connection.unsentOutcomeCount);
         connection.unsentOutcomeCount = 0;
+        sendHistoryMark(connection);
         sender.sendFrame(connection, results.getFrame());
         if (results.getFrame().getLength() > MAX_RETAINED_BYTES) {
             connection.results = new ResultFrame();

@@ -4,6 +4,7 @@ import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Texts;
 import com.hexmoor.server.process.http.HttpExchange;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 public final class HttpApi implements HttpRoutes {
     private static final String BEARER = "Bearer ";
     private static final String TIMEOUT_PARAMETER = "timeout_ms";
+    private static final String HISTORY_HEADER = "Hexmoor-History";
 
     private final ClientPool clients;
 
@@ -67,8 +69,9 @@ public final class HttpApi implements HttpRoutes {
             if (parameters != null && route.method().equals(method)) {
                 addQueryParameters(route, query, parameters);
                 Duration timeout = parseTimeout(parameters);
-                return route.handler()
-                        .handle(new ApiRequest(
+                return handleAfterHistoryCheck(
+                        route,
+                        new ApiRequest(
                                 client.withTimeout(timeout),
                                 parameters,
                                 exchange,
@@ -87,6 +90,35 @@ public final class HttpApi implements HttpRoutes {
                 HttpResponses.createProblem(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path allows only " + allowed);
         response.headers().set(HttpHeaderNames.ALLOW, allowed);
         return CompletableFuture.completedFuture(response);
+    }
+
+    /** Runs route unless the cluster has lost the history in the request's header, and adds the current mark to its response. */
+    private static CompletableFuture<FullHttpResponse> handleAfterHistoryCheck(Route route, ApiRequest request) {
+        HistoryMark mark =
+                parseHistoryMark(request.exchange().getRequest().headers().getAll(HISTORY_HEADER));
+        CompletableFuture<FullHttpResponse> handled = mark.equals(HistoryMark.NONE)
+                ? route.handler().handle(request)
+                : request.client()
+                        .checkHistory(mark)
+                        .thenCompose(_ -> route.handler().handle(request));
+        return handled.thenApply(response -> {
+            response.headers()
+                    .set(HISTORY_HEADER, request.client().getHistoryMark().toString());
+            return response;
+        });
+    }
+
+    private static HistoryMark parseHistoryMark(List<String> values) {
+        if (values.size() > 1) {
+            throw ApiRequest.createInvalid("repeated header " + HISTORY_HEADER);
+        }
+        try {
+            return values.isEmpty() || values.getFirst().isEmpty()
+                    ? HistoryMark.NONE
+                    : HistoryMark.parse(values.getFirst());
+        } catch (IllegalArgumentException e) {
+            throw ApiRequest.createInvalid(HISTORY_HEADER + ": " + e.getMessage());
+        }
     }
 
     /** Refuses an unknown name, because a misspelt filter would silently select other data. An empty value is absent. */

@@ -1,9 +1,12 @@
 package com.hexmoor.server.gateway.read;
 
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.gateway.common.TokenLease;
+import com.hexmoor.server.gateway.sequencing.HistoryChecks;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.gateway.submission.OutcomeTracker;
 import java.util.Objects;
@@ -63,6 +66,14 @@ public final class ReadPositions {
                 call.sendFailure(ErrorCode.INVALID_REQUEST, message);
             }
         });
+    }
+
+    /** Answers call with the position of mark if the log includes it, and otherwise fails it. */
+    void checkHistory(PendingCall call, HistoryMark mark) {
+        HistoryChecks.checkMark(
+                sequencer,
+                mark,
+                refusal -> call.sendReply(refusal != null ? refusal : new Reply.Position(mark.position())));
     }
 
     private boolean isKnown(long requestedPosition) {

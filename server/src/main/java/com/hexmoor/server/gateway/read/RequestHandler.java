@@ -161,6 +161,7 @@ public final class RequestHandler {
             case Request.ReadTotals read -> queries.readTotals(call, read);
             case Request.FindPosition find -> queries.findPosition(call, find);
             case Request.ReadLog read -> queries.readLog(call, read);
+            case Request.CheckHistory check -> positions.checkHistory(call, check.mark());
             case Request.ListNodes _ -> call.sendReply(listNodes());
             case Request.CreateToken create -> tokens.createToken(call, create);
             case Request.ChangeLayout change -> tokens.changeLayout(call, change.layout());

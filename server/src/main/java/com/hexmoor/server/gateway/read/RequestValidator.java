@@ -46,6 +46,7 @@ public final class RequestValidator {
             case Request.CreateToken create ->
                 findFirst(checkPrincipal(create.principal()), checkScope(create.scope()));
             case Request.ReadPosition _,
+                    Request.CheckHistory _,
                     Request.FindPosition _,
                     Request.ListNodes _,
                     Request.ListTokens _,

@@ -9,18 +9,18 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.AdminCommand;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.ChunkTokens;
 import com.hexmoor.server.messages.GatewayProtocol;
+import com.hexmoor.server.messages.LogBranches;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.Placement;
 import com.hexmoor.server.messages.SubmittedChunk;
 import com.hexmoor.server.rpc.chunks.ChunkCopier;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.sequencer.state.AdminCommand;
-import com.hexmoor.server.sequencer.state.SequencerState;
-import com.hexmoor.server.sequencer.state.SessionTable.Placement;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +57,9 @@ public final class SequencerClient {
 
         /** Reports a new {@link #getTokenTable()}. */
         void onTokenTableChanged(TokenTable table);
+
+        /** Reports new branches in {@link #getHistory()}, before any chunk is sent to their leader. */
+        default void onBranchesChanged() {}
     }
 
     /** A leader of a term below leaderTerm, and the id of the READ_INDEX whose answer would show that it has a quorum. */
@@ -72,6 +75,7 @@ public final class SequencerClient {
     private final ChunkQueue chunks;
     private final TokenCache tokens;
     private final ReadIndexRequests reads = new ReadIndexRequests();
+    private final KnownHistory history = new KnownHistory();
     private final ByteWriter out = new ByteWriter();
 
     private @Nullable Link leaderLink;
@@ -100,6 +104,10 @@ public final class SequencerClient {
     /** Returns whether a node's message whose first byte is type belongs to this class. */
     public static boolean isOwnMessage(int type) {
         return type >= GatewayProtocol.FIRST_TYPE && type <= MessageType.LAST_SEQUENCER_TYPE;
+    }
+
+    public KnownHistory getHistory() {
+        return history;
     }
 
     public ChunkCopier getCopier() {
@@ -184,12 +192,12 @@ public final class SequencerClient {
     public void changeTokens(long callerTokenId, TokenCommand command, Consumer<Reply.@Nullable Failure> onDone) {
         var payload = new ByteWriter();
         command.encode(payload);
-        addCommand(callerTokenId, SequencerState.TOKEN_ENTRY, payload.toByteArray(), onDone);
+        addCommand(callerTokenId, AdminCommand.TOKEN_ENTRY, payload.toByteArray(), onDone);
     }
 
     /** Proposes next. onDone receives the refusal, or null once this node has next or another layout of its version. */
     public void proposeLayout(long callerTokenId, Layout next, Consumer<Reply.@Nullable Failure> onDone) {
-        addCommand(callerTokenId, SequencerState.LAYOUT_ENTRY, next.toBytes(), onDone);
+        addCommand(callerTokenId, AdminCommand.LAYOUT_ENTRY, next.toBytes(), onDone);
     }
 
     /**
@@ -199,7 +207,7 @@ public final class SequencerClient {
     public void advanceTimePast(long timeMillis, Consumer<Reply.@Nullable Failure> onDone) {
         addCommand(
                 0,
-                SequencerState.TIME_ENTRY,
+                AdminCommand.TIME_ENTRY,
                 new ByteWriter(10).writeSignedVarint(timeMillis).toByteArray(),
                 onDone);
     }
@@ -293,8 +301,13 @@ public final class SequencerClient {
         leaderLink = link;
         leaderTerm = term;
         admissionEpoch = epoch;
-        committedPosition = Math.max(committedPosition, message.readVarint());
-        refusedLedgers = message.hasRemaining() ? BitSet.valueOf(message.readSizedBytes()) : new BitSet();
+        long leaderPosition = message.readVarint();
+        refusedLedgers = BitSet.valueOf(message.readSizedBytes());
+        boolean hasNewBranches = history.setBranches(LogBranches.decode(message));
+        recordCommit(leaderPosition);
+        if (hasNewBranches) {
+            listener.onBranchesChanged();
+        }
     }
 
     /**
@@ -322,14 +335,19 @@ public final class SequencerClient {
             Placement placement = Placement.decode(message);
             Batch.Chunk chunk = chunks.removePlacedChunk(placement.sequenceNumber());
             if (chunk != null) {
-                committedPosition = Math.max(committedPosition, placement.firstPosition() + chunk.operationCount() - 1);
+                recordCommit(placement.firstPosition() + chunk.operationCount() - 1);
                 listener.onChunkPlaced(placement.sequenceNumber(), placement.firstPosition(), placement.timeMillis());
             }
         }
     }
 
-    private void onReadPosition(long requestId, long position) {
+    private void recordCommit(long position) {
         committedPosition = Math.max(committedPosition, position);
+        history.recordCommit(position);
+    }
+
+    private void onReadPosition(long requestId, long position) {
+        recordCommit(position);
         reads.completeRequests(requestId, position);
     }
 

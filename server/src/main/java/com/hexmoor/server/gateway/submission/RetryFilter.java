@@ -13,14 +13,15 @@ import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.TokenLease;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.ClientOutput;
+import com.hexmoor.server.gateway.connection.FrameLookups;
 import com.hexmoor.server.gateway.connection.PrincipalUsage;
+import com.hexmoor.server.gateway.connection.QueuedFrame;
 import com.hexmoor.server.gateway.retry.RetryLookup;
 import com.hexmoor.server.gateway.retry.RetryLookup.State;
 import com.hexmoor.server.gateway.retry.RetryLookups;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up the operations that may be old retries before they are admitted. An operation keeps its turn in its connection
@@ -40,12 +41,6 @@ public final class RetryFilter {
         WAIT,
         /** The operation has its result, or gets it when its lookup finishes. */
         ANSWERED
-    }
-
-    public interface ItemDecoder {
-        /** Returns null unless the item is a valid operation that token may submit. */
-        @Nullable
-        Operation decodeItem(ByteReader item, Token token);
     }
 
     private final RetryLookups lookups;
@@ -119,7 +114,7 @@ public final class RetryFilter {
     }
 
     /** Starts the lookups of the queued items of connection for which a probe predicts a wait. */
-    void startUnclearedLookups(ClientConnection connection, ItemDecoder decoder) {
+    void startUnclearedLookups(ClientConnection connection, QueuedFrame.ItemDecoder decoder) {
         QueuedFrame first = connection.queuedFrames.getFirst();
         if (first.getUnclearedLookup(first.nextItemIndex) != null) {
             return;
@@ -274,7 +269,7 @@ public final class RetryFilter {
     }
 
     /** Starts the lookups of the whole queue. */
-    void startLookups(ClientConnection connection, ItemDecoder decoder) {
+    void startLookups(ClientConnection connection, QueuedFrame.ItemDecoder decoder) {
         Token token = connection.getToken();
         PrincipalUsage usage = connection.getUsage();
         for (QueuedFrame frame : connection.queuedFrames) {

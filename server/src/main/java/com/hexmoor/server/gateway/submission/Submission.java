@@ -1,6 +1,7 @@
 package com.hexmoor.server.gateway.submission;
 
 import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.server.gateway.admission.AdmittedOperations;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.WindowCharge;
@@ -11,7 +12,8 @@ public record Submission(
         long firstOperationNumber,
         long arrivalNanos,
         int timeoutMillis,
-        WindowCharge charge) {
+        WindowCharge charge)
+        implements AdmittedOperations {
     /** Returns the deadline of a frame that arrived at arrivalNanos. */
     public static long computeDeadline(long arrivalNanos, int timeoutMillis) {
         return arrivalNanos + Math.min(timeoutMillis, FrameLimits.MAX_TIMEOUT_MILLIS) * GatewaySettings.NANOS_PER_MILLI;

@@ -19,6 +19,7 @@ import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.Tick;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.ClientOutput;
+import com.hexmoor.server.gateway.connection.QueuedFrame;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.messages.ChunkTokens;
 import com.hexmoor.server.runtime.Histogram;
@@ -131,7 +132,7 @@ public final class SubmissionHandler {
                 retries.startLookups(connection, this::decodeValidItem);
                 break;
             }
-            RefusalCause cause = admission.checkOperation(connection, operation, WaitProbes.isCleared(frame, nowNanos));
+            RefusalCause cause = admission.checkOperation(connection, operation, probes.isCleared(frame, nowNanos));
             if (cause == null) {
                 admission.admitOperation(submission, operation, length);
                 addRecord(submission, frame.nextItemIndex, token);
@@ -139,7 +140,7 @@ public final class SubmissionHandler {
                 continue;
             }
             boolean needsProbe = !cause.allowsWaiting() && cause.equals(admission.findProbeCause(operation));
-            boolean awaitsProbe = needsProbe && !WaitProbes.hasAnswer(frame, nowNanos);
+            boolean awaitsProbe = needsProbe && !probes.hasAnswer(frame, nowNanos);
             // A fence lasts until RESUME, which is behind this item.
             boolean isFenced = connection.fences != null && connection.fences.findCause(operation) != null;
             if ((awaitsProbe || cause.allowsWaiting()) && mayWait && !isFenced) {

@@ -8,6 +8,7 @@ import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.ClientOutput;
 import com.hexmoor.server.gateway.connection.PrincipalUsage;
+import com.hexmoor.server.gateway.connection.QueuedFrame;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,7 +2,6 @@ package com.hexmoor.server.process.http;
 
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
-import com.hexmoor.server.gateway.http.ApiRequest;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.net.ConnectionTable;
 import com.hexmoor.server.process.net.RemainderCompactor;
@@ -186,7 +185,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                                         ? new HexmoorException(
                                                 ResultCode.OVERLOADED,
                                                 "queued input fills its share of client_buffer_bytes")
-                                        : ApiRequest.createInvalid("the request body is incomplete"));
+                                        : new HexmoorException(
+                                                ResultCode.INVALID_REQUEST, "the request body is incomplete"));
             }
         } else if (!isBodyConsumed && readDelayNanos > 0 && !isReadPaused) {
             isReadPaused = true;

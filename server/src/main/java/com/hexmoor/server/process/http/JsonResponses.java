@@ -55,6 +55,7 @@ public final class JsonResponses {
             case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
             case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
             case NOT_FOUND, ACCOUNT_NOT_FOUND, UNKNOWN_LEDGER -> HttpResponseStatus.NOT_FOUND;
+            case HISTORY_LOST -> HttpResponseStatus.CONFLICT;
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case LEDGER_UNAVAILABLE, SEQUENCER_UNAVAILABLE, GATEWAY_UNAVAILABLE ->
                 HttpResponseStatus.SERVICE_UNAVAILABLE;

@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer.state;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.LogBranches;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -89,6 +90,13 @@ public record LogLineage(List<Branch> branches) {
                         Stream.of(new Branch(random.nextLong(ROOT_ID + 1, Long.MAX_VALUE), startPosition)))
                 .toList();
         return new LogLineage(extended.subList(Math.max(0, extended.size() - MAX_BRANCH_COUNT), extended.size()));
+    }
+
+    /** The root branch gets logId as its id, so that it differs from the root of a restored or new cluster. */
+    LogBranches toLogBranches(long logId) {
+        return new LogBranches(branches.stream()
+                .map(branch -> new LogBranches.Branch(branch.id == ROOT_ID ? logId : branch.id, branch.startPosition))
+                .toList());
     }
 
     public Tag createTag(long position) {

@@ -7,10 +7,12 @@ import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.AdminCommand;
 import com.hexmoor.server.messages.Batch;
+import com.hexmoor.server.messages.LogBranches;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.Placement;
 import com.hexmoor.server.sequencer.log.LogEntry;
-import com.hexmoor.server.sequencer.state.SessionTable.Placement;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -23,11 +25,11 @@ public final class SequencerState {
     public static final int NO_OP_ENTRY = 3;
 
     public static final int BATCH_ENTRY = 4;
-    public static final int TOKEN_ENTRY = 5;
-    public static final int LAYOUT_ENTRY = 6;
+    public static final int TOKEN_ENTRY = AdminCommand.TOKEN_ENTRY;
+    public static final int LAYOUT_ENTRY = AdminCommand.LAYOUT_ENTRY;
 
     /** A signed varint time, which no later batch precedes. */
-    public static final int TIME_ENTRY = 7;
+    public static final int TIME_ENTRY = AdminCommand.TIME_ENTRY;
 
     /** Tells a snapshot's optional log id from its optional layout, which starts with a positive version. */
     private static final int LOG_ID_TAG = 0;
@@ -88,6 +90,10 @@ public final class SequencerState {
     /** Returns the last term whose leader was elected without two trusted votes, or 0 if that is unknown. */
     public long getRestartTerm() {
         return restartTerm;
+    }
+
+    public LogBranches getLogBranches() {
+        return lineage.toLogBranches(getLogId());
     }
 
     public LogLineage getLineage() {

@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer.state;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.Placement;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
@@ -14,16 +15,6 @@ public final class SessionTable {
     /** Bounds the snapshot: a gateway that dies with a full window leaves 512 placements. */
     private static final int MAX_PLACEMENT_COUNT = 1 << 16;
 
-    public record Placement(long sequenceNumber, long firstPosition, long timeMillis) {
-        public void encode(ByteWriter out) {
-            out.writeVarint(sequenceNumber).writeVarint(firstPosition).writeVarint(timeMillis);
-        }
-
-        public static Placement decode(ByteReader in) {
-            return new Placement(in.readVarint(), in.readVarint(), in.readVarint());
-        }
-    }
-
     /** In order of last use. */
     private final LinkedHashMap<Long, ArrayDeque<Placement>> sessions = new LinkedHashMap<>();
 
@@ -31,12 +22,14 @@ public final class SessionTable {
 
     public long getLastSequenceNumber(long session) {
         ArrayDeque<Placement> placements = sessions.get(session);
-        return placements == null ? 0 : placements.getLast().sequenceNumber;
+        return placements == null ? 0 : placements.getLast().sequenceNumber();
     }
 
     /** Returns a position that every placement of an evicted session precedes. */
     public long getEvictionLimitPosition() {
-        return sessions.isEmpty() ? 0 : sessions.firstEntry().getValue().getLast().firstPosition;
+        return sessions.isEmpty()
+                ? 0
+                : sessions.firstEntry().getValue().getLast().firstPosition();
     }
 
     public @Nullable Placement findPlacement(long session, long sequenceNumber) {
@@ -44,7 +37,7 @@ public final class SessionTable {
             return null;
         }
         return sessions.getOrDefault(session, new ArrayDeque<>()).stream()
-                .filter(placement -> placement.sequenceNumber == sequenceNumber)
+                .filter(placement -> placement.sequenceNumber() == sequenceNumber)
                 .findFirst()
                 .orElse(null);
     }
@@ -52,7 +45,7 @@ public final class SessionTable {
     /** Adds the session's next placement and forgets those below firstUnplaced. */
     public void addPlacement(long session, Placement placement, long firstUnplaced) {
         ArrayDeque<Placement> placements = sessions.computeIfAbsent(session, _ -> new ArrayDeque<>());
-        while (!placements.isEmpty() && placements.getFirst().sequenceNumber < firstUnplaced) {
+        while (!placements.isEmpty() && placements.getFirst().sequenceNumber() < firstUnplaced) {
             placements.removeFirst();
             totalPlacementCount--;
         }

@@ -1,10 +1,11 @@
-package com.hexmoor.server.gateway.submission;
+package com.hexmoor.server.gateway.connection;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.SubmitFrame;
-import com.hexmoor.server.gateway.admission.WaitProbes;
+import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.retry.RetryLookup;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -14,38 +15,43 @@ public final class QueuedFrame {
     /** What a frame costs beyond its bytes. */
     private static final int OVERHEAD_BYTES = 128;
 
-    /** Positioned at the next item. */
-    final ByteReader items;
+    public interface ItemDecoder {
+        /** Returns null unless the item is a valid operation that token may submit. */
+        @Nullable
+        Operation decodeItem(ByteReader item, Token token);
+    }
 
-    final long firstOperationNumber;
-    final int timeoutMillis;
+    /** Positioned at the next item. */
+    public final ByteReader items;
+
+    public final long firstOperationNumber;
+    public final int timeoutMillis;
     public final long arrivalNanos;
 
-    /** The arrival by {@link AdmissionControl#getServiceNanos}. */
-    final long arrivalServiceNanos;
+    /** The arrival in admission control's service time. */
+    public final long arrivalServiceNanos;
 
     /** The arrival by the connection's backlog clock, which also stops during waits for lookups. */
-    long arrivalBacklogNanos;
+    public long arrivalBacklogNanos;
 
     public final int itemCount;
     public int nextItemIndex;
 
     /** The items that were dropped to free memory, and are refused in this frame's turn. */
-    final int discardedCount;
+    public final int discardedCount;
 
     /** The RESUME frames that followed this one. */
-    int resumeCount;
+    public int resumeCount;
 
-    @Nullable
-    FrameLookups lookups;
+    public @Nullable FrameLookups lookups;
 
-    public WaitProbes.@Nullable Probe probe;
+    public @Nullable FrameProbe probe;
 
     /** The lookups of the items that a probe has not cleared, by item index. */
     private @Nullable Int2ObjectHashMap<RetryLookup> unclearedLookups;
 
     /** Reads frame after its type byte, and throws MalformedDataException if its framing is broken. */
-    QueuedFrame(ByteReader frame, long arrivalNanos, long arrivalServiceNanos) {
+    public QueuedFrame(ByteReader frame, long arrivalNanos, long arrivalServiceNanos) {
         this.arrivalNanos = arrivalNanos;
         this.arrivalServiceNanos = arrivalServiceNanos;
         items = frame;
@@ -60,7 +66,7 @@ public final class QueuedFrame {
     }
 
     /** Creates a frame without items that keeps the turn of discarded, none of whose items has been handled. */
-    QueuedFrame(QueuedFrame discarded) {
+    public QueuedFrame(QueuedFrame discarded) {
         arrivalNanos = discarded.arrivalNanos;
         arrivalServiceNanos = discarded.arrivalServiceNanos;
         items = new ByteReader(new byte[0]);
@@ -70,7 +76,7 @@ public final class QueuedFrame {
         discardedCount = discarded.itemCount;
     }
 
-    int getMemoryBytes() {
+    public int getMemoryBytes() {
         return items.getArray().length + OVERHEAD_BYTES;
     }
 
@@ -79,12 +85,11 @@ public final class QueuedFrame {
         return new ByteReader().wrap(items.getArray(), items.getOffset(), items.getRemaining());
     }
 
-    @Nullable
-    RetryLookup getUnclearedLookup(int itemIndex) {
+    public @Nullable RetryLookup getUnclearedLookup(int itemIndex) {
         return unclearedLookups == null ? null : unclearedLookups.get(itemIndex);
     }
 
-    void addUnclearedLookup(int itemIndex, RetryLookup lookup) {
+    public void addUnclearedLookup(int itemIndex, RetryLookup lookup) {
         if (unclearedLookups == null) {
             unclearedLookups = new Int2ObjectHashMap<>();
         }
@@ -92,7 +97,7 @@ public final class QueuedFrame {
     }
 
     /** Returns lookups whose scan has reached the next item. */
-    FrameLookups getOrCreateLookups() {
+    public FrameLookups getOrCreateLookups() {
         if (lookups == null || lookups.scannedCount < nextItemIndex) {
             lookups = new FrameLookups(this);
         }
@@ -100,17 +105,17 @@ public final class QueuedFrame {
     }
 
     /** Returns whether the next item has an unfinished lookup, whose work a refusal would waste. */
-    boolean awaitsLookup() {
+    public boolean awaitsLookup() {
         RetryLookup lookup = lookups == null ? null : lookups.getLookup(nextItemIndex);
         return lookup != null && !lookup.isFinished();
     }
 
     /** Returns whether, in addition, some item cannot be admitted without its lookup. */
-    boolean awaitsMandatoryLookup() {
+    public boolean awaitsMandatoryLookup() {
         return lookups != null && lookups.hasMandatoryLookup && awaitsLookup();
     }
 
-    int getRemainingCount() {
+    public int getRemainingCount() {
         return itemCount - nextItemIndex;
     }
 

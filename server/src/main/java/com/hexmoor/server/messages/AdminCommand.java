@@ -1,4 +1,4 @@
-package com.hexmoor.server.sequencer.state;
+package com.hexmoor.server.messages;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -15,10 +15,15 @@ import org.jspecify.annotations.Nullable;
  * log. A gateway's own checks see an older state, and do not see other gateways' commands.
  *
  * @param knownRevocationCount that of the gateway's token table when it created this command
- * @param entryType TOKEN_ENTRY or LAYOUT_ENTRY of {@link SequencerState}, whose entry would hold payload; or TIME_ENTRY, with
+ * @param entryType TOKEN_ENTRY or LAYOUT_ENTRY, whose log entry would hold payload; or TIME_ENTRY, with
  *     the time that the log must pass
  */
 public record AdminCommand(long callerTokenId, long knownRevocationCount, int entryType, byte[] payload) {
+    // These values are also the types of log entries.
+    public static final int TOKEN_ENTRY = 5;
+    public static final int LAYOUT_ENTRY = 6;
+    public static final int TIME_ENTRY = 7;
+
     public void encode(ByteWriter out) {
         out.writeVarint(callerTokenId)
                 .writeVarint(knownRevocationCount)
@@ -32,7 +37,7 @@ public record AdminCommand(long callerTokenId, long knownRevocationCount, int en
 
     /** Returns whether this is a repeat, or a layout that another change has preceded. Its caller sees the result. */
     public boolean isObsolete(TokenTable tokens, Layout layout) {
-        return entryType == SequencerState.TOKEN_ENTRY
+        return entryType == TOKEN_ENTRY
                 ? applyTo(tokens).equals(tokens)
                 : Layout.decode(new ByteReader(payload)).version() <= layout.version();
     }
@@ -41,7 +46,7 @@ public record AdminCommand(long callerTokenId, long knownRevocationCount, int en
         if (!tokens.isValid(callerTokenId)) {
             return new Reply.Failure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
         }
-        if (entryType == SequencerState.TOKEN_ENTRY) {
+        if (entryType == TOKEN_ENTRY) {
             return findTokenRefusal(tokens, maxTokenTableBytes);
         }
         try {

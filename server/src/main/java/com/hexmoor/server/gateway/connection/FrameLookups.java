@@ -1,17 +1,17 @@
-package com.hexmoor.server.gateway.submission;
+package com.hexmoor.server.gateway.connection;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.gateway.retry.RetryLookup;
 import org.jspecify.annotations.Nullable;
 
 /** The lookups of a queued frame's items, by item index. A scanned item without one needs none. */
-final class FrameLookups {
-    final ByteReader unscannedItems;
-    int scannedCount;
-    boolean hasMandatoryLookup;
+public final class FrameLookups {
+    public final ByteReader unscannedItems;
+    public int scannedCount;
+    public boolean hasMandatoryLookup;
 
     /** The items before this index are known to delay one that could be admitted. */
-    int admissibleIndex = -1;
+    public int admissibleIndex = -1;
 
     private final @Nullable RetryLookup[] lookups;
 
@@ -22,21 +22,20 @@ final class FrameLookups {
         lookups = new RetryLookup[frame.itemCount];
     }
 
-    void addLookup(@Nullable RetryLookup lookup) {
+    public void addLookup(@Nullable RetryLookup lookup) {
         lookups[scannedCount++] = lookup;
     }
 
-    void removeLookup(int itemIndex) {
+    public void removeLookup(int itemIndex) {
         lookups[itemIndex] = null;
     }
 
-    @Nullable
-    RetryLookup getLookup(int itemIndex) {
+    public @Nullable RetryLookup getLookup(int itemIndex) {
         return itemIndex < scannedCount ? lookups[itemIndex] : null;
     }
 
     /** Returns the first scanned item from fromIndex on that can be admitted or answered as a duplicate, or -1. */
-    int findAdmissible(int fromIndex) {
+    public int findAdmissible(int fromIndex) {
         for (int index = fromIndex; index < scannedCount; index++) {
             RetryLookup lookup = lookups[index];
             if (lookup == null

@@ -1,0 +1,11 @@
+package com.hexmoor.server.gateway.admission;
+
+import com.hexmoor.server.gateway.connection.ClientConnection;
+import com.hexmoor.server.gateway.connection.WindowCharge;
+
+/** Operations of one connection that were admitted together. */
+public interface AdmittedOperations {
+    ClientConnection connection();
+
+    WindowCharge charge();
+}

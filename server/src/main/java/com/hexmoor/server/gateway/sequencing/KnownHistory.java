@@ -1,0 +1,40 @@
+package com.hexmoor.server.gateway.sequencing;
+
+import com.hexmoor.protocol.model.HistoryMark;
+import com.hexmoor.server.messages.LogBranches;
+import org.jspecify.annotations.Nullable;
+
+/** The log's branches and committed position as the leader has reported them. Unlike other positions, this one falls after a rollback. */
+public final class KnownHistory {
+    private @Nullable LogBranches branches;
+    private long committedPosition;
+
+    /** Returns the mark of the committed position, or of placedPosition, that of an operation from this gateway, if it is higher. */
+    public HistoryMark createMark(long placedPosition) {
+        return branches == null ? HistoryMark.NONE : branches.createMark(Math.max(committedPosition, placedPosition));
+    }
+
+    /** Returns whether a leader has reported branches, and they do not contradict mark. */
+    public boolean hasBranchOf(HistoryMark mark) {
+        return branches != null && !branches.contradicts(mark);
+    }
+
+    /** Returns whether the reported log includes mark. That is conclusive after a leader has confirmed a read position. */
+    public boolean includes(HistoryMark mark) {
+        return hasBranchOf(mark) && mark.position() <= committedPosition;
+    }
+
+    void recordCommit(long position) {
+        committedPosition = Math.max(committedPosition, position);
+    }
+
+    /** Returns whether newBranches differ from the previous ones. */
+    boolean setBranches(LogBranches newBranches) {
+        if (newBranches.equals(branches)) {
+            return false;
+        }
+        committedPosition = newBranches.contradicts(createMark(0)) ? 0 : committedPosition;
+        branches = newBranches;
+        return true;
+    }
+}
