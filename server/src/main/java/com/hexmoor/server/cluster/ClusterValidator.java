@@ -116,7 +116,7 @@ public final class ClusterValidator {
                 require(count == 1, "ledger %s has %d replicas in zone %d but needs 1", code, count, zone);
             }
             int standbyCount = replicaCounts[ledger][ZONE_COUNT];
-            require(standbyCount <= 1, "ledger %s has %d standby replicas but may have 1", code, standbyCount);
+            require(standbyCount <= 2, "ledger %s has %d standby replicas but may have 2", code, standbyCount);
         }
     }
 

@@ -89,6 +89,7 @@ public final class LayoutChanges {
         }
         require(source.ledgers().contains(ledger), "node %s has no replica of ledger %s", sourceId, code);
         require(layout.findMove(ledger).isEmpty(), "another replica of ledger %s is moving; see hexmoor status", code);
+        require(!target.ledgers().contains(ledger), "node %s already has a replica of ledger %s", targetId, code);
         change.moves.add(move);
         change.setHosted(target.index(), ledger, true);
         return change.buildValidated();

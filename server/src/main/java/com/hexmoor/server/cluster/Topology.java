@@ -15,9 +15,15 @@ import java.util.UUID;
  * @param ledgerNodesPerZone the nodes that share a zone's replicas; capped at one for each ledger
  * @param standbyNodeCount the nodes that share the standby replicas, or 0 for none; capped likewise
  * @param leafRelaysPerZone see {@link RelayTree}
+ * @param standbysPerLedger 1, or 2 for a second set of standbyNodeCount nodes
  */
 public record Topology(
-        List<String> ledgers, int ledgerNodesPerZone, int gatewayCount, int standbyNodeCount, int leafRelaysPerZone) {
+        List<String> ledgers,
+        int ledgerNodesPerZone,
+        int gatewayCount,
+        int standbyNodeCount,
+        int leafRelaysPerZone,
+        int standbysPerLedger) {
     public static final String LOOPBACK_HOST = "127.0.0.1";
 
     public Topology {
@@ -26,6 +32,16 @@ public record Topology(
         requireAtLeast("the gateway count", gatewayCount, 1);
         requireAtLeast("the standby node count", standbyNodeCount, 0);
         requireAtLeast("the leaf relay count", leafRelaysPerZone, 0);
+    }
+
+    /** Creates a topology with at most one standby for each ledger. */
+    public Topology(
+            List<String> ledgers,
+            int ledgerNodesPerZone,
+            int gatewayCount,
+            int standbyNodeCount,
+            int leafRelaysPerZone) {
+        this(ledgers, ledgerNodesPerZone, gatewayCount, standbyNodeCount, leafRelaysPerZone, 1);
     }
 
     /** Creates a topology without leaf relays. */
@@ -56,8 +72,13 @@ public record Topology(
             }
         }
         List<List<Integer>> standbyGroups = placeLedgers(standbyNodeCount);
-        for (int number = 0; number < standbyGroups.size(); number++) {
-            addNode(nodes, "standby-" + number, Role.STANDBY, number % ZONE_COUNT, standbyGroups.get(number));
+        for (int number = 0; number < standbysPerLedger * standbyGroups.size(); number++) {
+            addNode(
+                    nodes,
+                    "standby-" + number,
+                    Role.STANDBY,
+                    number % ZONE_COUNT,
+                    standbyGroups.get(number / standbysPerLedger));
         }
         for (int number = ZONE_COUNT; number < ZONE_COUNT * (1 + leafRelaysPerZone); number++) {
             addNode(nodes, "relay-" + number, Role.RELAY, number % ZONE_COUNT, List.of());

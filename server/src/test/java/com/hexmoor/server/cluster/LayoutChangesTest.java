@@ -31,6 +31,25 @@ class LayoutChangesTest {
     }
 
     @Test
+    void ledgerMayHaveTwoStandbys() {
+        Layout layout = LAYOUT;
+        for (int zone = 1; zone <= 2; zone++) {
+            layout = LayoutChanges.addNode(layout, "standby-" + zone, Role.STANDBY, zone, "host", 5000 + 10 * zone);
+        }
+        Layout withStandbys = layout;
+        Layout added = LayoutChanges.addLedger(withStandbys, "CHF", List.of("standby-1", "standby-2"));
+        assertThat(CLUSTER.withLayout(added).findReplicas(2))
+                .filteredOn(node -> node.role() == Role.STANDBY)
+                .extracting(NodeConfig::id)
+                .containsExactly("standby-1", "standby-2");
+        assertThatThrownBy(() -> LayoutChanges.moveReplica(added, "CHF", "standby-1", "standby-2"))
+                .hasMessageContaining("already has a replica");
+        assertThatThrownBy(() ->
+                        LayoutChanges.addLedger(withStandbys, "CHF", List.of("standby-0", "standby-1", "standby-2")))
+                .hasMessageContaining("has 3 standby replicas but may have 2");
+    }
+
+    @Test
     void moveCanBeRepeatedOrCancelled() {
         Layout finished = LayoutChanges.finishMove(MOVING, MOVING.moves().getFirst());
         for (Layout layout : List.of(MOVING, finished)) {

@@ -26,7 +26,7 @@ final class FaultScenarios {
     private static final int RECOVERY_SECONDS = 7;
     private static final int ZONE_RESTART_SECONDS = 20;
     private static final int BUSIEST_LEDGER = 0;
-    private static final Profile LOW_BALANCES = new Profile(Map.of(), 0, true);
+    static final Profile LOW_BALANCES = new Profile(Map.of(), 0, true);
 
     private enum Fault {
         PAUSED,
@@ -228,7 +228,7 @@ final class FaultScenarios {
         printWorstSecond(report, "");
     }
 
-    private void checkAvoiding(LoadReport report) {
+    void checkAvoiding(LoadReport report) {
         checkThroughput(report, "/avoiding");
     }
 

@@ -60,7 +60,8 @@ final class ScenarioCluster implements AutoCloseable {
         failingLedger =
                 LedgerLists.findIndexes(List.of(options.failingLedger), codes).getFirst();
         keepsDirectory = options.keepsDirectory;
-        var topology = new Topology(codes, options.ledgerNodeCount + 1, ClusterConfig.ZONE_COUNT, 3);
+        var topology = new Topology(
+                codes, options.ledgerNodeCount + 1, ClusterConfig.ZONE_COUNT, 3, 0, options.standbysPerLedger);
         directory = Files.createTempDirectory(options.parentDirectory, "hexmoor-scenario-");
         ClusterConfig created =
                 LocalCluster.create(directory, topology, removeUnset(settings)).getConfig();
@@ -93,7 +94,7 @@ final class ScenarioCluster implements AutoCloseable {
         }
     }
 
-    /** Returns ledger's nodes: the replicas of zones 0, 1 and 2, and then the standby. */
+    /** Returns ledger's nodes: the replicas of zones 0, 1 and 2, and then the standbys. */
     List<NodeConfig> findReplicas(int ledger) {
         return config.findReplicas(ledger);
     }
@@ -157,6 +158,15 @@ final class ScenarioCluster implements AutoCloseable {
     }
 
     /** Returns the resident memory of node's process. */
+    double readCpuSeconds(NodeConfig node) {
+        long pid = getLauncher(node).findPid(node.id()).orElseThrow();
+        return ProcessHandle.of(pid)
+                        .flatMap(process -> process.info().totalCpuDuration())
+                        .orElseThrow()
+                        .toNanos()
+                / 1e9;
+    }
+
     long readResidentBytes(NodeConfig node) {
         long pid = getLauncher(node).findPid(node.id()).orElseThrow();
         try (Stream<String> lines = Files.lines(Path.of("/proc/" + pid + "/status"))) {
@@ -268,7 +278,7 @@ final class ScenarioCluster implements AutoCloseable {
         return Objects.requireNonNull(launchers.get(node));
     }
 
-    /** Gives the failing ledger the first node of each zone and the first standby, and spreads the others. */
+    /** Gives the failing ledger the first node of each zone and the first standbys, and spreads the others. */
     private ClusterConfig isolateLedger(ClusterConfig created) {
         List<Integer> others = LedgerPlacement.listLedgers(created.ledgers().size()).stream()
                 .filter(ledger -> ledger != failingLedger)
@@ -276,7 +286,9 @@ final class ScenarioCluster implements AutoCloseable {
         List<NodeConfig> nodes = new ArrayList<>(created.nodes());
         for (Role role : List.of(Role.LEDGER, Role.STANDBY)) {
             List<NodeConfig> hosts = created.findNodes(role);
-            int groupSize = role == Role.LEDGER ? ClusterConfig.ZONE_COUNT : 1;
+            int groupSize = (int) hosts.stream()
+                    .filter(node -> node.ledgers().contains(failingLedger))
+                    .count();
             List<List<Integer>> groups = new ArrayList<>(List.of(List.of(failingLedger)));
             groups.addAll(LedgerPlacement.place(others, Collections.nCopies(hosts.size() / groupSize - 1, 1)));
             for (int rank = 0; rank < hosts.size(); rank++) {

@@ -27,6 +27,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         PAUSED_RELAY,
         PAUSED_IN_EACH_ZONE,
         LOST_LEDGER,
+        LAST_COPY,
         STALLED_LEDGER,
         STEADY_LOAD,
         LOW_BALANCES,
@@ -91,6 +92,7 @@ public final class ScenarioCommand implements Callable<Integer> {
                 case PAUSED_RELAY -> faults.pauseRelay();
                 case PAUSED_IN_EACH_ZONE -> faults.pauseReplicaInEachZone();
                 case LOST_LEDGER -> faults.loseLedger();
+                case LAST_COPY -> new LastCopyScenario(context).loseReplicas();
                 case STALLED_LEDGER -> longRuns.stallLedger();
                 case STEADY_LOAD -> longRuns.runSteadyLoad();
                 case LOW_BALANCES -> faults.failWithLowBalances();

@@ -39,6 +39,9 @@ final class ScenarioOptions {
     @Option(names = "--ledger-nodes", description = "Nodes in each zone for the other ledgers.")
     int ledgerNodeCount = 4;
 
+    @Option(names = "--standbys", description = "Standbys of each ledger: 1 or 2.")
+    int standbysPerLedger = 1;
+
     @Option(names = "--round-trip-ms", description = "Delay between nodes (2.5 for capacity and rules, otherwise 0).")
     @Nullable
     Double roundTripMillis;
