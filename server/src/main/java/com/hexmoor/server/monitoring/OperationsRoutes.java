@@ -97,7 +97,7 @@ public final class OperationsRoutes {
             case UNKNOWN ->
                 HttpResponses.createProblem(
                         HttpResponseStatus.SERVICE_UNAVAILABLE, "no gateway can check the token now");
-            case READS_LOG, RESTRICTED, SCOPED, UNCONFIRMED, UNCONFIRMED_SCOPED ->
+            case READS_LOG, RESTRICTED, SCOPED ->
                 path.equals("/metrics")
                         ? createBody("text/plain; version=0.0.4; charset=utf-8", readOnNodeThread(metrics::formatAll))
                         : createBody("application/json", formatStatus(verdict));

@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -33,21 +34,9 @@ public final class TokenChecker {
         RESTRICTED,
         /** The token is valid and scoped, so it is a member's, which sees no server path or exception. */
         SCOPED,
-        /** The token is valid in the table of a gateway whose lease has expired. */
-        UNCONFIRMED,
-        /** Likewise, for a scoped token. */
-        UNCONFIRMED_SCOPED,
         INVALID,
-        UNKNOWN;
-
-        boolean isConclusive() {
-            return this != UNCONFIRMED && this != UNCONFIRMED_SCOPED && this != UNKNOWN;
-        }
-
-        /** Returns the access that a valid token keeps while no gateway confirms it. */
-        TokenVerdict getFallback() {
-            return this == SCOPED || this == UNCONFIRMED_SCOPED ? SCOPED : RESTRICTED;
-        }
+        /** No gateway with a current token table has answered. */
+        UNKNOWN
     }
 
     private static final int MAX_TOKEN_LENGTH = 1024;
@@ -60,6 +49,7 @@ public final class TokenChecker {
     private final BooleanSupplier isLeaseExpired;
     private final Executor executor;
     private final BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> sendRequest;
+    private final LongSupplier nanoClock;
     private final VerdictCache verdicts = new VerdictCache();
 
     /** The number, modulo the count of gateways, of the one that is asked first. */
@@ -77,7 +67,8 @@ public final class TokenChecker {
                 self,
                 connector,
                 isLeaseExpired,
-                control::sendRequest);
+                control::sendRequest,
+                System::nanoTime);
     }
 
     TokenChecker(
@@ -86,7 +77,9 @@ public final class TokenChecker {
             NodeConfig self,
             ClientConnector connector,
             BooleanSupplier isLeaseExpired,
-            BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> sendRequest) {
+            BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> sendRequest,
+            LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.cluster = cluster;
         this.executor = executor;
         this.self = self;
@@ -102,12 +95,10 @@ public final class TokenChecker {
             return TokenVerdict.INVALID;
         }
         TokenVerdict verdict = askGateways(token, checkLocally(token).join());
-        if (!verdict.isConclusive() && isRevokedAtAnySequencer(token)) {
+        if (verdict == TokenVerdict.UNKNOWN && isRevokedAtAnySequencer(token)) {
             verdict = TokenVerdict.INVALID;
-        } else if (!verdict.isConclusive() && verdict != TokenVerdict.UNKNOWN) {
-            verdict = verdict.getFallback();
         }
-        return verdicts.resolveVerdict(TokenSecrets.hashSecret(token), verdict, System.nanoTime());
+        return verdicts.resolveVerdict(TokenSecrets.hashSecret(token), verdict, nanoClock.getAsLong());
     }
 
     /** Authenticates with this process's gateway, as a client would. */
@@ -120,7 +111,10 @@ public final class TokenChecker {
             @Override
             public void onFrame(ByteReader frame) {
                 if (frame.readByte() == FrameType.WELCOME) {
-                    verdict.complete(classifyToken(Welcome.decode(frame)));
+                    verdict.complete(
+                            isLeaseExpired.getAsBoolean()
+                                    ? TokenVerdict.UNKNOWN
+                                    : classifyToken(Welcome.decode(frame)));
                 } else {
                     verdict.complete(
                             Reply.Failure.decodeBody(frame).code().isRetryable()
@@ -141,12 +135,8 @@ public final class TokenChecker {
         return verdict.completeOnTimeout(TokenVerdict.UNKNOWN, ANSWER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    private TokenVerdict classifyToken(Welcome welcome) {
-        boolean isScoped = !welcome.scope().isEmpty();
-        if (isLeaseExpired.getAsBoolean()) {
-            return isScoped ? TokenVerdict.UNCONFIRMED_SCOPED : TokenVerdict.UNCONFIRMED;
-        }
-        if (isScoped) {
+    private static TokenVerdict classifyToken(Welcome welcome) {
+        if (!welcome.scope().isEmpty()) {
             return TokenVerdict.SCOPED;
         }
         return welcome.role().includes(TokenRole.READ) ? TokenVerdict.READS_LOG : TokenVerdict.RESTRICTED;
@@ -169,12 +159,11 @@ public final class TokenChecker {
                 .exceptionally(_ -> TokenVerdict.UNKNOWN);
     }
 
-    /** Returns the first conclusive verdict, starting with localVerdict, or else UNCONFIRMED if any is. */
+    /** Returns the first verdict other than UNKNOWN, starting with localVerdict. */
     private TokenVerdict askGateways(String token, TokenVerdict localVerdict) {
-        if (localVerdict.isConclusive()) {
+        if (localVerdict != TokenVerdict.UNKNOWN) {
             return localVerdict;
         }
-        TokenVerdict fallback = localVerdict;
         List<NodeConfig> gateways = cluster.get().findNodes(Role.GATEWAY).stream()
                 .filter(gateway -> gateway.index() != self.index())
                 .toList();
@@ -182,12 +171,11 @@ public final class TokenChecker {
         for (int attempt = 0; attempt < Math.min(gateways.size(), MAX_ASKED_GATEWAYS); attempt++) {
             NodeConfig gateway = gateways.get((start + attempt) % gateways.size());
             TokenVerdict verdict = askNode(gateway, token).join();
-            if (verdict.isConclusive()) {
+            if (verdict != TokenVerdict.UNKNOWN) {
                 return verdict;
             }
-            fallback = verdict == TokenVerdict.UNKNOWN ? fallback : verdict;
             firstGateway = (start + attempt + 1) % gateways.size();
         }
-        return fallback;
+        return TokenVerdict.UNKNOWN;
     }
 }

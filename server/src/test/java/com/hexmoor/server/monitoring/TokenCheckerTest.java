@@ -13,7 +13,6 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.monitoring.TokenChecker.TokenVerdict;
 import com.hexmoor.server.process.net.ClientConnector;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +28,7 @@ class TokenCheckerTest {
     private static final int NO_NODE = -1;
 
     private ClusterConfig cluster = createCluster(1);
+    private long nowNanos;
 
     @Test
     void findsTheOnlyAnsweringGatewayAmongThoseAddedSinceTheStart() {
@@ -41,7 +41,8 @@ class TokenCheckerTest {
                 (node, _) -> node == cluster.findNodes(Role.GATEWAY).getLast().index()
                         ? CompletableFuture.completedFuture(new ByteReader(
                                 new ByteWriter().writeString("INVALID").toByteArray()))
-                        : CompletableFuture.failedFuture(new IOException("refused")));
+                        : CompletableFuture.failedFuture(new IOException("refused")),
+                () -> nowNanos);
         cluster = createCluster(6);
 
         assertThat(checker.check("token")).isEqualTo(TokenVerdict.UNKNOWN);
@@ -50,7 +51,7 @@ class TokenCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"INVALID,INVALID", "READS_LOG,READS_LOG", "UNCONFIRMED,RESTRICTED", "UNKNOWN,RESTRICTED"})
+    @CsvSource({"INVALID,INVALID", "READS_LOG,READS_LOG", "UNKNOWN,UNKNOWN"})
     void gatewayWithAnExpiredLeaseDefersToAnother(String otherVerdict, TokenVerdict expected) {
         cluster = createCluster(2);
         List<NodeConfig> gateways = cluster.findNodes(Role.GATEWAY);
@@ -73,21 +74,21 @@ class TokenCheckerTest {
                 () -> true,
                 (node, _) -> CompletableFuture.completedFuture(new ByteReader(new ByteWriter()
                         .writeString(node == gateways.getLast().index() ? otherVerdict : "UNKNOWN")
-                        .toByteArray())));
+                        .toByteArray())),
+                () -> nowNanos);
 
         assertThat(checker.check("token")).isEqualTo(expected);
     }
 
     @Test
-    void uncheckedTokenSeesNoHashesAndMustBeInRegularUse() {
+    void uncheckedTokenSeesNoHashesAndItsUseExtendsNothing() {
         var cache = new VerdictCache();
-        long limit = VerdictCache.MAX_IDLE_NANOS;
+        long limit = VerdictCache.MAX_AGE_NANOS;
 
         assertThat(cache.resolveVerdict("hash", TokenVerdict.READS_LOG, 0)).isEqualTo(TokenVerdict.READS_LOG);
         assertThat(cache.resolveVerdict("hash", TokenVerdict.UNKNOWN, limit)).isEqualTo(TokenVerdict.RESTRICTED);
-        assertThat(cache.resolveVerdict("hash", TokenVerdict.UNKNOWN, 2 * limit))
-                .isEqualTo(TokenVerdict.RESTRICTED);
-        assertThat(cache.resolveVerdict("hash", TokenVerdict.UNKNOWN, 3 * limit + 1))
+
+        assertThat(cache.resolveVerdict("hash", TokenVerdict.UNKNOWN, limit + 1))
                 .isEqualTo(TokenVerdict.UNKNOWN);
     }
 
@@ -101,21 +102,20 @@ class TokenCheckerTest {
     @Test
     void tokenRevokedJustBeforeAGatewayOutageIsRefused() {
         checkRevocationBeforeOutage(
-                false, cluster.findNodes(Role.SEQUENCER).getLast().index());
+                false, cluster.findNodes(Role.SEQUENCER).getLast().index(), 0);
     }
 
     @Test
-    @ExpectedFailure("the verdict on a revoked token")
-    void isolatedNodeRefusesATokenRevokedJustBefore() {
-        checkRevocationBeforeOutage(false, NO_NODE);
+    void isolatedNodeRefusesARevokedTokenAfter60SecondsOfUse() {
+        checkRevocationBeforeOutage(false, NO_NODE, 61);
     }
 
     @Test
     void revokedTokenThatWasUsedBeforeAGatewayOutageIsRefused() {
-        checkRevocationBeforeOutage(true, NO_NODE);
+        checkRevocationBeforeOutage(true, NO_NODE, 0);
     }
 
-    private void checkRevocationBeforeOutage(boolean isUsedAfterRevocation, int reachableNode) {
+    private void checkRevocationBeforeOutage(boolean isUsedAfterRevocation, int reachableNode, int outageSeconds) {
         var hasOutage = new AtomicBoolean();
         var gatewayVerdict = new AtomicReference<>(TokenVerdict.READS_LOG);
         var checker = new TokenChecker(
@@ -128,13 +128,18 @@ class TokenCheckerTest {
                         ? CompletableFuture.failedFuture(new IOException("refused"))
                         : CompletableFuture.completedFuture(new ByteReader(new ByteWriter()
                                 .writeString(gatewayVerdict.get().name())
-                                .toByteArray())));
+                                .toByteArray())),
+                () -> nowNanos);
         assertThat(checker.check("token")).isEqualTo(TokenVerdict.READS_LOG);
         gatewayVerdict.set(TokenVerdict.INVALID);
         if (isUsedAfterRevocation) {
             assertThat(checker.check("token")).isEqualTo(TokenVerdict.INVALID);
         }
         hasOutage.set(true);
+        for (int second = 0; second < outageSeconds; second++) {
+            checker.check("token");
+            nowNanos += 1_000_000_000;
+        }
 
         assertThat(checker.check("token"))
                 .as("the verdict on a revoked token")
