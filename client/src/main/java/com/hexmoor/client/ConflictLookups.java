@@ -5,11 +5,13 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -52,11 +54,11 @@ final class ConflictLookups {
 
     /**
      * An id can have another first use on each ledger, and claims has those that are known. A committed one is reported
-     * first, and a rejected one only if no other can have committed.
+     * first, and a rejected one only if no other can have committed. A claim that is itself a conflict is no first use.
      */
     static Result addOriginal(Result conflict, List<Result> claims, int ledgerCount) {
         return claims.stream()
-                .filter(claim -> claim.position() < conflict.position())
+                .filter(claim -> claim.position() < conflict.position() && claim.code() != ResultCode.ID_CONFLICT)
                 .filter(claim -> claim.isCommitted() || claims.size() == ledgerCount)
                 .min(Comparator.comparing((Result claim) -> !claim.isCommitted())
                         .thenComparingLong(Result::position))
@@ -77,26 +79,45 @@ final class ConflictLookups {
     }
 
     private void lookUpClaims(Conflict conflict) {
-        var operation = new Operation();
-        OperationMapper.fillOperation(
-                conflict.operation(), dispatcher.getSession().getLedgers(), operation);
-        operation.collectParticipants();
         List<Result> claims = new ArrayList<>();
-        var lookups = new CompletableFuture<?>[operation.participantCount];
-        lookupCount += lookups.length;
-        for (int index = 0; index < lookups.length; index++) {
-            var request = new Request.LookupTransfer(
-                    conflict.result().position(), operation.participants[index], operation.idHigh, operation.idLow, "");
-            lookups[index] = lookUpClaim(request, conflict.deadlineNanos()).thenAccept(claims::add);
-        }
-        CompletableFuture.allOf(lookups).whenComplete((unused, error) -> {
-            lookupCount -= lookups.length;
-            conflict.onResult().accept(addOriginal(conflict.result(), claims, lookups.length));
+        var ledgers = new BitSet();
+        lookUpLedgers(conflict, conflict.operation(), ledgers, claims).whenComplete((unused, error) -> {
+            lookupCount -= ledgers.cardinality();
+            conflict.onResult().accept(addOriginal(conflict.result(), claims, ledgers.cardinality()));
             startLookups();
         });
     }
 
-    private CompletableFuture<Result> lookUpClaim(Request request, long deadlineNanos) {
+    /**
+     * Adds to claims the id's claim on each ledger of source that is not in askedLedgers. A claim that is itself a
+     * conflict leads to its own ledgers, one of which has an earlier claim.
+     */
+    private CompletableFuture<Void> lookUpLedgers(
+            Conflict conflict, LedgerOperation source, BitSet askedLedgers, List<Result> claims) {
+        var operation = new Operation();
+        OperationMapper.fillOperation(source, dispatcher.getSession().getLedgers(), operation);
+        operation.collectParticipants();
+        List<CompletableFuture<Void>> lookups = new ArrayList<>();
+        for (int index = 0; index < operation.participantCount; index++) {
+            int ledger = operation.participants[index];
+            if (askedLedgers.get(ledger)) {
+                continue;
+            }
+            askedLedgers.set(ledger);
+            lookupCount++;
+            var request = new Request.LookupTransfer(
+                    conflict.result().position(), ledger, operation.idHigh, operation.idLow, "");
+            lookups.add(lookUpClaim(request, conflict.deadlineNanos()).thenCompose(claim -> {
+                claims.add(claim.result());
+                return claim.result().code() == ResultCode.ID_CONFLICT
+                        ? lookUpLedgers(conflict, claim.submittedOperation(), askedLedgers, claims)
+                        : CompletableFuture.completedFuture(null);
+            }));
+        }
+        return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<LogEntry> lookUpClaim(Request request, long deadlineNanos) {
         long timeoutNanos = Math.min(LOOKUP_TIMEOUT_NANOS, deadlineNanos - System.nanoTime());
         if (timeoutNanos <= 0) {
             return CompletableFuture.failedFuture(new TimeoutException());
@@ -106,7 +127,7 @@ final class ConflictLookups {
                     .enqueueRequest(request, new RetrySchedule(System.nanoTime(), timeoutNanos))
                     .thenApply(reply -> ReplyMapper.createLogEntries(
                             (Reply.Records) reply, dispatcher.getSession().getLedgers()))
-                    .thenApply(entries -> entries.get(0).result());
+                    .thenApply(entries -> entries.get(0));
         } catch (HexmoorException clientClosed) {
             return CompletableFuture.failedFuture(clientClosed);
         }

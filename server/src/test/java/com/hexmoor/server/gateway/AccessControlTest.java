@@ -221,6 +221,18 @@ class AccessControlTest {
                 .isEqualTo(1);
     }
 
+    @Test
+    void tokenThatCanReuseAnIdIsNeverToldThatItIsUnused() {
+        FrameClient unscoped = fixture.connectWithNewToken("bank", TokenRole.TRANSFER);
+        FrameClient scoped = fixture.connectWithNewToken("bank", TokenRole.TRANSFER, USD_2_TO_4);
+        FrameClient otherAdmin = fixture.connectWithNewToken("other", TokenRole.ADMIN, USD_2_TO_4);
+        unscoped.submitOperations(createTransfer(2, USD, 9, 2, 1));
+
+        assertThat(scoped.getFailureCode(createLookup(2, ""))).isEqualTo(ErrorCode.FORBIDDEN);
+        assertThat(scoped.getFailureCode(createLookup(3, ""))).isEqualTo(ErrorCode.NOT_FOUND);
+        assertThat(otherAdmin.getFailureCode(createLookup(2, "bank"))).isEqualTo(ErrorCode.NOT_FOUND);
+    }
+
     private static Request createLookup(long id, String principal) {
         return new Request.LookupTransfer(Request.LATEST, USD, 0, id, principal);
     }

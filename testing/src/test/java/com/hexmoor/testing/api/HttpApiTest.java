@@ -116,6 +116,22 @@ class HttpApiTest {
     }
 
     @Test
+    void conflictWithAnEarlierConflictReportsTheCommittedFirstUse() {
+        String legFormat = "{'ledger':'%1$s','account':%2$d,'amount':-5},{'ledger':'%1$s','account':%3$d,'amount':5}";
+        String usdLegs = legFormat.formatted("USD", payer, payee);
+        String eurLegs = legFormat.formatted("EUR", openAccount("EUR", 100), openAccount("EUR", 0));
+        String prefix = "{'id':'" + randomUUID() + "','legs':[";
+
+        JsonNode original = ADMIN.submitTransfers(prefix + usdLegs + "]}").get(0);
+        ADMIN.submitTransfers(prefix + usdLegs + "," + eurLegs + "]}");
+        JsonNode conflict = ADMIN.submitTransfers(prefix + eurLegs + "]}").get(0);
+
+        assertThat(conflict.get("code").asText()).isEqualTo("id_conflict");
+        assertThat(conflict.get("original_status").asText()).isEqualTo("committed");
+        assertThat(conflict.get("original_position")).isEqualTo(original.get("position"));
+    }
+
+    @Test
     void reportsTheFirstUseOfEveryConflictingId() {
         List<UUID> ids = Stream.generate(UUID::randomUUID).limit(100).toList();
         JsonNode originals = ADMIN.submitTransfers(

@@ -6,6 +6,7 @@ import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenTable;
@@ -19,9 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the queries that replicas answer, and keeps out of their answers what the token's scope does not cover. */
 public final class ScopedQueries {
-    /** The same for an absent id and for a transfer outside the scope, so that a token cannot tell them apart. */
-    private static final Reply.Failure TRANSFER_NOT_FOUND =
-            new Reply.Failure(ErrorCode.NOT_FOUND, "the ledger has no transfer with that id and principal");
+    private static final Reply.Failure TRANSFER_NOT_FOUND = new Reply.Failure(
+            ErrorCode.NOT_FOUND, "the ledger has no transfer with that id and principal that this token may see");
+
+    private static final Reply.Failure TRANSFER_OUTSIDE_SCOPE = new Reply.Failure(
+            ErrorCode.FORBIDDEN,
+            "the id is in use by an operation outside this token's scope, which may have committed");
 
     private static final long CUTOFF_RETRY_NANOS = 20_000_000;
 
@@ -69,7 +73,9 @@ public final class ScopedQueries {
                     principalNumber,
                     call.createCaller(),
                     reply -> call.sendReply(
-                            isHidden(call.getToken(), reply) ? TRANSFER_NOT_FOUND : addPrincipalNames(reply)));
+                            isHidden(call.getToken(), reply)
+                                    ? selectLookupFailure(call.getToken(), request, reply)
+                                    : addPrincipalNames(reply)));
         });
     }
 
@@ -132,6 +138,19 @@ public final class ScopedQueries {
                 isEndNeeded ? Request.LATEST : knownPosition,
                 endPosition -> service.readLog(
                         endPosition, request, call.createCaller(), reply -> call.sendReply(addPrincipalNames(reply))));
+    }
+
+    /**
+     * A token that can get id_conflict for an id is never told that the id is unused, because its holder could then pay
+     * again. Any other token cannot distinguish a hidden operation from an unused id.
+     */
+    private static Reply.Failure selectLookupFailure(Token token, Request.LookupTransfer request, Reply hiddenReply) {
+        boolean isUsed =
+                hiddenReply instanceof Reply.Records records && records.page().getRecordCount() > 0;
+        boolean canSubmitId = token.role().includes(TokenRole.TRANSFER)
+                && token.scope().allowsLedger(request.ledger())
+                && (request.principal().isEmpty() || request.principal().equals(token.principal()));
+        return isUsed && canSubmitId ? TRANSFER_OUTSIDE_SCOPE : TRANSFER_NOT_FOUND;
     }
 
     /** A scoped token sees the operations that its scope would allow it to submit. */
