@@ -70,8 +70,6 @@ public final class Quorum<V> {
         return null;
     }
 
-    @SuppressWarnings(
-            "ReferenceEquality") // A vote supports its own value without a comparison, which can be expensive.
     /** Returns the computations whose votes support value. */
     public List<Integer> findSupporters(V value) {
         return votes.stream()
