@@ -95,6 +95,11 @@ final class FaultInjector {
         return fileFaults;
     }
 
+    /** Schedules {@link DivergenceFaults} within durationNanos. The diverged copy's zone counts as the damaged one. */
+    void scheduleDivergence(long durationNanos, long seed, @Nullable String forcedKinds) {
+        new DivergenceFaults(context, supervisor, workload, damage, seed).scheduleFaults(durationNanos, forcedKinds);
+    }
+
     /** Ends every fault, and injects no more. Damaged data stays damaged. */
     void healFaults() {
         healed = true;

@@ -32,6 +32,7 @@ final class Simulation {
     private final RandomChoices archiveRandom;
     private final ArchiveFaults archiveFaults;
     private final CongestionFaults congestion;
+    private final @Nullable String forcedDivergence;
 
     /** Null unless the scenario has random faults. */
     private @Nullable FileFaults fileFaults;
@@ -44,6 +45,7 @@ final class Simulation {
         archiveRandom = ArchiveFaults.createRandom(seed);
         Map<String, String> settings = ArchiveFaults.drawSettings(archiveRandom);
         settings.putAll(settingOverrides);
+        forcedDivergence = settings.remove(DivergenceFaults.KINDS_OVERRIDE);
         SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
         context = new SimulationContext(cluster, scenario, random);
         scheduler = context.getScheduler();
@@ -125,6 +127,7 @@ final class Simulation {
             new Outage(context, supervisor, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {
             faults.scheduleFaults(trafficNanos);
+            faults.scheduleDivergence(trafficNanos, seed, forcedDivergence);
             fileFaults = faults.scheduleFileFaults(trafficNanos, seed);
             reconfiguration.scheduleChanges(trafficNanos);
             archiveFaults.scheduleFaults(trafficNanos);
