@@ -7,6 +7,7 @@ import com.hexmoor.cli.cluster.InitCommand;
 import com.hexmoor.cli.cluster.LedgerCommand;
 import com.hexmoor.cli.cluster.NodeCommand;
 import com.hexmoor.cli.cluster.PrepareUpgradeCommand;
+import com.hexmoor.cli.cluster.RecoverCommand;
 import com.hexmoor.cli.cluster.ReplaceCommand;
 import com.hexmoor.cli.cluster.RestoreCommand;
 import com.hexmoor.cli.cluster.RotateKeysCommand;
@@ -45,6 +46,7 @@ public final class Main {
             ClusterCommand.class,
             LedgerCommand.class,
             InitCommand.class,
+            RecoverCommand.class,
             RestoreCommand.class,
             ReplaceCommand.class,
             RotateKeysCommand.class,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.sequencer.raft.LostDiskRule;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -86,6 +87,12 @@ class IsolatedSurvivorTest {
         SimulatedMachine survivor = cluster.getMachine("sequencer-2");
         long expectedPosition = survivor.getStatus().position();
         cluster.submitTransfers(5);
+        // The operator's consent must not override what the archive or a replica knows.
+        if (cluster.context
+                .getScheduler()
+                .runUntil(() -> survivor.getDisk().exists(LostDiskRule.AWAITING_PATH), 3 * SECOND)) {
+            LostMajorityTest.acceptDataLoss(survivor);
+        }
         cluster.context.getScheduler().runFor(15 * SECOND);
         assertThat(cluster.context.findMachines(node -> node.role() == Role.SEQUENCER))
                 .anyMatch(machine -> machine.getStatus().leader());

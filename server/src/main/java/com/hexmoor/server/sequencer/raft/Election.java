@@ -5,7 +5,7 @@ import com.hexmoor.server.sequencer.raft.RaftMessage.VoteReply;
 import com.hexmoor.server.sequencer.raft.RaftMessage.VoteRequest;
 import java.util.BitSet;
 
-/** Pre-votes and votes. A candidate needs a majority of trusted votes, or the vote of every node. */
+/** Pre-votes and votes. A candidate needs a majority of trusted votes, or the vote of every node and the {@link LostDiskRule}. */
 final class Election {
     private static final int NO_VOTE = -1;
 
@@ -18,6 +18,8 @@ final class Election {
 
     private final RaftState state;
     private final RestartRule restartRule;
+    private final LostDiskRule lostDiskRule;
+    private final BitSet emptiedVoters = new BitSet();
     private final BitSet votes = new BitSet();
     private final BitSet trustedVotes = new BitSet();
     private Phase phase = Phase.IDLE;
@@ -25,7 +27,8 @@ final class Election {
     private long phaseStartNanos;
     private long deadlineNanos;
 
-    Election(RaftState state, RestartRule restartRule) {
+    Election(RaftState state, RestartRule restartRule, LostDiskRule lostDiskRule) {
+        this.lostDiskRule = lostDiskRule;
         this.state = state;
         this.restartRule = restartRule;
         deadlineNanos = state.timeout.drawDeadline();
@@ -90,14 +93,24 @@ final class Election {
                 && (request.isPreVote()
                         ? !hasLiveLeader && decidePreVote(link.getPeer(), logOrder)
                         : decideVote(link.getPeer(), logOrder));
-        state.send(link, new VoteReply(state.getTerm(), request.isPreVote(), isGranted, restartRule.isTrusted()));
+        if (isGranted && !request.isPreVote() && request.lastIndex() == 0) {
+            lostDiskRule.markCurrent();
+        }
+        state.send(
+                link,
+                new VoteReply(
+                        state.getTerm(),
+                        request.isPreVote(),
+                        isGranted,
+                        restartRule.isTrusted(),
+                        lostDiskRule.isEmptied()));
     }
 
     void onVoteReply(int peer, VoteReply reply) {
         if (reply.isGranted()
                 && reply.term() == state.getTerm()
                 && phase == (reply.isPreVote() ? Phase.PRE_VOTE : Phase.VOTE)) {
-            countVote(peer, reply.isTrusted());
+            countVote(peer, reply.isTrusted(), reply.isEmptied());
         }
     }
 
@@ -133,18 +146,22 @@ final class Election {
         deadlineNanos = state.timeout.drawDeadline();
         votes.clear();
         trustedVotes.clear();
-        countVote(state.self, restartRule.isTrusted());
+        emptiedVoters.clear();
+        lostDiskRule.pollConsent();
+        countVote(state.self, restartRule.isTrusted(), lostDiskRule.isEmptied());
         var request = new VoteRequest(
                 state.getTerm(), newPhase == Phase.PRE_VOTE, state.log.getLastIndex(), state.log.getLastTerm());
         state.peers.forEach(peer -> state.send(state.links.getLink(peer), request));
     }
 
-    private void countVote(int voter, boolean isTrusted) {
+    private void countVote(int voter, boolean isTrusted, boolean isEmptied) {
+        emptiedVoters.set(voter, isEmptied);
         votes.set(voter);
         trustedVotes.set(voter, isTrusted);
     }
 
     private boolean hasQuorum() {
-        return hasTrustedMajority() || votes.cardinality() == state.getGroupSize();
+        return hasTrustedMajority()
+                || (votes.cardinality() == state.getGroupSize() && lostDiskRule.permitsElection(emptiedVoters));
     }
 }

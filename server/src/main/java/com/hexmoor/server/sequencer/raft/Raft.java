@@ -54,6 +54,7 @@ public final class Raft {
     private final SegmentLog log;
     private final RaftState state;
     private final RestartRule restartRule;
+    private final LostDiskRule lostDiskRule;
     private final Election election;
     private final BackgroundQueue readQueue;
     private final SegmentRepair repair;
@@ -67,7 +68,8 @@ public final class Raft {
         this.log = log;
         state = new RaftState(runtime, log, stateMachine, appendSender);
         restartRule = new RestartRule(state);
-        election = new Election(state, restartRule);
+        lostDiskRule = new LostDiskRule(state);
+        election = new Election(state, restartRule, lostDiskRule);
         readQueue = runtime.createBackgroundQueue("log-read");
         repair = new SegmentRepair(state, readQueue);
         clockRounds = new ClockRounds(state.clock);
@@ -235,6 +237,7 @@ public final class Raft {
         if (election.claimVictory()) {
             // The votes prove that this log has every committed entry.
             restartRule.onCaughtUp();
+            lostDiskRule.markCurrent();
             leader = new Leader(state, readQueue);
             state.timeout.startDecay();
             state.runtime.log(Level.INFO, "leader_elected", "term", getTerm(), "last_index", log.getLastIndex());
@@ -267,6 +270,9 @@ public final class Raft {
         }
         if (follower != null) {
             follower.acknowledge();
+            if (isTrusted() && follower.hasLiveLeader()) {
+                lostDiskRule.markCurrent();
+            }
         }
         // An election should not have to wait for a handshake.
         state.peers.forEach(state.links::getLink);
@@ -278,6 +284,7 @@ public final class Raft {
     /** Adds one sentence for each fault, and each condition that this node waits for. */
     public void addProblems(List<String> problems) {
         restartRule.addProblems(problems);
+        lostDiskRule.addProblems(problems);
         if (leader != null && !leader.hasHealthyQuorum()) {
             problems.add("Cannot commit: no follower is connected, trusted since its restart and has disk space.");
         } else if (leader == null && (follower == null || !follower.hasLiveLeader())) {

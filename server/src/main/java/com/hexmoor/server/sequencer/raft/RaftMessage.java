@@ -30,7 +30,8 @@ public sealed interface RaftMessage {
             case TERM_QUERY -> new TermQuery(term);
             case TERM_REPLY -> new TermReply(term);
             case VOTE_REQUEST -> new VoteRequest(term, in.readBoolean(), in.readVarint(), in.readVarint());
-            case VOTE_REPLY -> new VoteReply(term, in.readBoolean(), in.readBoolean(), in.readBoolean());
+            case VOTE_REPLY ->
+                new VoteReply(term, in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readBoolean());
             case APPEND ->
                 new Append(
                         term,
@@ -92,11 +93,13 @@ public sealed interface RaftMessage {
         }
     }
 
-    record VoteReply(long term, boolean isPreVote, boolean isGranted, boolean isTrusted) implements RaftMessage {
+    /** For isEmptied, see {@link LostDiskRule}. */
+    record VoteReply(long term, boolean isPreVote, boolean isGranted, boolean isTrusted, boolean isEmptied)
+            implements RaftMessage {
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(VOTE_REPLY).writeVarint(term).writeBoolean(isPreVote);
-            out.writeBoolean(isGranted).writeBoolean(isTrusted);
+            out.writeBoolean(isGranted).writeBoolean(isTrusted).writeBoolean(isEmptied);
         }
     }
 
