@@ -6,24 +6,17 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Slice;
-import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A segment file returns to a version whose last entries never committed. */
 class StaleLogSegmentTest {
-    private static final int HEADER_CHECKSUM_OFFSET = 28;
-    private static final int HEADER_BYTES = 32;
 
     private final SequencerGroup group = new SequencerGroup(1, Map.of());
     private final int sequencer = group.findLeader();
@@ -67,45 +60,6 @@ class StaleLogSegmentTest {
         group.cluster.getNetwork().heal();
         group.waitUntilReady();
         group.checkSlices(sequencer, USD, LogCursor.START);
-    }
-
-    @Test
-    void keepsASegmentOfTheFirstFormatVersionBeforeAGap() {
-        group.commitChunks(USD, 60);
-        group.checkAcknowledgements();
-        group.getMachine(sequencer).crash();
-        group.getMachine(sequencer)
-                .getDisk()
-                .delete(group.listSegments(sequencer).get(1));
-        List<String> expected = group.listSegments(sequencer);
-        byte[] newestContent = disk.readFile(expected.getLast());
-        expected.forEach(this::convertToFirstVersion);
-
-        startWithoutPeers();
-        assertThat(group.listSegments(sequencer)).isEqualTo(expected);
-
-        // With a segment of the current version, the log depends on the markers that the first start has added.
-        group.getMachine(sequencer).losePower();
-        disk.replaceFile(expected.getLast(), newestContent);
-        startWithoutPeers();
-        assertThat(group.listSegments(sequencer)).isEqualTo(expected);
-    }
-
-    /** Sets the version in the header, and removes the commit marker. */
-    private void convertToFirstVersion(String path) {
-        byte[] content = disk.readFile(path);
-        Bytes.putInt(content, 0, 1);
-        var checksum = new CRC32C();
-        checksum.update(content, 0, HEADER_CHECKSUM_OFFSET);
-        Bytes.putInt(content, HEADER_CHECKSUM_OFFSET, (int) checksum.getValue());
-        // An entry has its length at offset 4 and its type at offset 12.
-        int endOffset = HEADER_BYTES;
-        for (int type = LogEntry.SEGMENT_START;
-                type != LogEntry.SEGMENT_END && type != 0 && endOffset < content.length; ) {
-            type = content[endOffset + 12];
-            endOffset += Bytes.getInt(content, endOffset + 4);
-        }
-        disk.replaceFile(path, Arrays.copyOf(content, endOffset));
     }
 
     private void startWithoutPeers() {

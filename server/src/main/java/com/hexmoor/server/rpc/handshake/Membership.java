@@ -377,7 +377,7 @@ public final class Membership implements Node {
 
     private void onNodeMessage(Link link, LinkState state, ByteReader message) {
         if (state.getPeerLayoutVersion() <= layout.version() && state.heldMessages.isEmpty()) {
-            deliverMessage(link, state, message);
+            deliverMessage(state, message);
             return;
         }
         state.heldMessages.add(message);
@@ -391,7 +391,7 @@ public final class Membership implements Node {
         return state.expiryNanos != Long.MAX_VALUE && runtime.getNanoTime() > state.expiryNanos;
     }
 
-    private void deliverMessage(Link link, LinkState state, ByteReader message) {
+    private void deliverMessage(LinkState state, ByteReader message) {
         switch (message.hasRemaining() ? message.getArray()[message.getOffset()] : 0) {
             case ForwardedLink.FORWARD ->
                 forwardMessage(state.nodeLink.getPeer(), skipType(message).readVarintAsInt(), message);
@@ -471,7 +471,7 @@ public final class Membership implements Node {
         new LinkedHashMap<>(links).forEach((link, state) -> {
             while (state.getPeerLayoutVersion() <= layout.version() && !state.heldMessages.isEmpty() && link.isOpen()) {
                 state.heldBytes -= state.heldMessages.getFirst().getRemaining();
-                deliverMessage(link, state, state.heldMessages.removeFirst());
+                deliverMessage(state, state.heldMessages.removeFirst());
             }
         });
     }
