@@ -32,7 +32,6 @@ import com.hexmoor.server.sequencer.state.LogLineage;
 import com.hexmoor.server.sequencer.state.LogSummary;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import com.hexmoor.server.sequencer.state.SessionTable;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -448,13 +447,9 @@ public final class Proposer {
         var records = new ByteWriter();
         var ledgers = new BitSet();
         var operation = new Operation();
-        operation.type = Operation.CREATE_LEDGER;
         for (int ledger = 0; ledger < codes.size(); ledger++) {
             if (state.getSummary().getLastPosition(ledger) == 0) {
-                byte[] code = codes.get(ledger).getBytes(StandardCharsets.UTF_8);
-                System.arraycopy(code, 0, operation.text, 0, code.length);
-                operation.textLength = code.length;
-                operation.ledger = ledger;
+                operation.resetLedgerCreation(ledger, codes.get(ledger));
                 var record = new ByteWriter().writeVarint(TokenTable.SYSTEM_PRINCIPAL);
                 OperationCodec.encode(operation, record);
                 records.writeVarint(record.getLength()).writeBytes(record);
