@@ -100,191 +100,58 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 
 ## Bugs
 
+### Migration and upgrades
+
 | Entry | Subject |
 |---|---|
-| [abandoned-store-without-a-later-state](abandoned-store-without-a-later-state.md) | An abandoned store passed if none of its states conflicted |
-| [absent-copy-account-heap](absent-copy-account-heap.md) | Accounts that were opened while the standby was down exhausted its heap |
 | [account-limit-stopped-upgrades](account-limit-stopped-upgrades.md) | A node's account limit stopped a cluster that version 1.0.0 serves |
-| [account-page-heap](account-page-heap.md) | One account page exhausted the heap of every replica |
-| [account-page-waits-for-lost-ledger](account-page-waits-for-lost-ledger.md) | A transfer that waits for a lost ledger blocked every account page |
-| [account-table-rebuild-pause](account-table-rebuild-pause.md) | The rebuild for colliding account numbers paused a node |
-| [added-ledger-heap](added-ledger-heap.md) | Added ledgers overcommitted the heap |
-| [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
-| [dropped-read-on-a-new-log](dropped-read-on-a-new-log.md) | The first request to a new cluster could time out |
-| [emptied-store-and-a-short-history](emptied-store-and-a-short-history.md) | A replica with a short history hid an emptied store from its siblings |
-| [older-store-keeps-a-gap](older-store-keeps-a-gap.md) | An older copy of the store kept a gap between its segments |
-| [expiring-authority](expiring-authority.md) | Renewed node keys hid the authority's expiry |
-| [moved-ledger-counted-on-stopped-node](moved-ledger-counted-on-stopped-node.md) | A ledger that had left a stopped node still limited its other ledgers |
-| [multiplied-repair-rotations](multiplied-repair-rotations.md) | A ledger waited 67 s for outcomes that another healthy ledger had |
-| [adopted-outcome-votes](adopted-outcome-votes.md) | An outcome that was taken from a sibling counted as a second vote (open for `id_conflict` and through a third ledger) |
-| [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
-| [altered-sealed-segment](altered-sealed-segment.md) | A sealed segment that was altered with valid checksums was never repaired |
-| [altered-segment-summary](altered-segment-summary.md) | An altered segment's summary stayed in the archive |
-| [archived-configuration](archived-configuration.md) | The archive had the leader's stale addresses and private settings |
-| [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id was refused instead of getting `id_conflict` |
-| [archived-outcomes-block-local-ones](archived-outcomes-block-local-ones.md) | Fetches of archived outcomes blocked those of local ones |
-| [backfill-with-provisional-archive](backfill-with-provisional-archive.md) | A backfill trusted a provisional archive |
-| [bare-mount-point](bare-mount-point.md) | Commands created an archive on a bare mount point |
-| [build-version](build-version.md) | The build called itself 1.0.0 |
-| [captures-halted-a-full-ledger](captures-halted-a-full-ledger.md) | With a ledger lost, captures halted another whose accounts filled their heap |
-| [chain-continued-across-a-gap](chain-continued-across-a-gap.md) | A relay continued a chain across a gap |
-| [chained-fx-with-delayed-roots](chained-fx-with-delayed-roots.md) | Dependent FX transfers are slow after restarts with delayed roots and a lost ledger |
-| [changed-archive-url](changed-archive-url.md) | `cluster start` created no directory in another archive |
-| [changed-checks](changed-checks.md) | Review of the changed checks |
-| [checkpoints-of-an-abandoned-log](checkpoints-of-an-abandoned-log.md) | Checkpoints of an abandoned log gave wrong past balances |
-| [client-call-completion](client-call-completion.md) | Java calls threw, never completed or overran their timeout |
-| [client-name-resolution](client-name-resolution.md) | A silent name server stopped the Java client |
-| [client-stall-detection](client-stall-detection.md) | The Java client stayed on a gateway that could not serve it |
-| [clock-rounds](clock-rounds.md) | Batch time followed the leader's monotonic clock between probes |
-| [clock-source-jump](clock-source-jump.md) | A jump of the leader's clock source moved batch time |
-| [clock-witnesses](clock-witnesses.md) | Two wrong clocks, or one with a sequencer down, moved batch time |
-| [close-during-conflict-lookup](close-during-conflict-lookup.md) | Closing the client could leave a conflict without a result |
-| [closed-leads](closed-leads.md) | Closed leads |
-| [colliding-account-numbers](colliding-account-numbers.md) | Colliding account numbers stalled a node |
-| [colliding-ids](colliding-ids.md) | A member could stop a ledger with ids of one hash |
-| [colliding-relay-chains](colliding-relay-chains.md) | Colliding account numbers stalled every relay |
-| [command-after-a-pause](command-after-a-pause.md) | A command after a pause appended chunks with a stale time |
-| [command-failures](command-failures.md) | Commands that failed wrongly, or hid a failure |
-| [confirmation-on-a-hung-replica](confirmation-on-a-hung-replica.md) | One replica's hung archive path delayed or refused every old retry |
-| [contradictions-in-the-manual](contradictions-in-the-manual.md) | Statements of the manual that contradicted each other |
-| [copy-confirmed-an-altered-segment](copy-confirmed-an-altered-segment.md) | A copy of a replica confirmed its altered segment in the archive |
-| [copy-of-a-diverged-replica](copy-of-a-diverged-replica.md) | Copies of a diverged replica outvoted the correct ones |
-| [corrected-leader-clock](corrected-leader-clock.md) | A leader with a corrected clock followed a follower's drift |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes cost in speed |
-| [damaged-archive-state](damaged-archive-state.md) | A damaged archive object counted as a missing one |
-| [damaged-common-checkpoint](damaged-common-checkpoint.md) | One damaged common checkpoint ended the reads of its range |
-| [damaged-history-listing](damaged-history-listing.md) | One damaged listing of a ledger's history blocked `restore` |
-| [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
-| [damaged-id-partition-in-a-restore](damaged-id-partition-in-a-restore.md) | A damaged id partition failed `restore`, although the history was intact |
-| [remount-loses-unconfirmed-segments](remount-loses-unconfirmed-segments.md) | A remounted store did not get the unconfirmed segments |
-| [reservation-ends-before-execution](reservation-ends-before-execution.md) | A reservation ends before its debit is executed (open) |
-| [reused-id-replaced-a-reservation](reused-id-replaced-a-reservation.md) | A reused id replaced another transfer's reservation |
-| [snapshot-accounts-counted-twice](snapshot-accounts-counted-twice.md) | Openings were forbidden while an emptied node loaded a snapshot |
-| [inherited-open-id-partition](inherited-open-id-partition.md) | `restore --resume` omitted an id partition that the running cluster needed |
-| [resume-without-the-image](resume-without-the-image.md) | After a change of `archive_url`, `restore --resume` checked no id file |
-| [recovered-segment-with-foreign-receipts](recovered-segment-with-foreign-receipts.md) | Another ledger's receipts invalidated a recovered segment |
-| [misplaced-segment-with-its-receipts](misplaced-segment-with-its-receipts.md) | Another ledger's segment with its receipts passed `restore` and the scrub |
-| [unlisted-id-file-in-a-restore](unlisted-id-file-in-a-restore.md) | A damaged id file that the snapshot does not list failed `restore` |
-| [damaged-listings-of-other-stores](damaged-listings-of-other-stores.md) | One damaged listing ended a copy, or hid a cluster from `restore` |
-| [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |
-| [deleted-directory-marker](deleted-directory-marker.md) | A replica that repaired an emptied data directory could not restart |
-| [deposed-leader-state](deposed-leader-state.md) | A deposed leader moved the backup back |
-| [deposed-leader-tokens](deposed-leader-tokens.md) | A deposed leader's token table made a revoked token valid |
-| [diverged-replica-answers](diverged-replica-answers.md) | A diverged replica answered wrongly until hashes were compared |
-| [drifting-clock](drifting-clock.md) | One drifting clock moved batch time |
-| [duplicate-behind-archive-search](duplicate-behind-archive-search.md) | A recent retry waited behind another operation's archive search |
-| [duplicates-in-the-audit](duplicates-in-the-audit.md) | The audit accepted a false duplicate on a first submission |
-| [duplicates-in-the-history-checker](duplicates-in-the-history-checker.md) | The history checker accepted false duplicates |
-| [damage-warning-after-a-copy](damage-warning-after-a-copy.md) | A segment that was just copied to a new store counted as damaged |
-| [election-cleared-a-rollback](election-cleared-a-rollback.md) | An election cleared a detected rollback, and the backup mixed two logs |
-| [election-timeout-decay](election-timeout-decay.md) | The election timeout did not grow during slow elections |
-| [emptied-archive-id-files](emptied-archive-id-files.md) | An emptied archive did not get its id files back |
-| [empty-token-scope](empty-token-scope.md) | An empty scope created an unscoped token |
-| [evicted-session-refusal](evicted-session-refusal.md) | A sequenced operation could be reported as refused |
-| [failed-directory-fsync](failed-directory-fsync.md) | A failed fsync of a directory had the wrong exit code |
-| [failed-read-as-missing-segment](failed-read-as-missing-segment.md) | A peer's failed read counted as a missing segment |
-| [failed-reads-and-stats](failed-reads-and-stats.md) | A failed read stopped the node, and a failed stat meant "absent" |
-| [failed-snapshot-link](failed-snapshot-link.md) | A failed hard link stopped a snapshot's source |
-| [fatal-error-with-blocked-output](fatal-error-with-blocked-output.md) | Blocked output kept a failed node running |
-| [file-of-another-kind](file-of-another-kind.md) | A file with the content of another kind stopped the node |
-| [files-of-another-ledger](files-of-another-ledger.md) | A replica accepted another ledger's files |
-| [final-retry-deadline](final-retry-deadline.md) | Retries from the archive can miss the audit's deadline (open) |
-| [finished-move-state](finished-move-state.md) | A finished move left a wrong status and the source's files |
-| [first-token-on-empty-disks](first-token-on-empty-disks.md) | The revoked first admin token read all data after the sequencers lost their disks |
-| [fixed-settings](fixed-settings.md) | Empty nodes and `restore` accepted settings that cannot change |
-| [follow-retried-a-rejected-certificate](follow-retried-a-rejected-certificate.md) | `log export --follow` retried a rejected certificate without end |
-| [full-log-index](full-log-index.md) | A full log index stopped every ledger |
-| [gateway-drain](gateway-drain.md) | SIGTERM cut off a gateway's responses |
-| [heap-credit-on-an-idle-cluster](heap-credit-on-an-idle-cluster.md) | Heap credits made an idle cluster refuse part of a request |
-| [held-debit-refused-a-large-frame](held-debit-refused-a-large-frame.md) | A held debit caused refusals in a large frame |
-| [held-frames-not-shared](held-frames-not-shared.md) | Input with an invalid token displaced that of a new token |
-| [history-of-another-log](history-of-another-log.md) | A replica appended the history of another log |
-| [http-pipelining-memory](http-pipelining-memory.md) | Pipelined HTTP requests exhausted the heap |
-| [http-refusal-memory](http-refusal-memory.md) | Invalid elements exhausted a gateway's heap |
-| [http-response-memory](http-response-memory.md) | HTTP responses outgrew their reservations |
-| [hung-disk-blocks-queries](hung-disk-blocks-queries.md) | One hung disk stopped a gateway's queries |
-| [hung-log-read](hung-log-read.md) | A sequencer with a hung read kept its relay |
-| [id-files-in-a-provisional-archive](id-files-in-a-provisional-archive.md) | Id files of a briefly provisional archive did not reach its volume |
-| [id-filter-growth](id-filter-growth.md) | The memory check passed only with a local default |
-| [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments kept the verification of old id runs from ending |
-| [lost-id-records-without-a-warning](lost-id-records-without-a-warning.md) | `status` did not warn of the lost segments that the verification of ids had found |
-| [own-store-refused-as-abandoned](own-store-refused-as-abandoned.md) | A cluster without a rollback refused its own store as abandoned |
-| [scrub-accepts-a-misplaced-segment](scrub-accepts-a-misplaced-segment.md) | The scrub accepted another ledger's segment |
+| [lost-original-of-a-version-2-duplicate](lost-original-of-a-version-2-duplicate.md) | A restored ledger waited forever for the lost original of a duplicate |
+| [migration-beside-empty-log](migration-beside-empty-log.md) | An empty log made replicas delete their old history |
+| [migration-disk-space](migration-disk-space.md) | The migration filled the disk |
+| [migration-of-repeated-rejection](migration-of-repeated-rejection.md) | The migration from 1.0.0 refused a late retry of a rejected transfer |
+| [snapshot-for-the-previous-release](snapshot-for-the-previous-release.md) | In a rolling upgrade, a snapshot stopped a node of the previous release |
+| [unverified-migration](unverified-migration.md) | The migration executed any valid records of format version 1 |
+| [upgraded-local-archive](upgraded-local-archive.md) | A local cluster of 1.0.0 admitted nothing after its upgrade |
+| [upgraded-log-without-a-branch](upgraded-log-without-a-branch.md) | After a rolling upgrade the log had no branch, so its abandoned store passed |
+| [version-2-history-metadata](version-2-history-metadata.md) | Another ledger's base or catalog of format version 2 passed at a common boundary |
+
+### Files that users hand in
+
+| Entry | Subject |
+|---|---|
 | [import-error-hid-the-outage](import-error-hid-the-outage.md) | An import's error named a conflict and hid the outage |
 | [import-first-conflict](import-first-conflict.md) | A large import did not report its first conflict |
 | [import-short-rows](import-short-rows.md) | An import accepted rows that had lost fields |
 | [import-split-amount](import-split-amount.md) | An import opened 250 for `250,000` |
 | [import-title-date](import-title-date.md) | A title with a date was refused as an account row |
 | [import-unclosed-quote](import-unclosed-quote.md) | An import dropped the rows after an unclosed quote |
-| [incomplete-handshake-memory](incomplete-handshake-memory.md) | Incomplete TLS handshakes exhausted a small heap |
-| [incomplete-line-memory](incomplete-line-memory.md) | Idle connections without a token exhausted a gateway's memory |
-| [interrupted-restore](interrupted-restore.md) | An interrupted restore could not be repeated, and some paths failed |
-| [isolated-gateway-token-verdict](isolated-gateway-token-verdict.md) | An isolated gateway vouched for a revoked token |
-| [isolated-survivor](isolated-survivor.md) | A sequencer that survived in a partition skipped the rollback check |
-| [journal-without-its-outcomes](journal-without-its-outcomes.md) | A journal without its last outcomes passed as intact |
+| [scoped-export](scoped-export.md) | An export failed with a token whose scope omits a ledger |
+| [scoped-import](scoped-import.md) | A row outside the scope left an import partly applied |
+| [submit-overtaken-lines](submit-overtaken-lines.md) | `submit` let later lines overtake one that had timed out |
+| [utf-16-unpaired-surrogate](utf-16-unpaired-surrogate.md) | `submit` joins two UTF-16 lines after half a surrogate pair |
+
+### Clocks and batch time
+
+| Entry | Subject |
+|---|---|
+| [clock-rounds](clock-rounds.md) | Batch time followed the leader's monotonic clock between probes |
+| [clock-source-jump](clock-source-jump.md) | A jump of the leader's clock source moved batch time |
+| [clock-witnesses](clock-witnesses.md) | Two wrong clocks, or one with a sequencer down, moved batch time |
+| [corrected-leader-clock](corrected-leader-clock.md) | A leader with a corrected clock followed a follower's drift |
+| [drifting-clock](drifting-clock.md) | One drifting clock moved batch time |
 | [jumped-follower-clock](jumped-follower-clock.md) | The leader adopted a follower's clock jump |
-| [large-snapshot-files](large-snapshot-files.md) | An id run above 5 GB stopped its replica |
-| [lagging-replica-admitted-a-retry](lagging-replica-admitted-a-retry.md) | A lagging replica let an old retry be sequenced during an archive outage |
-| [largest-heap-set-the-credit](largest-heap-set-the-credit.md) | One replica's large heap let waiting work halt the other two |
-| [late-backup-warning](late-backup-warning.md) | A backup could be two minutes old without a warning |
-| [later-debit-refused-a-condition](later-debit-refused-a-condition.md) | A later debit reserved the funds of a condition behind a held transfer |
-| [later-debit-refused-a-held-one](later-debit-refused-a-held-one.md) | A later debit reserved the funds of a held one |
-| [leader-without-archive](leader-without-archive.md) | A leader without an archive stopped the backup unnoticed |
-| [ledger-added-to-a-full-node](ledger-added-to-a-full-node.md) | `ledger add` accepted a node whose accounts filled its heap |
-| [log-page-heap](log-page-heap.md) | Log pages exhausted a gateway's heap |
-| [log-pages-on-a-small-heap](log-pages-on-a-small-heap.md) | A log page held one old repeat on a tiny heap |
-| [log-repair-from-lagging-peer](log-repair-from-lagging-peer.md) | A log segment counted as repaired by a copy that ended before the damage |
-| [log-repair-header](log-repair-header.md) | A repaired log segment had no header |
-| [lookup-backlog-starved-a-client](lookup-backlog-starved-a-client.md) | Mandatory lookups starved a client whose frames exceeded its queue |
-| [lookup-stale-principal](lookup-stale-principal.md) | A lookup denied a transfer that the client had seen |
-| [loose-bounds](loose-bounds.md) | Checks that pass under every outcome waited for a lost ledger |
-| [lost-ledger-on-shared-nodes](lost-ledger-on-shared-nodes.md) | A lost ledger made a restarted sequencer halt the others |
-| [lost-newer-generation-marker](lost-newer-generation-marker.md) | A lost marker deleted a rebuilt replica's files |
-| [lost-original-of-a-version-2-duplicate](lost-original-of-a-version-2-duplicate.md) | A restored ledger waited forever for the lost original of a duplicate |
+| [scattered-witness-clocks](scattered-witness-clocks.md) | Wrong clocks that agreed with no sequencer moved batch time |
+| [slewed-leader-clock](slewed-leader-clock.md) | The witnesses voted for the leader's slewed clock |
+
+### Restore
+
+| Entry | Subject |
+|---|---|
+| [damaged-id-partition-in-a-restore](damaged-id-partition-in-a-restore.md) | A damaged id partition failed `restore`, although the history was intact |
+| [interrupted-restore](interrupted-restore.md) | An interrupted restore could not be repeated, and some paths failed |
 | [lost-segment-blocks-restore](lost-segment-blocks-restore.md) | One lost segment made every restore fail |
-| [migration-beside-empty-log](migration-beside-empty-log.md) | An empty log made replicas delete their old history |
-| [migration-disk-space](migration-disk-space.md) | The migration filled the disk |
-| [migration-of-repeated-rejection](migration-of-repeated-rejection.md) | The migration from 1.0.0 refused a late retry of a rejected transfer |
-| [misplaced-catalog-block](misplaced-catalog-block.md) | Another ledger's catalog block gave wrong statements and cut-offs |
-| [misplaced-history-blocks](misplaced-history-blocks.md) | Another segment's summary or block made a statement omit transfers |
-| [misplaced-id-page](misplaced-id-page.md) | A page of another id run made retries commit again |
-| [monitoring-shared-anonymous-memory](monitoring-shared-anonymous-memory.md) | Unauthenticated frames could take the memory of metrics and status |
-| [move-to-a-stopped-target](move-to-a-stopped-target.md) | A move retired its source after the target had stopped |
-| [move-to-unready-target](move-to-unready-target.md) | A move retired its source for a target that could not serve |
-| [move-without-archive](move-without-archive.md) | A node without an archive accepted a partial snapshot |
-| [moved-ledger-heap](moved-ledger-heap.md) | A move exhausted its target's heap |
-| [objects-left-in-the-previous-store](objects-left-in-the-previous-store.md) | A change of `archive_url` left history in the previous store |
-| [open-leads](open-leads.md) | Open leads |
-| [order-check-matched-an-old-message](order-check-matched-an-old-message.md) | The simulator's order check missed a documented exception |
-| [other-content-passed-for-a-repeat](other-content-passed-for-a-repeat.md) | `submit` took a line with a reused id for a repeat |
-| [outcome-conflict-rebuild-loop](outcome-conflict-rebuild-loop.md) | One wrong outcome made the correct replicas rebuild forever |
-| [overtaken-token-table](overtaken-token-table.md) | A valid token was reported as revoked |
-| [own-pause-as-silence](own-pause-as-silence.md) | A paused gateway reported healthy ledgers as lost |
-| [past-time-with-a-lost-ledger](past-time-with-a-lost-ledger.md) | A read at a past time needed every ledger |
-| [pending-id-files-counted-as-damaged](pending-id-files-counted-as-damaged.md) | Id files that awaited their copy counted as damaged |
-| [pipelined-connection-reset](pipelined-connection-reset.md) | Closing a pipelined HTTP connection destroyed its last response |
-| [prefetched-log-pages](prefetched-log-pages.md) | Prefetched log pages expired on a slow link |
-| [probe-missed-the-old-archive](probe-missed-the-old-archive.md) | A retry stopped a restored cluster's reads while its old archive was unreachable |
-| [provisional-archive-deletion](provisional-archive-deletion.md) | Deleting a provisional archive lost history |
-| [provisional-archive-hid-outage](provisional-archive-hid-outage.md) | A provisional archive hid an outage |
-| [query-queues](query-queues.md) | Lookups and totals were neither shared nor bounded |
-| [ready-without-needed-segment](ready-without-needed-segment.md) | A restarted sequencer was ready without a needed segment |
-| [rebuild-without-a-source](rebuild-without-a-source.md) | Every replica discarded its state at once |
-| [recheck-stops-backup](recheck-stops-backup.md) | Damaged responses stopped the backup for minutes |
-| [recreated-admin-token](recreated-admin-token.md) | An earlier `admin_token_hash` recreated a revoked token |
-| [refused-fx-transfer-reserves-funds](refused-fx-transfer-reserves-funds.md) | A refused FX transfer reserves the funds of a later debit |
-| [refused-sequenced-chunk](refused-sequenced-chunk.md) | A deposed leader's refusal gave a transfer another's outcome |
+| [recovered-segment-with-foreign-receipts](recovered-segment-with-foreign-receipts.md) | Another ledger's receipts invalidated a recovered segment |
 | [rehearsal-in-the-production-store](rehearsal-in-the-production-store.md) | A rehearsal made the real restore ambiguous |
-| [relay-restart-without-a-leader](relay-restart-without-a-leader.md) | A relay that restarted without a leader served no read |
-| [repeat-refused-by-a-probe](repeat-refused-by-a-probe.md) | A probe refused the repeat of a committed transfer |
-| [repeated-id-verification](repeated-id-verification.md) | An idle ledger verified its old id runs again at each start |
-| [repeated-opening-on-a-full-ledger](repeated-opening-on-a-full-ledger.md) | A repeated opening was forbidden on a full ledger |
-| [replaced-addresses](replaced-addresses.md) | Running and restarted nodes disagreed on relay routes |
-| [split-relay-routes](split-relay-routes.md) | Replicas on different relays hid their majority |
-| [needless-log-refusals](needless-log-refusals.md) | The leader refuses a ledger with a working majority (open) |
-| [replaced-gateway-token-checks](replaced-gateway-token-checks.md) | Nodes checked tokens only with removed gateways |
-| [replica-on-an-abandoned-store](replica-on-an-abandoned-store.md) | A replica replaced the tails of an abandoned store |
-| [restarted-query-on-a-stalled-gateway](restarted-query-on-a-stalled-gateway.md) | A restarted query kept the client on a stalled gateway |
 | [restore-after-ledger-add](restore-after-ledger-add.md) | No ledger could be restored just after `ledger add` |
 | [restore-at-an-old-position](restore-at-an-old-position.md) | A restore succeeded at an old position |
 | [restore-by-another-user](restore-by-another-user.md) | A cluster that root had restored made no backup |
@@ -297,97 +164,312 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restore-to-small-heaps](restore-to-small-heaps.md) | `restore` accepted heaps that were too small |
 | [restored-cluster-without-backup](restored-cluster-without-backup.md) | A restored cluster had no backup |
 | [restored-log-lost-a-revocation](restored-log-lost-a-revocation.md) | A restored cluster's emptied sequencers accepted a revoked token |
-| [retry-at-the-start-of-an-outage](retry-at-the-start-of-an-outage.md) | One old retry at the start of an archive outage stalled its account |
+| [resume-without-the-image](resume-without-the-image.md) | After a change of `archive_url`, `restore --resume` checked no id file |
+| [snapshot-at-the-restored-position](snapshot-at-the-restored-position.md) | `restore` skipped a snapshot that ended at the restored position |
+| [unlisted-id-file-in-a-restore](unlisted-id-file-in-a-restore.md) | A damaged id file that the snapshot does not list failed `restore` |
+
+### Rolled-back and lost logs
+
+| Entry | Subject |
+|---|---|
+| [abandoned-store-without-a-later-state](abandoned-store-without-a-later-state.md) | An abandoned store passed if none of its states conflicted |
+| [checkpoints-of-an-abandoned-log](checkpoints-of-an-abandoned-log.md) | Checkpoints of an abandoned log gave wrong past balances |
+| [election-cleared-a-rollback](election-cleared-a-rollback.md) | An election cleared a detected rollback, and the backup mixed two logs |
+| [history-of-another-log](history-of-another-log.md) | A replica appended the history of another log |
+| [own-store-refused-as-abandoned](own-store-refused-as-abandoned.md) | A cluster without a rollback refused its own store as abandoned |
+| [replica-on-an-abandoned-store](replica-on-an-abandoned-store.md) | A replica replaced the tails of an abandoned store |
 | [return-to-an-abandoned-store](return-to-an-abandoned-store.md) | A return to an abandoned store released the only correct copies |
-| [returned-ledger-needs-the-archive](returned-ledger-needs-the-archive.md) | A ledger that returns during an archive outage waits for archived outcomes |
-| [revoked-chunk-identity](revoked-chunk-identity.md) | A refused chunk could replace the chunk that was resent for it |
-| [revoked-connection-slots](revoked-connection-slots.md) | A revoked token kept its principal's HTTP connection slots |
-| [revoked-token-status](revoked-token-status.md) | A revoked token read status and state hashes |
 | [rollback-behind-archived-history](rollback-behind-archived-history.md) | The rollback check missed history that was ahead of the archived state |
 | [rollback-without-archive-url](rollback-without-archive-url.md) | A leader without `archive_url` admitted on a rolled-back log |
 | [rolled-back-cluster](rolled-back-cluster.md) | A rolled-back cluster paid twice while its archive was unreachable |
 | [rolled-back-revocation](rolled-back-revocation.md) | A rollback of all disks undid an archived revocation |
-| [rolled-back-segment-balance](rolled-back-segment-balance.md) | A rolled-back segment gave a wrong balance |
+| [segments-of-an-abandoned-log](segments-of-an-abandoned-log.md) | A replica installed segments of an abandoned log |
+| [store-of-a-reverted-rollback](store-of-a-reverted-rollback.md) | The store of a reverted rollback is accepted (open) |
+
+### Tokens, keys and scopes
+
+| Entry | Subject |
+|---|---|
+| [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
+| [deposed-leader-tokens](deposed-leader-tokens.md) | A deposed leader's token table made a revoked token valid |
+| [empty-token-scope](empty-token-scope.md) | An empty scope created an unscoped token |
+| [expiring-authority](expiring-authority.md) | Renewed node keys hid the authority's expiry |
+| [first-token-on-empty-disks](first-token-on-empty-disks.md) | The revoked first admin token read all data after the sequencers lost their disks |
+| [follow-retried-a-rejected-certificate](follow-retried-a-rejected-certificate.md) | `log export --follow` retried a rejected certificate without end |
+| [isolated-gateway-token-verdict](isolated-gateway-token-verdict.md) | An isolated gateway vouched for a revoked token |
+| [overtaken-token-table](overtaken-token-table.md) | A valid token was reported as revoked |
+| [recreated-admin-token](recreated-admin-token.md) | An earlier `admin_token_hash` recreated a revoked token |
+| [replaced-gateway-token-checks](replaced-gateway-token-checks.md) | Nodes checked tokens only with removed gateways |
+| [revoked-chunk-identity](revoked-chunk-identity.md) | A refused chunk could replace the chunk that was resent for it |
+| [revoked-connection-slots](revoked-connection-slots.md) | A revoked token kept its principal's HTTP connection slots |
+| [revoked-token-status](revoked-token-status.md) | A revoked token read status and state hashes |
+| [stall-fails-token-command](stall-fails-token-command.md) | A waiting call failed a token command of the same client |
+
+### Diverged replicas
+
+| Entry | Subject |
+|---|---|
+| [adopted-outcome-votes](adopted-outcome-votes.md) | An outcome that was taken from a sibling counted as a second vote (open for `id_conflict` and through a third ledger) |
+| [altered-sealed-segment](altered-sealed-segment.md) | A sealed segment that was altered with valid checksums was never repaired |
+| [altered-segment-summary](altered-segment-summary.md) | An altered segment's summary stayed in the archive |
+| [confirmation-on-a-hung-replica](confirmation-on-a-hung-replica.md) | One replica's hung archive path delayed or refused every old retry |
+| [copy-confirmed-an-altered-segment](copy-confirmed-an-altered-segment.md) | A copy of a replica confirmed its altered segment in the archive |
+| [copy-of-a-diverged-replica](copy-of-a-diverged-replica.md) | Copies of a diverged replica outvoted the correct ones |
+| [diverged-replica-answers](diverged-replica-answers.md) | A diverged replica answered wrongly until hashes were compared |
+| [outcome-conflict-rebuild-loop](outcome-conflict-rebuild-loop.md) | One wrong outcome made the correct replicas rebuild forever |
+| [rolling-restart-removed-segment-votes](rolling-restart-removed-segment-votes.md) | After a rolling restart, one dead replica stopped the confirmation of segments |
+| [stale-relay-kept-its-vote](stale-relay-kept-its-vote.md) | A relay that had lost the sequencers kept its vote |
+| [two-diverged-copies](two-diverged-copies.md) | Two differently diverged copies were never rebuilt |
+
+### Ids and retries
+
+| Entry | Subject |
+|---|---|
+| [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id was refused instead of getting `id_conflict` |
+| [close-during-conflict-lookup](close-during-conflict-lookup.md) | Closing the client could leave a conflict without a result |
+| [colliding-ids](colliding-ids.md) | A member could stop a ledger with ids of one hash |
+| [duplicate-behind-archive-search](duplicate-behind-archive-search.md) | A recent retry waited behind another operation's archive search |
+| [emptied-archive-id-files](emptied-archive-id-files.md) | An emptied archive did not get its id files back |
+| [id-files-in-a-provisional-archive](id-files-in-a-provisional-archive.md) | Id files of a briefly provisional archive did not reach its volume |
+| [id-filter-growth](id-filter-growth.md) | The memory check passed only with a local default |
+| [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments kept the verification of old id runs from ending |
+| [inherited-open-id-partition](inherited-open-id-partition.md) | `restore --resume` omitted an id partition that the running cluster needed |
+| [lagging-replica-admitted-a-retry](lagging-replica-admitted-a-retry.md) | A lagging replica let an old retry be sequenced during an archive outage |
+| [lookup-backlog-starved-a-client](lookup-backlog-starved-a-client.md) | Mandatory lookups starved a client whose frames exceeded its queue |
+| [lookup-stale-principal](lookup-stale-principal.md) | A lookup denied a transfer that the client had seen |
+| [lookup-wait-counted-as-cpu-backlog](lookup-wait-counted-as-cpu-backlog.md) | An idle gateway refused retries whose lookups were slow |
+| [lost-id-records-without-a-warning](lost-id-records-without-a-warning.md) | `status` did not warn of the lost segments that the verification of ids had found |
+| [misplaced-id-page](misplaced-id-page.md) | A page of another id run made retries commit again |
+| [other-content-passed-for-a-repeat](other-content-passed-for-a-repeat.md) | `submit` took a line with a reused id for a repeat |
+| [pending-id-files-counted-as-damaged](pending-id-files-counted-as-damaged.md) | Id files that awaited their copy counted as damaged |
+| [repeat-refused-by-a-probe](repeat-refused-by-a-probe.md) | A probe refused the repeat of a committed transfer |
+| [repeated-id-verification](repeated-id-verification.md) | An idle ledger verified its old id runs again at each start |
+| [repeated-opening-on-a-full-ledger](repeated-opening-on-a-full-ledger.md) | A repeated opening was forbidden on a full ledger |
+| [retry-at-the-start-of-an-outage](retry-at-the-start-of-an-outage.md) | One old retry at the start of an archive outage stalled its account |
+| [reused-id-replaced-a-reservation](reused-id-replaced-a-reservation.md) | A reused id replaced another transfer's reservation |
+| [shared-id-filter](shared-id-filter.md) | One principal's random ids made another's checks cold (partly open) |
+| [stale-id-summary](stale-id-summary.md) | A stale id summary made retries pay twice |
+| [unreachable-replicas-refused-lookups](unreachable-replicas-refused-lookups.md) | A gateway with lost or slow links to the replicas refused fresh random ids |
+| [waiting-retries-lower-bound](waiting-retries-lower-bound.md) | A test of waiting retries in which none had to wait |
+
+### The archive
+
+| Entry | Subject |
+|---|---|
+| [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
+| [archived-configuration](archived-configuration.md) | The archive had the leader's stale addresses and private settings |
+| [archived-outcomes-block-local-ones](archived-outcomes-block-local-ones.md) | Fetches of archived outcomes blocked those of local ones |
+| [backfill-with-provisional-archive](backfill-with-provisional-archive.md) | A backfill trusted a provisional archive |
+| [bare-mount-point](bare-mount-point.md) | Commands created an archive on a bare mount point |
+| [changed-archive-url](changed-archive-url.md) | `cluster start` created no directory in another archive |
+| [damaged-archive-state](damaged-archive-state.md) | A damaged archive object counted as a missing one |
+| [damaged-history-listing](damaged-history-listing.md) | One damaged listing of a ledger's history blocked `restore` |
+| [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
+| [damaged-listings-of-other-stores](damaged-listings-of-other-stores.md) | One damaged listing ended a copy, or hid a cluster from `restore` |
+| [emptied-store-and-a-short-history](emptied-store-and-a-short-history.md) | A replica with a short history hid an emptied store from its siblings |
+| [late-backup-warning](late-backup-warning.md) | A backup could be two minutes old without a warning |
+| [leader-without-archive](leader-without-archive.md) | A leader without an archive stopped the backup unnoticed |
+| [misplaced-segment-with-its-receipts](misplaced-segment-with-its-receipts.md) | Another ledger's segment with its receipts passed `restore` and the scrub |
+| [move-without-archive](move-without-archive.md) | A node without an archive accepted a partial snapshot |
+| [objects-left-in-the-previous-store](objects-left-in-the-previous-store.md) | A change of `archive_url` left history in the previous store |
+| [older-store-keeps-a-gap](older-store-keeps-a-gap.md) | An older copy of the store kept a gap between its segments |
+| [probe-missed-the-old-archive](probe-missed-the-old-archive.md) | A retry stopped a restored cluster's reads while its old archive was unreachable |
+| [provisional-archive-deletion](provisional-archive-deletion.md) | Deleting a provisional archive lost history |
+| [provisional-archive-hid-outage](provisional-archive-hid-outage.md) | A provisional archive hid an outage |
+| [recheck-stops-backup](recheck-stops-backup.md) | Damaged responses stopped the backup for minutes |
+| [remount-loses-unconfirmed-segments](remount-loses-unconfirmed-segments.md) | A remounted store did not get the unconfirmed segments |
+| [returned-ledger-needs-the-archive](returned-ledger-needs-the-archive.md) | A ledger that returns during an archive outage waits for archived outcomes |
 | [s3-credential-failure](s3-credential-failure.md) | A failure of the S3 credentials stopped every replica |
 | [s3-prefix-policy](s3-prefix-policy.md) | Credentials for one prefix could not finish a restore |
-| [scattered-witness-clocks](scattered-witness-clocks.md) | Wrong clocks that agreed with no sequencer moved batch time |
-| [scoped-export](scoped-export.md) | An export failed with a token whose scope omits a ledger |
-| [scoped-import](scoped-import.md) | A row outside the scope left an import partly applied |
-| [segments-of-an-abandoned-log](segments-of-an-abandoned-log.md) | A replica installed segments of an abandoned log |
-| [sequencer-memory-limits](sequencer-memory-limits.md) | Three structures of the sequencers had no effective limit |
-| [shared-id-filter](shared-id-filter.md) | One principal's random ids made another's checks cold (partly open) |
-| [short-lingering-close](short-lingering-close.md) | The lingering close ended before a slow client had its response |
-| [short-log-export](short-log-export.md) | `log export` could end early with exit code 0 |
-| [simulated-membership-turn](simulated-membership-turn.md) | The simulator never released held messages |
-| [skewed-accounts-at-restart](skewed-accounts-at-restart.md) | Skewed account numbers exhausted the heap at each restart |
-| [slewed-leader-clock](slewed-leader-clock.md) | The witnesses voted for the leader's slewed clock |
-| [slow-leader-detection](slow-leader-detection.md) | Noise could hide a moderately slow leader |
-| [slow-link-pages](slow-link-pages.md) | `log export` never finished a page on a slow link |
-| [slow-name-server](slow-name-server.md) | A slow name server kept the relays unsubscribed |
-| [slow-uplink](slow-uplink.md) | A large submission never arrived over a slow uplink |
-| [snapshot-at-the-restored-position](snapshot-at-the-restored-position.md) | `restore` skipped a snapshot that ended at the restored position |
-| [snapshot-descriptors-in-an-outage](snapshot-descriptors-in-an-outage.md) | During another ledger's outage, a snapshot held a descriptor for each segment |
-| [snapshot-descriptors](snapshot-descriptors.md) | A snapshot opened every file at once |
+| [scrub-accepts-a-misplaced-segment](scrub-accepts-a-misplaced-segment.md) | The scrub accepted another ledger's segment |
 | [snapshot-files-deleted-during-upload](snapshot-files-deleted-during-upload.md) | Snapshot uploads failed on files that were deleted meanwhile |
-| [snapshot-for-the-previous-release](snapshot-for-the-previous-release.md) | In a rolling upgrade, a snapshot stopped a node of the previous release |
-| [snapshots-after-a-lost-ledger](snapshots-after-a-lost-ledger.md) | Healthy ledgers deleted the snapshots that a restore needed |
-| [snapshots-of-damaged-files](snapshots-of-damaged-files.md) | Snapshots passed on cut, missing and stale files |
 | [split-stores-stop-the-backup](split-stores-stop-the-backup.md) | Nodes on different stores stopped the backup unnoticed |
-| [stale-id-summary](stale-id-summary.md) | A stale id summary made retries pay twice |
-| [stale-ledger-list](stale-ledger-list.md) | An added ledger was reported as unknown |
-| [stale-log-segment](stale-log-segment.md) | A stale log segment published entries that never committed |
-| [stall-fails-token-command](stall-fails-token-command.md) | A waiting call failed a token command of the same client |
-| [stalled-capture-blocks-pages](stalled-capture-blocks-pages.md) | A waiting query blocked all account pages from checkpoints |
-| [stalled-reads-cancel-others](stalled-reads-cancel-others.md) | One ledger's stalled reads cancelled another's |
-| [state-of-an-earlier-leader](state-of-an-earlier-leader.md) | A restore during the upgrade could miss a revocation |
-| [statement-waits-for-lost-ledger](statement-waits-for-lost-ledger.md) | A transfer that waits for a lost ledger blocks the statements of uninvolved accounts |
-| [status-from-an-isolated-gateway](status-from-an-isolated-gateway.md) | `status` reported the view of an isolated gateway |
-| [stopped-copy-blocked-openings](stopped-copy-blocked-openings.md) | A copy that had stopped executing made gateways refuse openings |
+| [standby-outage-stopped-archiving](standby-outage-stopped-archiving.md) | A standby outage stopped the archiving of copied segments |
 | [stopped-deletions](stopped-deletions.md) | A replica stopped deleting archived files |
-| [store-of-a-reverted-rollback](store-of-a-reverted-rollback.md) | The store of a reverted rollback is accepted (open) |
-| [submit-overtaken-lines](submit-overtaken-lines.md) | `submit` let later lines overtake one that had timed out |
-| [summaries-fill-the-disk](summaries-fill-the-disk.md) | Statements filled the disks with summaries |
-| [suspended-leader](suspended-leader.md) | Batch time was behind after the leader's clocks had stopped |
-| [systemd-unit](systemd-unit.md) | The systemd unit made the archive read-only |
 | [truncated-copy-in-a-new-store](truncated-copy-in-a-new-store.md) | A truncated object in a new store passed for a copy |
-| [two-diverged-copies](two-diverged-copies.md) | Two differently diverged copies were never rebuilt |
-| [two-leader-pauses](two-leader-pauses.md) | Two pauses of the leader left batch time behind |
-| [two-step-timeouts](two-step-timeouts.md) | A read of two steps took up to twice its timeout |
-| [uncommitted-layout](uncommitted-layout.md) | An edited cluster.toml could make every replica delete its data |
-| [unfinished-lines-memory](unfinished-lines-memory.md) | `submit` kept every line after an unfinished one |
-| [unknown-ledger-refusal-memory](unknown-ledger-refusal-memory.md) | Refusals for unknown ledgers reserved no memory |
+| [unconfirmed-segments-without-an-alert](unconfirmed-segments-without-an-alert.md) | Segments that waited for confirmation raised no alert |
 | [unmounted-archive](unmounted-archive.md) | An unmounted archive counted as an empty one |
 | [unnoticed-archive-outage](unnoticed-archive-outage.md) | A ledger without sealed unordered ids never noticed an archive outage |
 | [unreachable-old-archive](unreachable-old-archive.md) | A restored cluster needed the old archive to start and to make a backup |
-| [unreachable-replicas-refused-lookups](unreachable-replicas-refused-lookups.md) | A gateway with lost or slow links to the replicas refused fresh random ids |
-| [unread-reply-memory](unread-reply-memory.md) | Unread small replies exhausted a gateway's memory |
-| [unreadable-cluster-file](unreadable-cluster-file.md) | An unreadable `cluster.toml` stayed ignored after `chmod` |
-| [unreadable-log-sector](unreadable-log-sector.md) | An unreadable sector stopped a sequencer at every start |
-| [unreadable-mapped-page](unreadable-mapped-page.md) | An unreadable sector of a mapped id file stopped the node |
-| [unrepeated-segment-request](unrepeated-segment-request.md) | A sequencer took a peer's empty answer for final |
-| [unsynced-generation-marker](unsynced-generation-marker.md) | A crash and a later power loss made a replica rebuild |
-| [unverified-migration](unverified-migration.md) | The migration executed any valid records of format version 1 |
-| [upgraded-local-archive](upgraded-local-archive.md) | A local cluster of 1.0.0 admitted nothing after its upgrade |
-| [upgraded-log-without-a-branch](upgraded-log-without-a-branch.md) | After a rolling upgrade the log had no branch, so its abandoned store passed |
 | [upload-timeout](upload-timeout.md) | An upload's timeout closed a segment |
-| [utf-16-unpaired-surrogate](utf-16-unpaired-surrogate.md) | `submit` joins two UTF-16 lines after half a surrogate pair |
-| [verify-passed-a-diverged-replica](verify-passed-a-diverged-replica.md) | Under load, verify passed a diverged replica |
-| [version-2-history-metadata](version-2-history-metadata.md) | Another ledger's base or catalog of format version 2 passed at a common boundary |
+
+### Lost ledgers and waiting work
+
+| Entry | Subject |
+|---|---|
+| [account-page-waits-for-lost-ledger](account-page-waits-for-lost-ledger.md) | A transfer that waits for a lost ledger blocked every account page |
+| [admission-before-the-first-report](admission-before-the-first-report.md) | A starting gateway admitted without a heap credit |
+| [captures-halted-a-full-ledger](captures-halted-a-full-ledger.md) | With a ledger lost, captures halted another whose accounts filled their heap |
+| [expired-window-voids-heap-credit](expired-window-voids-heap-credit.md) | A sequencer pause let a gateway spend a heap credit repeatedly |
+| [forgotten-outcomes-halt-a-ledger](forgotten-outcomes-halt-a-ledger.md) | After a crash of all nodes, a lost ledger halted a healthy one |
+| [heap-credit-on-an-idle-cluster](heap-credit-on-an-idle-cluster.md) | Heap credits made an idle cluster refuse part of a request |
+| [held-debit-refused-a-large-frame](held-debit-refused-a-large-frame.md) | A held debit caused refusals in a large frame |
+| [held-frames-not-shared](held-frames-not-shared.md) | Input with an invalid token displaced that of a new token |
+| [isolated-survivor](isolated-survivor.md) | A sequencer that survived in a partition skipped the rollback check |
+| [largest-heap-set-the-credit](largest-heap-set-the-credit.md) | One replica's large heap let waiting work halt the other two |
+| [later-debit-refused-a-condition](later-debit-refused-a-condition.md) | A later debit reserved the funds of a condition behind a held transfer |
+| [later-debit-refused-a-held-one](later-debit-refused-a-held-one.md) | A later debit reserved the funds of a held one |
+| [loose-bounds](loose-bounds.md) | Checks that pass under every outcome waited for a lost ledger |
+| [lost-ledger-on-shared-nodes](lost-ledger-on-shared-nodes.md) | A lost ledger made a restarted sequencer halt the others |
+| [multiplied-repair-rotations](multiplied-repair-rotations.md) | A ledger waited 67 s for outcomes that another healthy ledger had |
+| [past-time-with-a-lost-ledger](past-time-with-a-lost-ledger.md) | A read at a past time needed every ledger |
+| [refused-fx-transfer-reserves-funds](refused-fx-transfer-reserves-funds.md) | A refused FX transfer reserves the funds of a later debit |
+| [reservation-ends-before-execution](reservation-ends-before-execution.md) | A reservation ends before its debit is executed (open) |
+| [snapshots-after-a-lost-ledger](snapshots-after-a-lost-ledger.md) | Healthy ledgers deleted the snapshots that a restore needed |
+| [stalled-capture-blocks-pages](stalled-capture-blocks-pages.md) | A waiting query blocked all account pages from checkpoints |
+| [stalled-reads-cancel-others](stalled-reads-cancel-others.md) | One ledger's stalled reads cancelled another's |
+| [statement-waits-for-lost-ledger](statement-waits-for-lost-ledger.md) | A transfer that waits for a lost ledger blocks the statements of uninvolved accounts |
 | [wait-probes-on-independent-accounts](wait-probes-on-independent-accounts.md) | Wait probes refused funded, independent transfers |
 | [waiting-balance-reads](waiting-balance-reads.md) | Waiting balance reads exhausted the heap |
 | [waiting-legs-multiplied](waiting-legs-multiplied.md) | Checkpoints multiplied the heap of waiting transfers |
-| [forgotten-outcomes-halt-a-ledger](forgotten-outcomes-halt-a-ledger.md) | After a crash of all nodes, a lost ledger halted a healthy one |
-| [expired-window-voids-heap-credit](expired-window-voids-heap-credit.md) | A sequencer pause let a gateway spend a heap credit repeatedly |
-| [rolling-restart-removed-segment-votes](rolling-restart-removed-segment-votes.md) | After a rolling restart, one dead replica stopped the confirmation of segments |
-| [wrapped-total](wrapped-total.md) | A total was wrong by 2^64 while a transfer was undecided |
-| [standby-outage-stopped-archiving](standby-outage-stopped-archiving.md) | A standby outage stopped the archiving of copied segments |
-| [stale-relay-kept-its-vote](stale-relay-kept-its-vote.md) | A relay that had lost the sequencers kept its vote |
-| [admission-before-the-first-report](admission-before-the-first-report.md) | A starting gateway admitted without a heap credit |
-| [compared-statements-fill-the-heap](compared-statements-fill-the-heap.md) | Statements that waited for a second replica filled a gateway's heap |
 | [waiting-reads-hide-backlog](waiting-reads-hide-backlog.md) | Waiting balance reads hide the backlog |
-| [waiting-retries-lower-bound](waiting-retries-lower-bound.md) | A test of waiting retries in which none had to wait |
 | [waiting-work-admission](waiting-work-admission.md) | A lost ledger halted a third one |
 | [waiting-work-past-the-probe](waiting-work-past-the-probe.md) | Waiting work that passed its limits still paused a healthy node |
+
+### Clients, HTTP and commands
+
+| Entry | Subject |
+|---|---|
+| [build-version](build-version.md) | The build called itself 1.0.0 |
+| [client-call-completion](client-call-completion.md) | Java calls threw, never completed or overran their timeout |
+| [client-name-resolution](client-name-resolution.md) | A silent name server stopped the Java client |
+| [client-stall-detection](client-stall-detection.md) | The Java client stayed on a gateway that could not serve it |
+| [command-after-a-pause](command-after-a-pause.md) | A command after a pause appended chunks with a stale time |
+| [command-failures](command-failures.md) | Commands that failed wrongly, or hid a failure |
+| [contradictions-in-the-manual](contradictions-in-the-manual.md) | Statements of the manual that contradicted each other |
+| [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |
+| [fatal-error-with-blocked-output](fatal-error-with-blocked-output.md) | Blocked output kept a failed node running |
+| [gateway-drain](gateway-drain.md) | SIGTERM cut off a gateway's responses |
+| [http-pipelining-memory](http-pipelining-memory.md) | Pipelined HTTP requests exhausted the heap |
+| [http-refusal-memory](http-refusal-memory.md) | Invalid elements exhausted a gateway's heap |
+| [http-response-memory](http-response-memory.md) | HTTP responses outgrew their reservations |
+| [prefetched-log-pages](prefetched-log-pages.md) | Prefetched log pages expired on a slow link |
+| [short-lingering-close](short-lingering-close.md) | The lingering close ended before a slow client had its response |
+| [short-log-export](short-log-export.md) | `log export` could end early with exit code 0 |
+| [slow-name-server](slow-name-server.md) | A slow name server kept the relays unsubscribed |
+| [stale-ledger-list](stale-ledger-list.md) | An added ledger was reported as unknown |
+| [status-from-an-isolated-gateway](status-from-an-isolated-gateway.md) | `status` reported the view of an isolated gateway |
+| [systemd-unit](systemd-unit.md) | The systemd unit made the archive read-only |
+| [two-step-timeouts](two-step-timeouts.md) | A read of two steps took up to twice its timeout |
+| [unreadable-cluster-file](unreadable-cluster-file.md) | An unreadable `cluster.toml` stayed ignored after `chmod` |
 | [warnings-without-an-alert](warnings-without-an-alert.md) | Warnings about the backup had no alert |
-| [unconfirmed-segments-without-an-alert](unconfirmed-segments-without-an-alert.md) | Segments that waited for confirmation raised no alert |
-| [lookup-wait-counted-as-cpu-backlog](lookup-wait-counted-as-cpu-backlog.md) | An idle gateway refused retries whose lookups were slow |
+
+### Memory and shared limits
+
+| Entry | Subject |
+|---|---|
+| [absent-copy-account-heap](absent-copy-account-heap.md) | Accounts that were opened while the standby was down exhausted its heap |
+| [account-page-heap](account-page-heap.md) | One account page exhausted the heap of every replica |
+| [added-ledger-heap](added-ledger-heap.md) | Added ledgers overcommitted the heap |
+| [colliding-account-numbers](colliding-account-numbers.md) | Colliding account numbers stalled a node |
+| [colliding-relay-chains](colliding-relay-chains.md) | Colliding account numbers stalled every relay |
+| [compared-statements-fill-the-heap](compared-statements-fill-the-heap.md) | Statements that waited for a second replica filled a gateway's heap |
+| [incomplete-handshake-memory](incomplete-handshake-memory.md) | Incomplete TLS handshakes exhausted a small heap |
+| [incomplete-line-memory](incomplete-line-memory.md) | Idle connections without a token exhausted a gateway's memory |
+| [log-page-heap](log-page-heap.md) | Log pages exhausted a gateway's heap |
+| [log-pages-on-a-small-heap](log-pages-on-a-small-heap.md) | A log page held one old repeat on a tiny heap |
+| [monitoring-shared-anonymous-memory](monitoring-shared-anonymous-memory.md) | Unauthenticated frames could take the memory of metrics and status |
+| [moved-ledger-heap](moved-ledger-heap.md) | A move exhausted its target's heap |
+| [pipelined-connection-reset](pipelined-connection-reset.md) | Closing a pipelined HTTP connection destroyed its last response |
+| [sequencer-memory-limits](sequencer-memory-limits.md) | Three structures of the sequencers had no effective limit |
+| [skewed-accounts-at-restart](skewed-accounts-at-restart.md) | Skewed account numbers exhausted the heap at each restart |
+| [snapshot-descriptors-in-an-outage](snapshot-descriptors-in-an-outage.md) | During another ledger's outage, a snapshot held a descriptor for each segment |
+| [snapshot-descriptors](snapshot-descriptors.md) | A snapshot opened every file at once |
+| [stopped-copy-blocked-openings](stopped-copy-blocked-openings.md) | A copy that had stopped executing made gateways refuse openings |
+| [unfinished-lines-memory](unfinished-lines-memory.md) | `submit` kept every line after an unfinished one |
+| [unknown-ledger-refusal-memory](unknown-ledger-refusal-memory.md) | Refusals for unknown ledgers reserved no memory |
+| [unread-reply-memory](unread-reply-memory.md) | Unread small replies exhausted a gateway's memory |
+
+### The sequencers and their log
+
+| Entry | Subject |
+|---|---|
+| [deposed-leader-state](deposed-leader-state.md) | A deposed leader moved the backup back |
+| [election-timeout-decay](election-timeout-decay.md) | The election timeout did not grow during slow elections |
+| [evicted-session-refusal](evicted-session-refusal.md) | A sequenced operation could be reported as refused |
+| [full-log-index](full-log-index.md) | A full log index stopped every ledger |
+| [hung-log-read](hung-log-read.md) | A sequencer with a hung read kept its relay |
+| [log-repair-from-lagging-peer](log-repair-from-lagging-peer.md) | A log segment counted as repaired by a copy that ended before the damage |
+| [log-repair-header](log-repair-header.md) | A repaired log segment had no header |
+| [needless-log-refusals](needless-log-refusals.md) | The leader refuses a ledger with a working majority (open) |
+| [ready-without-needed-segment](ready-without-needed-segment.md) | A restarted sequencer was ready without a needed segment |
+| [refused-sequenced-chunk](refused-sequenced-chunk.md) | A deposed leader's refusal gave a transfer another's outcome |
+| [relay-restart-without-a-leader](relay-restart-without-a-leader.md) | A relay that restarted without a leader served no read |
+| [slow-leader-detection](slow-leader-detection.md) | Noise could hide a moderately slow leader |
+| [stale-log-segment](stale-log-segment.md) | A stale log segment published entries that never committed |
+| [state-of-an-earlier-leader](state-of-an-earlier-leader.md) | A restore during the upgrade could miss a revocation |
+| [suspended-leader](suspended-leader.md) | Batch time was behind after the leader's clocks had stopped |
+| [two-leader-pauses](two-leader-pauses.md) | Two pauses of the leader left batch time behind |
+| [unreadable-log-sector](unreadable-log-sector.md) | An unreadable sector stopped a sequencer at every start |
+
+### Reads and queries
+
+| Entry | Subject |
+|---|---|
+| [dropped-read-on-a-new-log](dropped-read-on-a-new-log.md) | The first request to a new cluster could time out |
+| [failed-read-as-missing-segment](failed-read-as-missing-segment.md) | A peer's failed read counted as a missing segment |
+| [hung-disk-blocks-queries](hung-disk-blocks-queries.md) | One hung disk stopped a gateway's queries |
+| [query-queues](query-queues.md) | Lookups and totals were neither shared nor bounded |
+| [restarted-query-on-a-stalled-gateway](restarted-query-on-a-stalled-gateway.md) | A restarted query kept the client on a stalled gateway |
+| [slow-link-pages](slow-link-pages.md) | `log export` never finished a page on a slow link |
+| [summaries-fill-the-disk](summaries-fill-the-disk.md) | Statements filled the disks with summaries |
+| [wrapped-total](wrapped-total.md) | A total was wrong by 2^64 while a transfer was undecided |
+
+### Replica files and rebuilds
+
+| Entry | Subject |
+|---|---|
+| [account-table-rebuild-pause](account-table-rebuild-pause.md) | The rebuild for colliding account numbers paused a node |
+| [damage-warning-after-a-copy](damage-warning-after-a-copy.md) | A segment that was just copied to a new store counted as damaged |
+| [damaged-common-checkpoint](damaged-common-checkpoint.md) | One damaged common checkpoint ended the reads of its range |
+| [deleted-directory-marker](deleted-directory-marker.md) | A replica that repaired an emptied data directory could not restart |
+| [failed-directory-fsync](failed-directory-fsync.md) | A failed fsync of a directory had the wrong exit code |
+| [failed-reads-and-stats](failed-reads-and-stats.md) | A failed read stopped the node, and a failed stat meant "absent" |
+| [failed-snapshot-link](failed-snapshot-link.md) | A failed hard link stopped a snapshot's source |
+| [file-of-another-kind](file-of-another-kind.md) | A file with the content of another kind stopped the node |
+| [journal-without-its-outcomes](journal-without-its-outcomes.md) | A journal without its last outcomes passed as intact |
+| [large-snapshot-files](large-snapshot-files.md) | An id run above 5 GB stopped its replica |
+| [lost-newer-generation-marker](lost-newer-generation-marker.md) | A lost marker deleted a rebuilt replica's files |
+| [misplaced-catalog-block](misplaced-catalog-block.md) | Another ledger's catalog block gave wrong statements and cut-offs |
+| [misplaced-history-blocks](misplaced-history-blocks.md) | Another segment's summary or block made a statement omit transfers |
+| [rebuild-without-a-source](rebuild-without-a-source.md) | Every replica discarded its state at once |
+| [rolled-back-segment-balance](rolled-back-segment-balance.md) | A rolled-back segment gave a wrong balance |
+| [snapshot-accounts-counted-twice](snapshot-accounts-counted-twice.md) | Openings were forbidden while an emptied node loaded a snapshot |
+| [snapshots-of-damaged-files](snapshots-of-damaged-files.md) | Snapshots passed on cut, missing and stale files |
+| [unreadable-mapped-page](unreadable-mapped-page.md) | An unreadable sector of a mapped id file stopped the node |
+| [unrepeated-segment-request](unrepeated-segment-request.md) | A sequencer took a peer's empty answer for final |
+| [unsynced-generation-marker](unsynced-generation-marker.md) | A crash and a later power loss made a replica rebuild |
+
+### Relays and layout changes
+
+| Entry | Subject |
+|---|---|
+| [chain-continued-across-a-gap](chain-continued-across-a-gap.md) | A relay continued a chain across a gap |
+| [chained-fx-with-delayed-roots](chained-fx-with-delayed-roots.md) | Dependent FX transfers are slow after restarts with delayed roots and a lost ledger |
+| [files-of-another-ledger](files-of-another-ledger.md) | A replica accepted another ledger's files |
+| [finished-move-state](finished-move-state.md) | A finished move left a wrong status and the source's files |
+| [fixed-settings](fixed-settings.md) | Empty nodes and `restore` accepted settings that cannot change |
+| [ledger-added-to-a-full-node](ledger-added-to-a-full-node.md) | `ledger add` accepted a node whose accounts filled its heap |
+| [move-to-a-stopped-target](move-to-a-stopped-target.md) | A move retired its source after the target had stopped |
+| [move-to-unready-target](move-to-unready-target.md) | A move retired its source for a target that could not serve |
+| [moved-ledger-counted-on-stopped-node](moved-ledger-counted-on-stopped-node.md) | A ledger that had left a stopped node still limited its other ledgers |
+| [own-pause-as-silence](own-pause-as-silence.md) | A paused gateway reported healthy ledgers as lost |
+| [replaced-addresses](replaced-addresses.md) | Running and restarted nodes disagreed on relay routes |
+| [slow-uplink](slow-uplink.md) | A large submission never arrived over a slow uplink |
+| [split-relay-routes](split-relay-routes.md) | Replicas on different relays hid their majority |
+| [uncommitted-layout](uncommitted-layout.md) | An edited cluster.toml could make every replica delete its data |
+
+### Checkers, leads and costs
+
+| Entry | Subject |
+|---|---|
+| [changed-checks](changed-checks.md) | Review of the changed checks |
+| [closed-leads](closed-leads.md) | Closed leads |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes cost in speed |
+| [duplicates-in-the-audit](duplicates-in-the-audit.md) | The audit accepted a false duplicate on a first submission |
+| [duplicates-in-the-history-checker](duplicates-in-the-history-checker.md) | The history checker accepted false duplicates |
+| [final-retry-deadline](final-retry-deadline.md) | Retries from the archive can miss the audit's deadline (open) |
+| [open-leads](open-leads.md) | Open leads |
+| [order-check-matched-an-old-message](order-check-matched-an-old-message.md) | The simulator's order check missed a documented exception |
+| [simulated-membership-turn](simulated-membership-turn.md) | The simulator never released held messages |
+| [verify-passed-a-diverged-replica](verify-passed-a-diverged-replica.md) | Under load, verify passed a diverged replica |
