@@ -17,18 +17,19 @@ A gateway refuses a token that it knows to be revoked at once. A cached verdict 
 That first fix missed a token that was revoked just before such an outage: on real processes, all 10 other nodes still answered it with 200.
 Now a node that gets no gateway's verdict asks the sequencers, and all 10 answer 401. A sequencer only reports revocations, because its table may be stale.
 
-## Why it stays open
+## The limit
 
-A node that reaches neither a gateway nor an informed sequencer has the same input whether or not the token was revoked. It can only refuse every token,
-which ends `status` and the metrics when all sequencers are down, or accept the ones in use. It accepts them, for data that has no account, transfer or state hash.
+A node that reaches neither a gateway nor an informed sequencer has the same input whether or not the token was revoked. To refuse it at once, the node would have to refuse
+every token in any outage, or a revocation would have to wait for every node's cache to expire, which only moves the same 60 s before the reply.
+
+The second fix left the time unbounded in two ways: each use extended the cached verdict, and a gateway without a lease renewed it. A verdict now ends 60 s after a
+gateway with a lease has given it.
 
 ## Cost
 
-During an outage of all gateways, a token that was idle for two minutes gets 503, and a paused sequencer delays each check by 1 s.
+Metrics and `status` over HTTP answer 503 from 60 s into an outage of all gateways, and from 120 s without a leader at the default lease. `hexmoor status` still works with a node's key. A paused sequencer delays each check by 1 s.
 
 ## Test
 
-`TokenLeaseTest.knownRevocationNeedsNoSequencer` and `TokenCheckerTest.uncheckedTokenSeesNoHashesAndMustBeInRegularUse`.
-
-`TokenCheckerTest.tokenRevokedJustBeforeAGatewayOutageIsRefused` and `HttpServerTest.sequencerReportsARevocationDuringAGatewayOutage` cover the sequencers.
-`TokenCheckerTest.isolatedNodeRefusesATokenRevokedJustBefore` shows the remaining case, and is expected to fail.
+`TokenLeaseTest.knownRevocationNeedsNoSequencer`, `HttpServerTest.sequencerReportsARevocationDuringAGatewayOutage` and `TokenCheckerTest`.
+`isolatedNodeRefusesARevokedTokenAfter60SecondsOfUse` replaces the expected failure `isolatedNodeRefusesATokenRevokedJustBefore`, which required the refusal at once.
