@@ -176,8 +176,7 @@ final class AuditWorkload {
     }
 
     private void fillUpdate(Operation update, RandomGenerator random) {
-        update.type = Operation.UPDATE_ACCOUNT;
-        update.ledger = random.nextInt(ledgerCount);
+        update.resetUpdate(0, 0, random.nextInt(ledgerCount), 0, Operation.UNCHANGED, Operation.UNCHANGED);
         if (random.nextInt(4) == 0) {
             update.account = sampleMaker(random);
             update.overdraftLimit = random.nextLong(20_000);
