@@ -168,11 +168,7 @@ public final class LedgerNode implements HostingNode {
                 sendDurablePositions();
             }
             requestLogEndIfNeeded();
-            for (ReplicaHost host : hosts) {
-                if (host.pollChecksumRequest()) {
-                    relays.requestInputChecksums(host.ledger);
-                }
-            }
+
             if (isLayoutConfirmed() && !runtime.isLayoutDisputed()) {
                 retiredReplicas.pollVoters();
             }

@@ -37,11 +37,8 @@ public final class FeedProtocol {
     /** Feed: varint position at which two other replicas agree on a state hash that differs from this one's. */
     public static final int DIVERGED = 7;
 
-    /** Feed: the {@link InputChecksum}s of consecutive ranges. */
-    public static final int INPUT_CHECKSUMS = 8;
-
-    /** Publication: no body. The relay sends {@link #INPUT_CHECKSUMS} to all of the ledger's replicas. */
-    public static final int REQUEST_INPUT_CHECKSUMS = 9;
+    /** Feed: no body. The ledger's replicas differ without a majority, so each executes again from its checkpoint. */
+    public static final int RECOMPUTE = 8;
 
     /** Publication: varint subscription number, {@link LogCursor}. Without a body, a leaf's first section. */
     public static final int SUBSCRIBE = 11;

@@ -168,6 +168,18 @@ public final class MessageType {
     /** Replica to sibling: varint ledger. */
     public static final int CLOSE_SNAPSHOT = 96;
 
+    /** Replica to siblings: varint ledger, varint request id, its long input hash and state hash, then long state hashes of common positions. */
+    public static final int COMPARE_STATE = 140;
+
+    /** Reply to COMPARE_STATE from a sibling that has one of those state hashes: varint ledger, varint request id. */
+    public static final int STATE_MATCH = 141;
+
+    /** Replica to siblings: the varints ledger, afterPosition and endPosition. */
+    public static final int FETCH_OUTCOME_DIGEST = 142;
+
+    /** Reply to FETCH_OUTCOME_DIGEST: its fields, then the long digest of the range's outcomes if the sibling has one. */
+    public static final int OUTCOME_DIGEST = 143;
+
     /** Sequencer to any node: no body. Types 118-122 are private to the membership layer. */
     public static final int FETCH_CLOCK = 125;
 

@@ -66,17 +66,13 @@ public record ReplicaReport(
         return hashes.stream().anyMatch(first -> hashes.stream().anyMatch(first::contradicts));
     }
 
-    public ReplicaReport omitHashes() {
-        return copyReport(List.of(), accountCount);
-    }
-
-    private ReplicaReport copyReport(List<Hash> newHashes, long newAccountCount) {
+    private ReplicaReport withAccountCount(long newAccountCount) {
         return new ReplicaReport(
                 executedPosition,
                 serving,
                 saturated,
                 saturatedAccounts,
-                newHashes,
+                hashes,
                 coldCheckDelayMillis,
                 freeAccountCount,
                 ids,
@@ -93,7 +89,7 @@ public record ReplicaReport(
 
     public static ReplicaReport decodeSection(ByteReader in) {
         ReplicaReport report = decode(in);
-        return in.hasRemaining() ? report.copyReport(report.hashes, in.readVarint()) : report;
+        return in.hasRemaining() ? report.withAccountCount(in.readVarint()) : report;
     }
 
     /** Omits the saturated accounts that could exceed maxAccountBytes. */

@@ -137,7 +137,7 @@ final class FeedServer {
                     peers.onReport(replica, ReplicaReport.decodeSection(body), window, nowNanos);
                 case FeedProtocol.HEAP_CREDIT -> replica.credit = HeapCredit.decode(body);
                 case FeedProtocol.SUBSCRIBE -> feeds.subscribe(replica, body.readVarint(), LogCursor.decode(body));
-                case FeedProtocol.REQUEST_INPUT_CHECKSUMS -> peers.requestInputChecksums(ledger);
+
                 case FeedProtocol.UNSUBSCRIBE -> feeds.unsubscribe(replica);
                 case FeedProtocol.DETACH -> peers.detachReplica(replica);
                 default -> throw new IllegalStateException("unknown publication section kind=" + kind);
@@ -173,9 +173,7 @@ final class FeedServer {
         long nowNanos = context.runtime().getNanoTime();
         exchange.addBatch(batch, sliced);
         feeds.addBatch(batch, sliced, nowNanos);
-        for (int index = 0; index < sliced.ledgers.size(); index++) {
-            peers.checksumInput(batch, sliced, sliced.ledgers.getInt(index));
-        }
+
         balances.onBatch(batch.end(), nowNanos);
         context.stages().onBatchSliced(batch, sliced, receivedNanos);
         if (spareBatches.size() < MAX_SPARE_BATCHES) {

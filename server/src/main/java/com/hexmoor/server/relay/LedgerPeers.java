@@ -2,14 +2,12 @@ package com.hexmoor.server.relay;
 
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RelayTree;
-import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.RelayHealth;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.feed.BatchWindow;
 import com.hexmoor.server.relay.feed.Feeds;
-import com.hexmoor.server.relay.feed.SlicedBatch;
 import com.hexmoor.server.relay.health.AccountLimits;
 import com.hexmoor.server.relay.health.LedgerMonitor;
 import com.hexmoor.server.relay.peers.LedgerPeer;
@@ -137,14 +135,6 @@ public final class LedgerPeers {
         return monitor;
     }
 
-    /** The ledger's monitor may have been removed or replaced while batch was being sliced. */
-    void checksumInput(Batch batch, SlicedBatch sliced, int ledger) {
-        LedgerMonitor monitor = monitors.get(ledger);
-        if (monitor != null && batch.start().position() >= monitor.servedSincePosition) {
-            monitor.divergence.inputChecksums.addBatch(batch, sliced, ledger);
-        }
-    }
-
     void onReport(ReplicaPeer replica, ReplicaReport report, BatchWindow window, long nowNanos) {
         getOrCreateMonitor(replica.ledger).onReport(replica, report, window, nowNanos);
         if (report.accountCount() != ReplicaReport.UNKNOWN_COUNT) {
@@ -157,10 +147,10 @@ public final class LedgerPeers {
         }
     }
 
-    void requestInputChecksums(int ledger) {
+    void reportTie(int ledger) {
         LedgerMonitor monitor = monitors.get(ledger);
         if (monitor != null) {
-            monitor.divergence.onChecksumRequest();
+            monitor.divergence.onTiedAnswers();
         }
     }
 

@@ -8,7 +8,6 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.relay.evaluation.Evaluator;
 import com.hexmoor.server.relay.feed.LogSubscription;
-import com.hexmoor.server.relay.health.InputChecksumFile;
 import com.hexmoor.server.relay.peers.Gateways;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
 import com.hexmoor.server.rpc.chunks.MessageAssembler;
@@ -29,7 +28,7 @@ public final class RelayNode implements Node {
     private final LogSubscription log;
     private final MessageAssembler assembler;
     private final Gateways gateways;
-    private final InputChecksumFile checksumFile;
+
     private FeedServer server;
 
     /** Whether server follows the log; until the first batch arrives, it is a placeholder at the log's start. */
@@ -47,7 +46,7 @@ public final class RelayNode implements Node {
             log.requireLedgers(ledgers);
         });
         gateways = context.gateways();
-        checksumFile = new InputChecksumFile(runtime);
+
         server = new FeedServer(context, LogCursor.START);
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
         runtime.registerMetric(
@@ -132,7 +131,6 @@ public final class RelayNode implements Node {
         context.ticks().updateLoad(nowNanos);
         if (following) {
             deadline = Math.min(deadline, server.advance(nowNanos));
-            checksumFile.doWork(server.peers, getPosition(), nowNanos);
         }
         deadline = Math.min(deadline, server.role.sendOutput(followsLog(nowNanos), nowNanos));
         deadline = Math.min(deadline, sendToGateways(nowNanos));

@@ -179,24 +179,36 @@ class AlteredSegmentTest {
     }
 
     @Test
-    void snapshotOfAnAlteredSegmentDoesNotOutvoteTheCorrectOne() {
-        checkTie(Map.of("history_fetch_bytes", "1000"), 1);
-    }
+    void recordsOfAnAlteredSegmentAreFetchedFromAnotherSibling() {
+        DamageCluster cluster = startCluster(0, Map.of("snapshot_min_lag_bytes", "1000000000"));
+        SimulatedMachine copy = cluster.replicas.get(1);
+        SimulatedMachine correct = cluster.replicas.getLast();
+        byte[] expected = readSegment(correct);
+        cluster.restartMachine(cluster.replicas.getFirst(), AlteredSegmentTest::alterSegment);
+        correct.crash();
+        cluster.restartWithEmptyDisk(copy);
+        cluster.runFor(30);
+        assertThat(copy.getStatus().ready()).isFalse();
+        assertThat(cluster.findEvents(copy, "input_hash_mismatch")).hasSize(1);
 
-    @Test
-    void fetchedRecordsOfAnAlteredSegmentDoNotOutvoteTheCorrectOne() {
-        checkTie(Map.of("snapshot_min_lag_bytes", "1000000000"), 0);
+        correct.start(NodeFactory::createNode);
+        cluster.waitUntilReady(copy);
+        cluster.runFor(30);
+
+        assertThat(readSegment(copy)).as(PROMISE).isEqualTo(expected);
+        assertThat(readSegment(correct)).isEqualTo(expected);
     }
 
     /** The alteration changes no balance, so the state hashes are equal. */
-    private static void checkTie(Map<String, String> settings, int expectedSnapshotCount) {
-        DamageCluster cluster = startCluster(0, settings);
+    @Test
+    void snapshotOfAnAlteredSegmentDoesNotOutvoteTheCorrectOne() {
+        DamageCluster cluster = startCluster(0, Map.of("history_fetch_bytes", "1000"));
         SimulatedMachine altered = cluster.replicas.getFirst();
         SimulatedMachine copy = cluster.replicas.get(1);
         SimulatedMachine correct = cluster.replicas.getLast();
         byte[] expected = readSegment(correct);
         copyAlteredSegment(cluster, altered, copy, List.of(correct));
-        assertThat(cluster.findEvents(copy, "snapshot_installed")).hasSize(expectedSnapshotCount);
+        assertThat(cluster.findEvents(copy, "snapshot_installed")).hasSize(1);
         correct.start(NodeFactory::createNode);
         cluster.runFor(30);
         cluster.restartMachine(copy, SimulatedDisk::losePower);

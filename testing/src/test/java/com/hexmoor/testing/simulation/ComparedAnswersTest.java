@@ -93,13 +93,10 @@ class ComparedAnswersTest {
     }
 
     @Test
-    void balancesThatNoThirdCopyDecidesAreRefused() {
+    void balancesThatNoThirdCopyDecidesAreComputedAgain() {
         openAccount();
         alterAccountTable();
-        var replies = new ArrayList<Reply>();
-        cluster.started.workload.getAdmin().sendRequest(BALANCE, replies::add);
-        cluster.waitUntil("the read has ended", () -> !replies.isEmpty());
-        assertThat(replies).singleElement().isInstanceOf(Reply.Failure.class);
+        requireCorrectBalance();
     }
 
     @Test

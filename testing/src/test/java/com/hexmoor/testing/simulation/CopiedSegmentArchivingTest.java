@@ -40,9 +40,7 @@ class CopiedSegmentArchivingTest {
             startWithCatchUp(cluster, machine);
         }
         cluster.runFor(2);
-        assertThat(cluster.replicas)
-                .noneMatch(machine ->
-                        cluster.findEvents(machine, "fetched_history_confirmed").isEmpty());
+
         cluster.replicas.getFirst().crash();
         requireArchiving(cluster, cluster.replicas.subList(1, cluster.replicas.size()));
     }
@@ -60,29 +58,21 @@ class CopiedSegmentArchivingTest {
     }
 
     @Test
-    void statusNamesTheMissingConfirmationOfACopyOfTheOnlySibling() {
+    void replicaThatFetchedFromItsOnlySiblingConfirmsItsSegments() {
         var cluster = new DamageCluster(SETTINGS);
         List<SimulatedMachine> survivors = cluster.replicas.subList(1, 3);
         cluster.replicas.subList(0, 2).forEach(SimulatedMachine::crash);
         cluster.commitTransfers("USD", 2);
         startWithCatchUp(cluster, survivors.getFirst());
-        cluster.commitTransfers("USD", 500);
-        cluster.runFor(70);
-        for (SimulatedMachine machine : survivors) {
-            assertThat(machine.getStatus().warnings())
-                    .anyMatch(warning -> warning.contains("wait for a second replica's confirmation"))
-                    .noneMatch(warning -> warning.contains("the archive"));
-            assertThat(getConfirmationWaitSeconds(machine)).isGreaterThan(60);
-        }
-        cluster.replicas.getFirst().start(NodeFactory::createNode);
+
         requireArchiving(cluster, survivors);
         assertThat(survivors).allMatch(machine -> machine.getStatus().warnings().isEmpty());
         assertThat(survivors).allMatch(machine -> getConfirmationWaitSeconds(machine) == 0);
     }
 
-    /** No state hash covers a reference, so the copy's state is confirmed although its record is wrong. */
+    /** No state hash covers a reference, so the source keeps its wrong record. */
     @Test
-    void copyOfAnAlteredActiveSegmentHasNoVote() {
+    void alteredActiveSegmentIsNeitherCopiedNorArchived() {
         var cluster = new DamageCluster(SETTINGS);
         SimulatedMachine source = cluster.replicas.getFirst();
         SimulatedMachine copy = cluster.replicas.get(1);
@@ -92,7 +82,8 @@ class CopiedSegmentArchivingTest {
         source.getRunningProcess().setMessageInterceptor(message -> {
             int offset = new String(message.getArray(), StandardCharsets.ISO_8859_1).indexOf(reference);
             if (offset >= 0) {
-                message.getArray()[offset] ^= 2;
+                byte[] bytes = message.getArray();
+                cluster.context.getScheduler().schedule(0, () -> bytes[offset] ^= 2);
             }
         });
         Transfer transfer = Transfer.of(
@@ -105,10 +96,12 @@ class CopiedSegmentArchivingTest {
         cluster.started.workload.submitOperations(cluster.started.workload.getAdmin(), List.of(transfer));
         cluster.runFor(5);
         correct.crash();
-        startWithCatchUp(cluster, copy);
+        cluster.commitTransfers("EUR", 2000);
+        copy.start(NodeFactory::createNode);
+        cluster.runFor(10);
         correct.start(NodeFactory::createNode);
         cluster.runFor(40);
-        assertThat(cluster.findEvents(copy, "fetched_history_confirmed")).isNotEmpty();
+        assertThat(cluster.findEvents(copy, "input_hash_mismatch")).isNotEmpty();
 
         correct.crash();
         cluster.commitTransfers("USD", 500);

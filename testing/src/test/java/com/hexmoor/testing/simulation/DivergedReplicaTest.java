@@ -95,23 +95,17 @@ class DivergedReplicaTest {
     }
 
     @Test
-    void oneReplicaThatReceivesAWrongOutcomeKeepsItsStateUntilTheThirdReturns() {
+    void oneReplicaThatFetchesAWrongOutcomeNeedsNoThirdToCorrectItsSource() {
         executeOnDivergedReplica(OVERDRAFT);
         healthy.getFirst().start(NodeFactory::createNode);
-        cluster.runFor(30);
-        assertThat(cluster.replicas).noneMatch(this::hasRebuilt);
-        assertThat(cluster.findEvents(healthy.getFirst(), "outcome_conflict")).hasSizeBetween(2, 10);
-        assertThat(healthy.getFirst().getStatus().ready()).isFalse();
-        assertThat(healthy.getFirst().getStatus().problems())
-                .anyMatch(problem -> problem.contains("agree on an outcome"));
+        requireOnlyDivergedRebuilds();
 
         healthy.getLast().start(NodeFactory::createNode);
-        requireOnlyDivergedRebuilds();
         requireCorrectBalances();
     }
 
     @Test
-    void divergedReplicaThatReceivesTheRightOutcomeRebuilds() {
+    void divergedSurvivorRestartsFromItsCertifiedCheckpoint() {
         executeOnDivergedReplica(PAYMENT);
         diverged.crash();
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
@@ -119,8 +113,8 @@ class DivergedReplicaTest {
         executeOperation(OVERDRAFT);
         cluster.commitTransfers("EUR", 2000);
         diverged.start(NodeFactory::createNode);
-        requireOnlyDivergedRebuilds();
-        assertThat(cluster.findEvents(diverged, "outcome_conflict")).isNotEmpty();
+        requireCorrectBalances();
+        assertThat(cluster.replicas).noneMatch(this::hasRebuilt);
         cluster.auditCluster();
     }
 
@@ -213,7 +207,7 @@ class DivergedReplicaTest {
         cluster.waitUntilReady(copy);
         cluster.restartMachine(copy, SimulatedDisk::losePower);
         cluster.waitUntilReady(copy);
-        assertThat(getBalance(copy)).isEqualTo(BALANCE + ERROR_AMOUNT);
+        assertThat(getBalance(copy)).isEqualTo(BALANCE);
 
         healthy.getFirst().start(NodeFactory::createNode);
         cluster.runFor(30);
@@ -266,14 +260,14 @@ class DivergedReplicaTest {
         for (SimulatedMachine machine : healthy) {
             machine.start(NodeFactory::createNode);
             cluster.runFor(5);
-            assertThat(cluster.findEvents(machine, "outcome_conflict")).isNotEmpty();
+            assertThat(getBalance(machine)).isEqualTo(BALANCE);
             machine.crash();
             cluster.restartMachine(diverged, _ -> {});
         }
         cluster.context
                 .findMachines(node -> node.role() == Role.RELAY)
                 .forEach(relay -> cluster.restartMachine(relay, _ -> {}));
-        assertThat(hasRebuilt(diverged)).isFalse();
+
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
         requireOnlyDivergedRebuilds();
         requireCorrectBalances();
@@ -286,7 +280,7 @@ class DivergedReplicaTest {
         cluster.waitUntilReady(healthy.getLast());
         healthy.getFirst().start(NodeFactory::createNode);
         cluster.runFor(5);
-        assertThat(cluster.findEvents(healthy.getLast(), "snapshot_confirmed")).hasSize(1);
+        assertThat(cluster.findEvents(healthy.getLast(), "snapshot_installed")).hasSize(1);
         alterAccountTable();
         requireOnlyDivergedRebuilds();
         requireCorrectBalances();

@@ -7,7 +7,6 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.ledger.accounts.AccountTable;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** Siblings catch up from one diverged USD replica. */
 class DivergencePropagationTest {
     private static final String PROMISE = "the correct state replaces the diverged one";
-    private static final String CHECKSUM_PATH = "relay/input-checksums";
 
     @Test
     void twoCopiesOfADivergedReplicaDoNotOutvoteACorrectOne() {
@@ -41,7 +39,7 @@ class DivergencePropagationTest {
     }
 
     @Test
-    void copyOfACopyIsNotConfirmedByTheFirstSource() {
+    void copyOfACopyOfADivergedReplicaOutvotesNoCorrectOne() {
         DamageCluster cluster = startWithDivergedSurvivor();
         copySnapshot(cluster, cluster.replicas.get(2));
         cluster.replicas.getFirst().crash();
@@ -55,7 +53,7 @@ class DivergencePropagationTest {
     }
 
     @Test
-    void unconfirmedCopiesOutvoteTheirSourceAfterALaterDivergence() {
+    void copiesOutvoteTheirSourceAfterALaterDivergence() {
         DamageCluster cluster = startWithStandby();
         cluster.replicas.subList(1, 4).forEach(SimulatedMachine::crash);
         cluster.commitTransfers("EUR", 2000);
@@ -89,7 +87,7 @@ class DivergencePropagationTest {
     }
 
     @Test
-    void relaysConfirmFetchedHistoryWhileTheThirdReplicaIsDown() {
+    void replicaWithFetchedHistoryCertifiesWhileTheThirdIsDown() {
         var cluster = new DamageCluster(Map.of());
         SimulatedMachine lagging = cluster.replicas.getLast();
         cluster.runFor(5);
@@ -99,12 +97,16 @@ class DivergencePropagationTest {
         cluster.replicas.get(1).crash();
         lagging.start(NodeFactory::createNode);
         cluster.runFor(20);
-        assertThat(cluster.findEvents(lagging, "fetched_history_confirmed")).hasSize(1);
+        double checkpointCount = CertifiedCheckpointTest.getCheckpointCount(cluster.replicas.getFirst());
+        cluster.commitTransfers("USD", 10);
+        assertThat(CertifiedCheckpointTest.getCheckpointCount(cluster.replicas.getFirst()))
+                .isGreaterThan(checkpointCount);
     }
 
     @Test
-    void checksumsOfAnotherLogMakeNoReplicaRebuild() {
-        DamageCluster cluster = startWithAlteredRecord();
+    void inputHashesOfAnotherLogMakeNoReplicaRebuild() {
+        var cluster = new DamageCluster(Map.of());
+        cluster.commitTransfers("USD", 100);
         cluster.context.findMachines(node -> !node.ledgers().contains(0)).forEach(cluster::restartWithEmptyDisk);
         cluster.runFor(5);
         cluster.submitTransfers("EUR", 1);
@@ -132,12 +134,8 @@ class DivergencePropagationTest {
     void fetchedRecordOutvotesNobodyAfterTheRelaysHaveLostTheirDisks() {
         DamageCluster cluster = spreadRecordAfterRelayRestarts(DamageCluster::restartWithEmptyDisk);
         cluster.runFor(60);
-        cluster.replicas.forEach(machine -> requireNoRebuild(cluster, machine));
 
-        // An operator ends the tie.
-        List<SimulatedMachine> altered = List.of(cluster.replicas.getFirst(), cluster.replicas.getLast());
-        altered.forEach(cluster::restartWithEmptyDisk);
-        requireCorrectBalances(cluster);
+        cluster.replicas.subList(1, 3).forEach(machine -> requireNoRebuild(cluster, machine));
     }
 
     @Test
@@ -147,38 +145,8 @@ class DivergencePropagationTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void alteredRecordIsFoundAfterTheRelaysHaveLostTheirDisks() {
         requireCorrectBalances(spreadRecordAfterRelayRestarts(DamageCluster::restartWithEmptyDisk));
-    }
-
-    @Test
-    void storedChecksumsOfAnotherLogMakeNoCorrectReplicaRebuild() {
-        var earlier = new DamageCluster(Map.of());
-        earlier.commitTransfers("USD", 100);
-        DamageCluster cluster = startWithAlteredRecord();
-        for (SimulatedMachine relay : findRelays(cluster)) {
-            SimulatedDisk earlierDisk = earlier.context
-                    .getCluster()
-                    .getMachine(relay.getConfig().index())
-                    .getDisk();
-            cluster.restartMachine(relay, disk -> disk.replaceFile(CHECKSUM_PATH, earlierDisk.readFile(CHECKSUM_PATH)));
-        }
-        cluster.runFor(60);
-        cluster.replicas.forEach(machine -> requireNoRebuild(cluster, machine));
-    }
-
-    @Test
-    void relayWithADamagedChecksumFileServes() {
-        var cluster = new DamageCluster(Map.of());
-        cluster.commitTransfers("USD", 100);
-        findRelays(cluster).forEach(relay -> cluster.restartMachine(relay, disk -> disk.flipBit(CHECKSUM_PATH, 10, 0)));
-        cluster.runFor(5);
-        cluster.commitTransfers("USD", 100);
-        assertThat(findRelays(cluster))
-                .allMatch(relay ->
-                        cluster.findEvents(relay, "input_checksums_failed").size() == 1);
-        cluster.auditCluster();
     }
 
     private static void checkSnapshotCopies(int copyCount) {
@@ -222,7 +190,8 @@ class DivergencePropagationTest {
         cluster.commitTransfers("EUR", 1);
         cluster.restartWithEmptyDisk(copy);
         cluster.runFor(10);
-        assertThat(getBalance(copy)).isEqualTo(Divergence.OPENING_BALANCE + 1);
+        assertThat(cluster.findEvents(copy, "snapshot_installed")).isNotEmpty();
+        assertThat(getBalance(copy)).isEqualTo(Divergence.OPENING_BALANCE);
     }
 
     /** The first replica has the record, and the last one is down. */
@@ -293,13 +262,13 @@ class DivergencePropagationTest {
         return cluster.context.findMachines(node -> node.role() == Role.RELAY);
     }
 
-    private static void alterBalance(SimulatedMachine machine, long amount) {
+    static void alterBalance(SimulatedMachine machine, long amount) {
         AccountTable table = DivergedReplicaTest.getAccountTable(machine);
         table.addToBalance(table.find(Divergence.ACCOUNT), amount);
         table.addToBalance(table.find(AccountUniverse.FUNDED_ACCOUNTS.getFirst()), -amount);
     }
 
-    private static long getBalance(SimulatedMachine machine) {
+    static long getBalance(SimulatedMachine machine) {
         AccountTable table = DivergedReplicaTest.getAccountTable(machine);
         return table.getBalance(table.find(Divergence.ACCOUNT));
     }

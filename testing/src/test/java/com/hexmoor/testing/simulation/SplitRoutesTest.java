@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Settings;
-import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -80,15 +78,11 @@ class SplitRoutesTest {
         assertThat(isRootSlicing(cluster)).isFalse();
     }
 
-    /** A relay stores input checksums only for the ledgers that it serves. */
     private static boolean isRootSlicing(StartedCluster cluster) {
-        SimulatedDisk disk = cluster.getMachine("relay-0").getDisk();
         cluster.context.getScheduler().runFor(2 * SECOND);
-        byte[] previous = disk.readFile("relay/input-checksums");
         cluster.submitTransfers(20);
         cluster.requireFinished(SECOND);
-        cluster.context.getScheduler().runFor(2 * SECOND);
-        return !Arrays.equals(previous, disk.readFile("relay/input-checksums"));
+        return cluster.getMachine("relay-0").getRunningProcess().sumMetric("hexmoor_relay_ledgers") > 0;
     }
 
     private static void restartMachine(StartedCluster cluster, SimulatedMachine machine, ClusterConfig config) {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One USD replica stores an altered record, and a sibling fetches it before either has sealed its segment. */
+/** One USD replica stores an altered record, and a sibling requests it before either has sealed its segment. */
 class UnconfirmedReceiptsTest {
     private final DamageCluster cluster = new DamageCluster(Map.of(
             "archive_url", "file:/archive",
@@ -42,20 +42,27 @@ class UnconfirmedReceiptsTest {
     @Test
     void copyAndItsSourceConfirmNoCommonCheckpoint() {
         long alteredPosition = spreadAlteredRecord(cluster.replicas.getFirst(), cluster.replicas.getLast());
-        cluster.commitTransfers("USD", 500);
+        cluster.runFor(30);
         var checkpoints = new CommonCheckpoints(cluster.context.getCluster().getArchive(), "USD");
         assertThat(checkpoints.findAtOrBefore(Long.MAX_VALUE)).isLessThan(alteredPosition);
     }
 
-    /** Returns the position of the record. The third replica and the relays' checksums are unavailable afterwards. */
+    /** Returns the position of the record. The third replica is down afterwards. */
     private long spreadAlteredRecord(SimulatedMachine source, SimulatedMachine copy) {
         cluster.runFor(5);
         copy.crash();
+        // The correct replica must confirm nothing after this point.
+        cluster.context.getCluster().getArchive().setFull(true);
         new Divergence(cluster.context, source).alterOpening(cluster.started.workload, 0);
         cluster.runFor(1);
         long alteredPosition = source.getStatus().position();
-        cluster.commitTransfers("EUR", 2000);
+        // The two replicas would end their tie within 10 s.
+        cluster.submitTransfers("USD", 500);
+        cluster.submitTransfers("EUR", 2000);
+        cluster.runFor(1);
         correct.crash();
+        cluster.context.getCluster().getArchive().setFull(false);
+        cluster.runFor(4);
         cluster.context.findMachines(node -> node.role() == Role.RELAY).forEach(cluster::restartWithEmptyDisk);
         copy.start(NodeFactory::createNode);
         cluster.runFor(10);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a full checkpoint and its increments. Each file ends with a checksum of its owner and of all earlier blocks of
- * the chain, so that a valid file or block of another ledger or chain is refused. Files of earlier releases lack it.
+ * the chain, so that a valid file or block of another ledger or chain is refused.
  */
 public final class CheckpointReader {
     static final int FORMAT_VERSION = 1;
@@ -30,7 +30,6 @@ public final class CheckpointReader {
     private final AccountVisitor visitor;
     private final boolean verifiesChain;
     private long chainChecksum;
-    private boolean hasChecksum;
 
     /** owner is null for a common checkpoint, whose metadata identifies it. */
     public CheckpointReader(@Nullable FileOwner owner, AccountVisitor visitor) {
@@ -61,11 +60,6 @@ public final class CheckpointReader {
         return metadata;
     }
 
-    /** Returns whether the last file that was read states the chain's checksum. */
-    boolean hasChecksum() {
-        return hasChecksum;
-    }
-
     /** Returns the checksum through the last block that was read. */
     long getChainChecksum() {
         return chainChecksum;
@@ -89,8 +83,8 @@ public final class CheckpointReader {
                 case ACCOUNT_BLOCK -> decodeAccounts(reader);
                 case METADATA_BLOCK -> {
                     byte[] metadata = reader.readSizedBytes();
-                    hasChecksum = reader.hasRemaining();
-                    if (verifiesChain && hasChecksum && reader.readLong() != expectedChecksum) {
+
+                    if (verifiesChain && (!reader.hasRemaining() || reader.readLong() != expectedChecksum)) {
                         throw new CorruptDataException(
                                 "file " + path + " or an earlier one has blocks of another ledger or checkpoint");
                     }

@@ -47,7 +47,7 @@ public final class CheckpointStore {
     private final Map<String, Long> chainSizes = new TreeMap<>();
 
     private volatile boolean isDamaged;
-    private boolean lacksChecksum;
+
     private long chainChecksum;
     private long lastSequence;
     private long fullBytes;
@@ -83,7 +83,7 @@ public final class CheckpointStore {
             return file;
         });
         chainChecksum = reader.getChainChecksum();
-        lacksChecksum = !reader.hasChecksum();
+
         deleteFilesBefore(lastSequence - incrementCount);
         return metadata;
     }
@@ -107,18 +107,13 @@ public final class CheckpointStore {
         isDamaged = true;
     }
 
-    /** Returns whether an earlier release wrote the checkpoint, so that even an idle ledger should replace it. */
-    public boolean lacksChecksum() {
-        return lacksChecksum;
-    }
-
     public boolean isDamaged() {
         return isDamaged;
     }
 
     /** Returns true if there is no intact full checkpoint, or loading the increments would cost more than loading it. */
     public boolean needsFullCheckpoint() {
-        return isDamaged || lacksChecksum || incrementBytes >= fullBytes || incrementCount >= MAX_INCREMENT_COUNT;
+        return isDamaged || incrementBytes >= fullBytes || incrementCount >= MAX_INCREMENT_COUNT;
     }
 
     /** Starts a checkpoint that states no account count, and so loads more slowly. */
@@ -136,7 +131,6 @@ public final class CheckpointStore {
         }
         if (full) {
             isDamaged = false;
-            lacksChecksum = false;
         }
         activeWriter = new Writer(full, ++lastSequence, accountCount);
         return activeWriter;

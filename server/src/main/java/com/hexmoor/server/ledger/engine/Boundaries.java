@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.engine;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -21,13 +22,22 @@ final class Boundaries {
         }
     }
 
+    private record Single(long position, Runnable listener) {}
+
     private final List<Series> allSeries = new ArrayList<>();
+    private final ArrayDeque<Single> singles = new ArrayDeque<>();
     private long limitPosition = Long.MAX_VALUE;
 
     /** Has listener called for firstPosition, and for every interval positions after it. */
     void addListener(long firstPosition, long interval, LongConsumer listener) {
         allSeries.add(new Series(firstPosition, interval, listener));
         limitPosition = Math.min(limitPosition, firstPosition + 1);
+    }
+
+    /** Has listener called once, for a position that precedes neither the executed input nor an earlier call's. */
+    void addSingleListener(long position, Runnable listener) {
+        singles.add(new Single(position, listener));
+        limitPosition = Math.min(limitPosition, position + 1);
     }
 
     /** Returns the first position that must not be executed before {@link #notifyThrough}. */
@@ -45,7 +55,10 @@ final class Boundaries {
     }
 
     private void advanceThrough(long executedPosition, boolean notifies) {
-        limitPosition = Long.MAX_VALUE;
+        while (!singles.isEmpty() && singles.element().position <= executedPosition) {
+            singles.remove().listener.run();
+        }
+        limitPosition = singles.isEmpty() ? Long.MAX_VALUE : singles.element().position + 1;
         for (Series series : allSeries) {
             if (series.nextPosition <= executedPosition) {
                 long boundary = executedPosition - (executedPosition - series.nextPosition) % series.interval;

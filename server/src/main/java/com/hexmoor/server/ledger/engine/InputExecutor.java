@@ -16,6 +16,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** Takes slices and history records through the pipeline, splits them at boundaries, and advances the cursor. */
 final class InputExecutor {
@@ -107,8 +108,15 @@ final class InputExecutor {
         }
     }
 
+    /** knownOutcomes gives the outcome with which a record is executed, which may be UNDECIDED. */
     void executeRecords(
-            byte[] bytes, int offset, int length, boolean inHistory, long repairNanos, boolean mayUseWorkers) {
+            byte[] bytes,
+            int offset,
+            int length,
+            boolean inHistory,
+            long repairNanos,
+            boolean mayUseWorkers,
+            ToIntFunction<HistoryRecord> knownOutcomes) {
         input.reset(bytes, inHistory, repairNanos);
         var record = new HistoryRecord();
         LogCursor end = cursor;
@@ -122,7 +130,11 @@ final class InputExecutor {
             } else {
                 splitInputBefore(input, record.position);
                 input.addOperation(
-                        record.position, record.timeMillis, record.outcome, record.payloadOffset, record.payloadLength);
+                        record.position,
+                        record.timeMillis,
+                        knownOutcomes.applyAsInt(record),
+                        record.payloadOffset,
+                        record.payloadLength);
             }
         }
         runSteps(List.of(new ParsedStep(input)), mayUseWorkers ? input.count : 0);

@@ -17,6 +17,7 @@ import com.hexmoor.server.ledger.engine.state.AccountCaptures;
 import com.hexmoor.server.ledger.engine.state.AccountHash;
 import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.engine.state.OutcomeHash;
+import com.hexmoor.server.ledger.engine.state.StateHashes;
 import com.hexmoor.server.ledger.engine.state.WaitPredictor;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
@@ -27,6 +28,7 @@ import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.BalanceObserver;
 import com.hexmoor.server.scheduling.ChainPublisher;
@@ -75,6 +77,7 @@ public final class LedgerEngine {
     private final IdKeys idKeys;
 
     private final InputExecutor inputs;
+    private final CommonPositions commonPositions;
 
     private final NodeRuntime runtime;
 
@@ -86,6 +89,7 @@ public final class LedgerEngine {
         Settings settings = runtime.getCluster().settings();
         this.ledger = ledger;
         this.accounts = accounts;
+        commonPositions = new CommonPositions(ledger);
         this.history = history;
         idKeys = new IdKeys(idIndex.getHasher());
         int hashRangeBits = settings.getInt("hash_range_bits", 20);
@@ -265,7 +269,40 @@ public final class LedgerEngine {
      */
     public void executeRecords(
             byte[] bytes, int offset, int length, boolean inHistory, long repairNanos, boolean mayUseWorkers) {
-        inputs.executeRecords(bytes, offset, length, inHistory, repairNanos, mayUseWorkers);
+        inputs.executeRecords(bytes, offset, length, inHistory, repairNanos, mayUseWorkers, record -> record.outcome);
+    }
+
+    /** Like {@link #executeRecords}, but computes every outcome again. If inHistory, a stored one that differs counts as corruption. */
+    public void executeWithoutOutcomes(byte[] bytes, int offset, int length, boolean inHistory, boolean mayUseWorkers) {
+        inputs.executeRecords(bytes, offset, length, inHistory, 0, mayUseWorkers, record -> {
+            if (inHistory) {
+                recorder.unverifiedOutcomes.addOutcome(record.position, record.outcome);
+            }
+            return Outcome.UNDECIDED;
+        });
+    }
+
+    /** Returns whether the history has an outcome before the cursor that this engine has yet to compute. */
+    public boolean hasUnverifiedOutcomes() {
+        return !recorder.unverifiedOutcomes.isEmpty();
+    }
+
+    /** Announces a record of the input that follows the cursor. Records must be announced in order. */
+    public void announceRecord(long position, long timeMillis) {
+        if (commonPositions.advanceTo(timeMillis, graph)) {
+            inputs.boundaries.addSingleListener(
+                    position - 1, () -> recorder.stateHashes.captureHash(accounts, graph, recorder.outcomeHash));
+        }
+    }
+
+    /** Returns the hashes at the recent {@link CommonPositions} among the announced records. */
+    public StateHashes getCommonHashes() {
+        return recorder.stateHashes;
+    }
+
+    /** Returns the hash that {@link StateHashes} describes, at the cursor. */
+    public long computeDecidedHash() {
+        return StateHashes.computeHash(accounts, graph, recorder.outcomeHash);
     }
 
     /** Applies other replicas' reads and outcomes. */
@@ -377,6 +414,7 @@ public final class LedgerEngine {
         out.writeSizedBytes(accounts.getIssued().toByteArray());
         recorder.outcomeHash.encode(out);
         GraphCodec.encode(graph, out);
+        out.writeLong(computeDecidedHash());
     }
 
     /** Returns the positions of the undecided operations in the output of {@link #encodeState}. Any thread may call it. */
@@ -388,14 +426,29 @@ public final class LedgerEngine {
     }
 
     public void restoreState(ByteReader in) {
+        restoreState(in, true);
+    }
+
+    /**
+     * Throws {@link CorruptDataException} unless the accounts and in have the hash that they had in {@link #encodeState}.
+     *
+     * @param usesStoredOutcomes false to compute the outcomes of the undecided operations as {@link #executeWithoutOutcomes} does
+     */
+    public void restoreState(ByteReader in, boolean usesStoredOutcomes) {
         inputs.restoreCursor(LogCursor.decodeWithInputHash(in));
         accounts.restoreIssued(new BigInteger(in.readSizedBytes()));
         recorder.outcomeHash.decode(in);
         GraphCodec.decode(in, graph, account -> accounts.restoreQueue(account));
+        if (in.readLong() != computeDecidedHash()) {
+            throw new CorruptDataException(
+                    "the checkpoint at position=" + getCursor().position() + " does not have its certified state hash");
+        }
         var record = new HistoryRecord();
         for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
             history.read(decision.position, record);
-            if (record.outcome != Outcome.UNDECIDED) {
+            if (!usesStoredOutcomes) {
+                recorder.unverifiedOutcomes.addOutcome(decision.position, record.outcome);
+            } else if (record.outcome != Outcome.UNDECIDED) {
                 graph.addOutcome(decision, record.outcome);
             }
         }

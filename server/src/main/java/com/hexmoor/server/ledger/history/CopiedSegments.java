@@ -18,9 +18,6 @@ final class CopiedSegments {
     /** The sealed ones that have never been compared. */
     final NavigableSet<Long> uncomparedNumbers = new TreeSet<>();
 
-    /** See {@link HistoryMaintenance#setHasVote}. */
-    volatile boolean isReplicaConfirmed = true;
-
     private final SegmentStore store;
     private final NavigableSet<Long> sealedNumbers = new ConcurrentSkipListSet<>();
 
@@ -44,12 +41,12 @@ final class CopiedSegments {
 
     /** Any thread may call it. */
     boolean hasVote(long number) {
-        return isReplicaConfirmed && !contains(number);
+        return !contains(number);
     }
 
     /** Returns whether firstNumber and all later segments have a vote. Any thread may call it. */
     boolean hasVotesFrom(long firstNumber) {
-        return isReplicaConfirmed && nextNumber == NONE && sealedNumbers.ceiling(firstNumber) == null;
+        return nextNumber == NONE && sealedNumbers.ceiling(firstNumber) == null;
     }
 
     /** Adds the segments from firstNumber through the one that will hold copiedPosition. */

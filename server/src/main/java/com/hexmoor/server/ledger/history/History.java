@@ -343,6 +343,16 @@ public final class History {
         tasks.compute(queue, task, onRead, onUnavailable);
     }
 
+    /** Like {@link #scan} for a reader of (afterPosition, endPosition], on the queue that serves siblings. */
+    public <T> void scanRange(
+            long afterPosition,
+            long endPosition,
+            Function<HistoryScanner, T> reader,
+            Consumer<T> onRead,
+            Consumer<HistoryUnavailableException> onUnavailable) {
+        scanThrough(endPosition, selectQueue(afterPosition + 1, readQueue), reader, onRead, onUnavailable);
+    }
+
     /** Runs onDurable once the records through the last mark, and the outcomes that are set so far, are durable. */
     public void sync(Runnable onDurable) {
         tail.sync(onDurable);

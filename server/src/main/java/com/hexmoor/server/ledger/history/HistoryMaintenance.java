@@ -104,11 +104,6 @@ public final class HistoryMaintenance {
         return Math.min(deadline, fetcher.doWork(nowNanos));
     }
 
-    /** Sets whether this replica's state is independent of its siblings', so that its segments can have a vote. */
-    public void setHasVote(boolean hasVote) {
-        copies.isReplicaConfirmed = hasVote;
-    }
-
     /** Records durably that the whole history may be a sibling's snapshot. */
     public void markSnapshotCopied() {
         copies.addRange(0, history.getEndPosition());

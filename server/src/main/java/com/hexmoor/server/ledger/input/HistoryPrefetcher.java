@@ -11,11 +11,13 @@ final class HistoryPrefetcher {
 
     private final History history;
     private final Inbox inbox;
+    private final OutcomeCheck outcomeCheck;
     private final int readBytes;
     private boolean isReading;
     private boolean hasFailed;
 
-    HistoryPrefetcher(History history, Inbox inbox, long maxInboxBytes) {
+    HistoryPrefetcher(History history, Inbox inbox, OutcomeCheck outcomeCheck, long maxInboxBytes) {
+        this.outcomeCheck = outcomeCheck;
         this.history = history;
         this.inbox = inbox;
         readBytes = Math.clamp(maxInboxBytes / 4, 4096, MAX_READ_BYTES);
@@ -39,7 +41,7 @@ final class HistoryPrefetcher {
     }
 
     private boolean addRecords(long afterPosition, ByteReader records) {
-        Inbox.Admission admission = inbox.addHistory(afterPosition, records);
+        Inbox.Admission admission = inbox.addHistory(afterPosition, records, outcomeCheck);
         if (admission == Inbox.Admission.HASH_MISMATCH && hasFailed) {
             throw new CorruptDataException(
                     "its history after position=" + afterPosition + " does not match the sequencers' input hash");

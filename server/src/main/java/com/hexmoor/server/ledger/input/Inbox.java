@@ -7,6 +7,7 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Slice;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's received input that it has not yet executed, in order and without gaps, whatever its source. It takes only records that match the sequencers' {@link InputHash}. */
@@ -27,7 +28,8 @@ public final class Inbox {
     /** live says that the slice comes from a relay, which will also forward the other ledgers' reads. */
     record SliceItem(ByteReader items, LogCursor end, boolean live, int getByteCount) implements Item {}
 
-    record HistoryItem(byte[] bytes, int offset, LogCursor end, int getByteCount) implements Item {}
+    record HistoryItem(byte[] bytes, int offset, LogCursor end, OutcomeVerdict outcomes, int getByteCount)
+            implements Item {}
 
     public record ResultsItem(ByteReader results, int getByteCount) implements Item {}
 
@@ -46,7 +48,11 @@ public final class Inbox {
     private long restoredPosition;
     private int historyItemBytes = Integer.MAX_VALUE;
     private long byteCount;
-    private RecordVerifier.Listener recordListener = (_, _) -> {};
+    private RecordVerifier.Listener batchListener = (_, _) -> {};
+    /** Pairs of a position and a time, for each offered record whose time differs from the previous one's. */
+    private final LongArrayList batchStarts = new LongArrayList();
+
+    private long lastTimeMillis;
 
     /**
      * Returns the end of the received input. The log of a restored cluster starts at restoredPosition with checksum 0, whereas
@@ -58,6 +64,16 @@ public final class Inbox {
 
     void setRestoredPosition(long restoredPosition) {
         this.restoredPosition = restoredPosition;
+    }
+
+    /** Has listener called for the first added record with each batch time. */
+    void setBatchListener(RecordVerifier.Listener listener) {
+        batchListener = listener;
+    }
+
+    /** Returns whether the next item cannot be executed yet. */
+    boolean isAwaitingVerdict() {
+        return peek() instanceof HistoryItem records && records.outcomes.isPending();
     }
 
     /** Sets where the input starts, before any is added. */
@@ -90,7 +106,7 @@ public final class Inbox {
             return Admission.NOT_CONTIGUOUS;
         }
         boolean hasItems = slice.items().hasRemaining();
-        if (hasItems && !SliceVerifier.verifyItems(start.inputHash(), slice, recordListener)) {
+        if (hasItems && !finishCheck(SliceVerifier.verifyItems(start.inputHash(), slice, this::onOfferedRecord))) {
             return Admission.HASH_MISMATCH;
         }
         cursor = hasItems ? slice.end() : slice.end().withInputHash(start.inputHash());
@@ -99,8 +115,12 @@ public final class Inbox {
         return Admission.ADDED;
     }
 
-    /** Adds history records that follow afterPosition. Those through restoredPosition are of another log, and are not checked. */
     public Admission addHistory(long afterPosition, ByteReader records) {
+        return addHistory(afterPosition, records, OutcomeCheck.ACCEPT_ALL);
+    }
+
+    /** Adds history records that follow afterPosition. Those through restoredPosition are of another log, and are not checked. */
+    public Admission addHistory(long afterPosition, ByteReader records, OutcomeCheck outcomeCheck) {
         if (afterPosition > cursor.position() || !records.hasRemaining()) {
             return Admission.NOT_CONTIGUOUS;
         }
@@ -109,16 +129,17 @@ public final class Inbox {
             return Admission.NOT_CONTIGUOUS;
         }
         LogCursor start = cursor.position() <= restoredPosition ? new LogCursor(restoredPosition, 0) : cursor;
-        if (RecordVerifier.findMismatch(start, records, recordListener) != null) {
+        if (!finishCheck(RecordVerifier.findMismatch(start, records, this::onOfferedRecord) == null)) {
             return Admission.HASH_MISMATCH;
         }
+        OutcomeVerdict outcomes = outcomeCheck.startCheck(cursor.position(), end.position(), records);
         cursor = end;
         while (records.hasRemaining()) {
             int byteCount = HistoryRecord.measureThroughMark(
                     records.getArray(), records.getOffset(), Math.min(historyItemBytes, records.getRemaining()));
             int offset = records.skip(byteCount);
             LogCursor itemEnd = findEndCursor(new ByteReader().wrap(records.getArray(), offset, byteCount));
-            add(new HistoryItem(records.getArray(), offset, itemEnd, byteCount));
+            add(new HistoryItem(records.getArray(), offset, itemEnd, outcomes, byteCount));
         }
         return Admission.ADDED;
     }
@@ -183,5 +204,23 @@ public final class Inbox {
         }
         return new ByteReader(
                 Arrays.copyOfRange(section.getArray(), section.getOffset(), section.getOffset() + length));
+    }
+
+    private void onOfferedRecord(long position, long timeMillis) {
+        if (timeMillis != lastTimeMillis) {
+            lastTimeMillis = timeMillis;
+            batchStarts.addLong(position);
+            batchStarts.addLong(timeMillis);
+        }
+    }
+
+    /** Notifies the listener of the offered records if they are valid, and returns isValid. */
+    private boolean finishCheck(boolean isValid) {
+        for (int index = 0; isValid && index < batchStarts.size(); index += 2) {
+            batchListener.onRecord(batchStarts.getLong(index), batchStarts.getLong(index + 1));
+        }
+        batchStarts.clear();
+        lastTimeMillis = 0;
+        return isValid;
     }
 }

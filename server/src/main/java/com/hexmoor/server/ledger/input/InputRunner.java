@@ -8,7 +8,6 @@ import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.engine.SliceInput;
 import com.hexmoor.server.ledger.history.History;
-import com.hexmoor.server.ledger.history.Version1History;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.HeapCredit;
 import com.hexmoor.server.messages.MessageType;
@@ -19,7 +18,6 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +74,6 @@ public final class InputRunner {
 
     private @Nullable CorruptDataException workerFailure;
 
-    /** The history of an earlier release, which is executed after the replica's own; null once it has been. */
-    private @Nullable Version1History migratedHistory;
-
     /** repairDelayNanos is how long an operation from a relay's feed may wait for that relay
      */
     public InputRunner(
@@ -88,14 +83,14 @@ public final class InputRunner {
             Inbox inbox,
             History history,
             IdIndex idIndex,
-            @Nullable Version1History migratedHistory,
             HeapBudget.Share memory,
+            OutcomeCheck storedOutcomeCheck,
             long repairDelayNanos) {
         this.engine = engine;
         this.inbox = inbox;
         this.history = history;
         this.idIndex = idIndex;
-        this.migratedHistory = migratedHistory;
+
         this.repairDelayNanos = repairDelayNanos;
         maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 1_000_000);
         maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
@@ -113,18 +108,14 @@ public final class InputRunner {
         inbox.setHistoryItemBytes((int) Math.min(TURN_BYTES, historyTurnBytes));
         inbox.setRestoredPosition(runtime.getCluster().settings().getLong("restored_position", 0));
         inbox.setCursor(engine.getCursor());
-        prefetcher = new HistoryPrefetcher(history, inbox, memory.getMaxInboxBytes());
+        inbox.setBatchListener(engine::announceRecord);
+        prefetcher = new HistoryPrefetcher(history, inbox, storedOutcomeCheck, memory.getMaxInboxBytes());
         balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"), memory);
     }
 
-    /** Returns whether the replica is still replaying or migrating its own history, and so takes no other input. */
+    /** Returns whether the replica is still replaying its own history, and so takes no other input. */
     public boolean isReplaying() {
-        return isReplayingOwnHistory || migratedHistory != null;
-    }
-
-    /** Returns whether the history ends at the engine's cursor, as syncs and checkpoints require. */
-    public boolean isAtHistoryEnd() {
-        return !isReplayingOwnHistory;
+        return isReplayingOwnHistory;
     }
 
     /** Returns a deadline. diskFull stops the input, but not the answers to earlier balance reads. */
@@ -250,7 +241,7 @@ public final class InputRunner {
     private boolean canExecuteOnWorker(Inbox.@Nullable Item item) {
         return switch (item) {
             case null -> false;
-            case Inbox.HistoryItem records -> !engine.crossesBoundary(records.end());
+            case Inbox.HistoryItem records -> !records.outcomes().isPending() && !engine.crossesBoundary(records.end());
             case Inbox.SliceItem slice -> !engine.crossesBoundary(slice.end());
             case Inbox.ResultsItem _, Inbox.BalancesItem _ -> true;
         };
@@ -264,7 +255,7 @@ public final class InputRunner {
     private long executeInput(long nowNanos, boolean diskFull) {
         while (prepareInput()) {
             // Results free memory, and those that would lift the cap may wait behind slices.
-            boolean blocked = diskFull || isBlocked();
+            boolean blocked = diskFull || isBlocked() || inbox.isAwaitingVerdict();
             ByteReader earlyResults = blocked ? inbox.takeEarlyResults() : null;
             if (earlyResults != null) {
                 engine.applyResults(earlyResults);
@@ -276,7 +267,7 @@ public final class InputRunner {
             if (turnBytes >= TURN_BYTES) {
                 return nowNanos;
             }
-            turnBytes += inbox.isEmpty() ? migrateHistory() : executeItem(nowNanos, true);
+            turnBytes += executeItem(nowNanos, true);
         }
         return Long.MAX_VALUE;
     }
@@ -296,18 +287,7 @@ public final class InputRunner {
             prefetcher.readAhead();
             isReplayingOwnHistory = engine.getCursor().position() < history.getEndPosition();
         }
-        return !inbox.isEmpty() || (!isReplayingOwnHistory && migratedHistory != null);
-    }
-
-    private int migrateHistory() {
-        byte[] records = Objects.requireNonNull(migratedHistory)
-                .readRecords(engine.getCursor().position(), TURN_BYTES);
-        engine.executeRecords(records, 0, records.length, false, 0, true);
-        if (records.length == 0) {
-            migratedHistory = null;
-        }
-        inbox.setCursor(engine.getCursor());
-        return records.length;
+        return !inbox.isEmpty();
     }
 
     private int executeItem(long nowNanos, boolean mayUseWorkers) {
@@ -316,6 +296,14 @@ public final class InputRunner {
             case Inbox.SliceItem slice -> {
                 return executeSlices(slice, nowNanos, mayUseWorkers);
             }
+            case Inbox.HistoryItem records
+            when !records.outcomes().isAccepted() ->
+                engine.executeWithoutOutcomes(
+                        records.bytes(),
+                        records.offset(),
+                        records.getByteCount(),
+                        isReplayingOwnHistory,
+                        mayUseWorkers);
             case Inbox.HistoryItem records -> {
                 engine.executeRecords(
                         records.bytes(),

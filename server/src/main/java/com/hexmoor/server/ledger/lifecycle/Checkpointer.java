@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.lifecycle;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.ledger.checkpoint.Certifier;
 import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.History;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a replica's checkpoints while it executes. A checkpoint is the accounts and the undecided operations at one
- * cursor, and is committed only after the history and the id index are durable through that cursor.
+ * cursor, and is committed only after the history and the id index are durable through that cursor, and a
+ * {@link Certifier} has confirmed its state.
  */
 public final class Checkpointer {
     /** What a checkpoint holds besides the accounts. It has no undecided operation through decidedPosition. */
@@ -56,6 +58,7 @@ public final class Checkpointer {
     private final History history;
     private final IdIndex idIndex;
     private final CheckpointStore store;
+    private final Certifier certifier;
     private final long intervalNanos;
     private final int slotBudget;
     private long nextStartNanos;
@@ -75,7 +78,9 @@ public final class Checkpointer {
             History history,
             IdIndex idIndex,
             CheckpointStore store,
-            @Nullable Metadata loaded) {
+            @Nullable Metadata loaded,
+            Certifier certifier) {
+        this.certifier = certifier;
         this.runtime = runtime;
         this.engine = engine;
         this.history = history;
@@ -94,10 +99,10 @@ public final class Checkpointer {
         return completedCount;
     }
 
-    /** Opens the files that a restart would use now. Returns null without an intact checkpoint, and during one. */
+    /** Opens the files that a restart would use now. Returns null without an intact checkpoint, and while one is written. */
     @Nullable
     OpenSnapshot openSnapshot() {
-        if (attempt != null || checkpointPosition == 0 || store.isDamaged()) {
+        if ((attempt != null && !attempt.isAwaitingCertifier()) || checkpointPosition == 0 || store.isDamaged()) {
             return null;
         }
         var snapshot = new OpenSnapshot(
@@ -132,12 +137,11 @@ public final class Checkpointer {
     /** Must be called between inputs, and not while the replica replays its own history. */
     long doWork(long nowNanos) {
         boolean isBusy = engine.getDecidedCount() - checkpointedDecidedCount >= BUSY_OPERATION_COUNT;
-        if (attempt == null && (store.isDamaged() || idIndex.needsCheckpoint())) {
+        if (attempt == null && store.isDamaged()) {
             attempt = new Attempt();
         } else if (attempt == null && nowNanos >= (isBusy ? nextBusyStartNanos : nextStartNanos)) {
             if (engine.getDecidedCount() == checkpointedDecidedCount
-                    && engine.getLastOperationPosition() == checkpointedOperationPosition
-                    && !store.lacksChecksum()) {
+                    && engine.getLastOperationPosition() == checkpointedOperationPosition) {
                 scheduleNext();
             } else {
                 attempt = new Attempt();
@@ -167,6 +171,7 @@ public final class Checkpointer {
         private byte @Nullable [] idManifest;
         private boolean historyDurable;
         private boolean scanned;
+        private boolean certified;
         private boolean committing;
         private long nextStepNanos;
 
@@ -182,6 +187,11 @@ public final class Checkpointer {
             scan = engine.startCheckpointScan(full, started.createVisitor());
             history.sync(() -> historyDurable = true);
             idIndex.checkpoint(manifest -> idManifest = manifest);
+            certifier.certifyState(() -> certified = true);
+        }
+
+        boolean isAwaitingCertifier() {
+            return scanned && idManifest != null && !certified;
         }
 
         long advance(long nowNanos) {
@@ -193,7 +203,7 @@ public final class Checkpointer {
                 }
                 return nextStepNanos;
             }
-            if (historyDurable && idManifest != null && !committing) {
+            if (historyDurable && idManifest != null && certified && !committing) {
                 committing = true;
                 writer.commit(
                         new Metadata(historyPosition, decidedPosition, idManifest, engineState.toByteArray()).encode(),

@@ -131,12 +131,6 @@ final class FeedClient {
                 }
                 source = current ? null : source;
             }
-            case FeedProtocol.INPUT_CHECKSUMS -> {
-                // Only a subscription shows that the relays follow the log that this replica has executed.
-                if (accepted && source != null && source.isLive(nowNanos)) {
-                    replica.inputAudit.onRelayChecksums(relay.link.getPeer(), message);
-                }
-            }
             case FeedProtocol.DIVERGED ->
                 throw new CorruptDataException(
                         "the state hash at position=" + message.readVarint() + " differs from two other replicas'");

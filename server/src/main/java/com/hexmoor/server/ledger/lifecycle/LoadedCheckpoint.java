@@ -21,9 +21,7 @@ record LoadedCheckpoint(CheckpointStore store, Accounts accounts, Checkpointer.@
      * not match them. isCopy also checks the sealed segments, which a start must not spend time on.
      */
     static LoadedCheckpoint load(NodeRuntime runtime, Generation generation, boolean isCopy) {
-        if (!isCopy) {
-            MigrationVerifier.verifySource(runtime, generation);
-        }
+
         var store = new CheckpointStore(runtime, generation.getDirectory(ReplicaPart.CHECKPOINTS));
         var accounts = new Accounts(runtime);
         accounts.reserveCapacity(store.readAccountCount());

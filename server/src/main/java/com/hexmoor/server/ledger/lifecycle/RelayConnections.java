@@ -220,14 +220,6 @@ public final class RelayConnections {
         return nowNanos + idleIntervalNanos;
     }
 
-    public void requestInputChecksums(int ledger) {
-        for (RelayConnection relay : connections.values()) {
-            if (relay.isAttached(ledger)) {
-                relay.addSection(FeedProtocol.REQUEST_INPUT_CHECKSUMS, ledger);
-            }
-        }
-    }
-
     public void flush(long nowNanos) {
         for (RelayConnection relay : connections.values()) {
             relay.flush(nowNanos);

@@ -15,6 +15,7 @@ import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.input.InputRunner;
+import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.ledger.query.CaptureExtent;
 import com.hexmoor.server.ledger.query.ReplicaQueries;
 import com.hexmoor.server.ledger.query.ReplicaView;
@@ -22,13 +23,16 @@ import com.hexmoor.server.ledger.query.SegmentSummary;
 import com.hexmoor.server.ledger.recovery.CatchUp;
 import com.hexmoor.server.ledger.recovery.ConservationCheck;
 import com.hexmoor.server.ledger.recovery.HistoryServer;
-import com.hexmoor.server.ledger.recovery.InputAudit;
+import com.hexmoor.server.ledger.recovery.OutcomeDigestCheck;
+import com.hexmoor.server.ledger.recovery.OutcomeDigestServer;
 import com.hexmoor.server.ledger.recovery.OutcomeRepair;
 import com.hexmoor.server.ledger.recovery.OutcomeServer;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
+import com.hexmoor.server.ledger.recovery.SiblingCertifier;
 import com.hexmoor.server.ledger.snapshot.SnapshotServer;
 import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
@@ -42,12 +46,15 @@ import org.jspecify.annotations.Nullable;
 /** One open replica of a ledger: its storage, its engine, and the duty cycle that moves input through them. */
 public final class Replica implements ReplicaView {
     private static final long SYNC_INTERVAL_NANOS = 1_000_000_000;
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
 
     final LedgerEngine engine;
     final IdIndex idIndex;
     final Inbox inbox = new Inbox();
     final CatchUp catchUp;
-    final InputAudit inputAudit;
+    final OutcomeDigestCheck outcomeCheck;
+    final OutcomeDigestServer digestServer;
+    final SiblingCertifier certifier;
     final OutcomeRepair repair;
     final OutcomeServer outcomeServer;
     final RetryServer retryServer;
@@ -69,9 +76,6 @@ public final class Replica implements ReplicaView {
     private final @Nullable BackupUploader backups;
     /** Null unless the cluster was restored. */
     final @Nullable RestoreLoader restore;
-
-    /** Such a replica and its source would confirm each other's common checkpoints. */
-    boolean isUnconfirmed;
 
     private long durablePosition;
     private boolean syncing;
@@ -124,7 +128,7 @@ public final class Replica implements ReplicaView {
         engine = new LedgerEngine(runtime, ledger, loaded.accounts(), history, idIndex);
         try {
             if (metadata != null) {
-                engine.restoreState(new ByteReader(metadata.engineState()));
+                engine.restoreState(new ByteReader(metadata.engineState()), !directory.hasUnverifiedOutcomes());
             }
         } catch (CorruptDataException exception) {
             history.close();
@@ -132,6 +136,9 @@ public final class Replica implements ReplicaView {
             throw exception;
         }
 
+        var siblings = new ReplicaClient(runtime, services.peers(), ReplicaClient.Relays.NONE, MAX_QUEUED_BYTES);
+        outcomeCheck = new OutcomeDigestCheck(runtime, ledger, siblings);
+        certifier = new SiblingCertifier(runtime, ledger, engine, siblings);
         input = new InputRunner(
                 runtime,
                 ledger,
@@ -139,18 +146,18 @@ public final class Replica implements ReplicaView {
                 inbox,
                 history,
                 idIndex,
-                directory.openMigratedHistory(),
                 memory,
+                directory.hasUnverifiedOutcomes() ? outcomeCheck : OutcomeCheck.ACCEPT_ALL,
                 OutcomeRepair.DELAY_NANOS);
-        catchUp = new CatchUp(runtime, ledger, inbox, services.transferLinks(), memory.getTotalBytes());
+        catchUp = new CatchUp(runtime, ledger, inbox, outcomeCheck, services.transferLinks(), memory.getTotalBytes());
 
         historyServer = new HistoryServer(ledger, history, services.transfers());
-        inputAudit = new InputAudit(runtime, history);
+        digestServer = new OutcomeDigestServer(ledger, engine, history);
         repair = new OutcomeRepair(runtime, ledger, engine, services.peers());
         outcomeServer = new OutcomeServer(runtime, ledger, engine, history);
         retryServer = new RetryServer(ledger, engine, idIndex);
         idRepair = new IdCheckRepair(runtime, ledger, history, idIndex, engine.getIdCheckListener(), services.peers());
-        checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints, metadata);
+        checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints, metadata, certifier);
         maintenance = new HistoryMaintenance(
                 runtime,
                 ledger,
@@ -204,24 +211,21 @@ public final class Replica implements ReplicaView {
 
     /** diskFull stops the input and the checkpoints, but not the answers. */
     long doWork(long nowNanos, boolean diskFull) {
-        long deadline = input.doWork(nowNanos, diskFull);
+        long deadline = Math.min(outcomeCheck.doWork(nowNanos), input.doWork(nowNanos, diskFull));
         conservation.checkImbalance(accounts.getImbalance(), getExecutedPosition(), durablePosition);
         if (backups != null) {
-            // A migration passes positions at which no replica has taken a common checkpoint.
-            boolean isMigrating = input.isReplaying() && input.isAtHistoryEnd();
-            deadline = Math.min(
-                    deadline,
-                    backups.doWork(
-                            nowNanos,
-                            !diskFull && !isUnconfirmed && (isMigrating || (!isRecovering() && !catchUp.isActive()))));
+
+            deadline =
+                    Math.min(deadline, backups.doWork(nowNanos, !diskFull && !isRecovering() && !catchUp.isActive()));
         }
         deadline = Math.min(deadline, queries.doWork(nowNanos));
         deadline = Math.min(deadline, repair.doWork(nowNanos));
         deadline = Math.min(deadline, Math.min(retryServer.doWork(nowNanos), idRepair.doWork(nowNanos)));
         snapshotServer.doWork(nowNanos);
-        inputAudit.doWork();
-        if (input.isAtHistoryEnd() && !diskFull) {
+
+        if (!isRecovering() && !diskFull) {
             deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));
+            deadline = Math.min(deadline, certifier.doWork(nowNanos));
         }
         deadline = Math.min(deadline, maintenance.doWork(nowNanos, getDecidedPosition()));
         return Math.min(deadline, Math.min(history.doWork(nowNanos, getDecidedPosition()), idIndex.doWork(nowNanos)));

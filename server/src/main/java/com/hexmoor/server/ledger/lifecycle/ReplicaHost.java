@@ -2,29 +2,22 @@ package com.hexmoor.server.ledger.lifecycle;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.ledger.archive.RestoreLoader;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
-import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.input.ParallelInputs;
-import com.hexmoor.server.ledger.recovery.CatchUp;
 import com.hexmoor.server.ledger.recovery.ConservationCheck;
-import com.hexmoor.server.ledger.recovery.CopyConfirmation;
 import com.hexmoor.server.ledger.recovery.DurabilityTarget;
 import com.hexmoor.server.ledger.recovery.Generation;
 import com.hexmoor.server.ledger.recovery.GenerationCleanup;
-import com.hexmoor.server.ledger.recovery.HistoryPiece;
-import com.hexmoor.server.ledger.recovery.InputAudit;
 import com.hexmoor.server.ledger.recovery.MoveAdmission;
 import com.hexmoor.server.ledger.recovery.OutcomeConflicts;
-import com.hexmoor.server.ledger.recovery.OutcomeRepair;
 import com.hexmoor.server.ledger.recovery.RebuildWatchdog;
 import com.hexmoor.server.ledger.recovery.ReopenBackoff;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.recovery.SiblingStatus;
 import com.hexmoor.server.ledger.snapshot.SnapshotClient;
-import com.hexmoor.server.messages.InputChecksum;
+import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -41,15 +34,16 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one ledger's replica running on this node, and rebuilds it from its siblings if it fails a check. */
 public final class ReplicaHost {
     private static final ReplicaReport LOADING_REPORT = new ReplicaReport(0, false, false, List.of(), List.of());
     private static final long MIN_CONFLICT_DELAY_NANOS = 500_000_000;
-    private static final String OUTVOTED_CAUSE =
-            "its outcomes conflict with those of two other replicas, or of one while it is an unconfirmed snapshot";
+    /** The relays of all zones request a recomputation for one tie, up to 5 s apart. */
+    private static final long MIN_RECOMPUTE_INTERVAL_NANOS = 10_000_000_000L;
+
+    private static final String OUTVOTED_CAUSE = "its outcomes conflict with those of two other replicas";
 
     public final int ledger;
     final FeedClient feed;
@@ -62,7 +56,7 @@ public final class ReplicaHost {
     private final String code;
     private final ReplicaDirectory directory;
     private final SnapshotClient snapshots;
-    private final CopyConfirmation confirmation;
+
     private final OutcomeConflicts conflicts;
     private final MoveAdmission admission;
     private final ConservationCheck conservation = new ConservationCheck();
@@ -70,11 +64,14 @@ public final class ReplicaHost {
     /** Null during the backoff, while its checkpoint loads, and after its deletion. */
     private @Nullable Replica replica;
 
-    private @Nullable MigrationCleanup migrationCleanup;
     private DurabilityTarget durabilityTarget;
     /** Stays set when a snapshot, which is durable and further ahead, replaces the replica. */
     private boolean hasReachedTarget;
 
+    /** Whether the marker of {@link ReplicaDirectory#markOutcomesUnverified} exists. */
+    private boolean hasUnverifiedOutcomes;
+
+    private long nextRecomputeNanos;
     private boolean isDeleted;
     private boolean wasReady;
 
@@ -94,9 +91,9 @@ public final class ReplicaHost {
         directory = new ReplicaDirectory(runtime.getDisk(), code);
         cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
         watchdog = new RebuildWatchdog(runtime, ledger);
-        confirmation = new CopyConfirmation(runtime, ledger, directory, services.peers());
-        snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks(), confirmation);
-        conflicts = new OutcomeConflicts(runtime, ledger, services.peers(), confirmation);
+
+        snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks());
+        conflicts = new OutcomeConflicts(runtime, ledger, services.peers());
         admission = new MoveAdmission(runtime, ledger, services.memory().getShare(ledger), services.peers());
         if (directory.hasLostMarker()) {
             reportRebuild("the marker file of its generation is missing");
@@ -154,6 +151,10 @@ public final class ReplicaHost {
     }
 
     public void onFeedSection(RelayConnection relay, int kind, ByteReader body, long nowNanos) {
+        if (kind == FeedProtocol.RECOMPUTE) {
+            recompute("its ledger's replicas differ without a majority");
+            return;
+        }
         try {
             feed.onSection(replica, relay, kind, body, nowNanos);
         } catch (CorruptDataException cause) {
@@ -161,14 +162,18 @@ public final class ReplicaHost {
         }
     }
 
-    /** Runs action on the replica unless it is loading, and starts a rebuild if it finds corruption. */
-    private void run(Consumer<Replica> action) {
-        try {
-            if (replica != null) {
-                action.accept(replica);
-            }
-        } catch (CorruptDataException cause) {
-            rebuild(cause);
+    /**
+     * Discards the replica's memory, and computes everything after its certified checkpoint again. It rebuilds if a stored
+     * record or outcome proves wrong. The call is ignored while the replica loads or replays, and just after an earlier one.
+     */
+    public void recompute(String cause) {
+        long nowNanos = runtime.getNanoTime();
+        if (replica != null && !replica.isRecovering() && nowNanos >= nextRecomputeNanos) {
+            nextRecomputeNanos = nowNanos + MIN_RECOMPUTE_INTERVAL_NANOS;
+            runtime.log(Level.WARNING, "replica_recomputing", "ledger", code, "cause", cause);
+            closeReplica();
+            directory.markOutcomesUnverified(directory.getCurrentGeneration());
+            backoff.scheduleOpening(nowNanos, 0);
         }
     }
 
@@ -182,10 +187,9 @@ public final class ReplicaHost {
             if (conflicts.isOutvoted(nowNanos)) {
                 throw new CorruptDataException(OUTVOTED_CAUSE);
             }
-            confirmation.doWork(nowNanos, current.inputAudit, current.getHistory(), current.getDecidedPosition());
-            if (current.isUnconfirmed != confirmation.isPending()) {
-                current.isUnconfirmed = confirmation.isPending();
-                current.maintenance.setHasVote(!confirmation.isPending());
+            if (hasUnverifiedOutcomes && !current.isRecovering() && !current.engine.hasUnverifiedOutcomes()) {
+                hasUnverifiedOutcomes = false;
+                directory.markOutcomesVerified();
             }
             hasReachedTarget |= current.getDurablePosition() >= durabilityTarget.getPosition();
             current.expediteSync(durabilityTarget.getPosition());
@@ -193,9 +197,7 @@ public final class ReplicaHost {
             feed.publish(current);
             // An empty log makes any replica durable, but no relay feeds one that is ahead of the log.
             cleanup.doWork(nowNanos, isServing(), diskLow);
-            if (migrationCleanup != null) {
-                migrationCleanup.doWork(current);
-            }
+
             if (!admission.pollAdmission(nowNanos, current.getExecutedPosition())) {
                 return deadline;
             }
@@ -216,6 +218,7 @@ public final class ReplicaHost {
             hasComparedCopies = hasComparedCopies || (isServing() && !current.maintenance.hasUncomparedCopy());
             if (!wasReady && isServing()) {
                 wasReady = true;
+                snapshots.setPrefersExecution(false);
                 runtime.log(Level.INFO, "replica_ready", "ledger", code, "position", current.getExecutedPosition());
             }
             return Math.min(deadline, feed.maintainSubscription(current, preferredRelay, nowNanos));
@@ -238,106 +241,49 @@ public final class ReplicaHost {
 
     /** Handles a message of type whose ledger has been read. */
     public void onMessage(Link link, int type, ByteReader message, long nowNanos) {
-        if (type == MessageType.OUTCOMES && confirmation.acceptOutcomes(message)) {
+        Replica current = replica;
+        if (current == null) {
+            if (type == MessageType.OUTCOMES) {
+                conflicts.onOutcomes(link.getPeer(), message, nowNanos);
+            }
             return;
         }
-        if (replica == null && type == MessageType.OUTCOMES) {
-            conflicts.onOutcomes(link.getPeer(), message, nowNanos);
-        } else if (replica == null && type == MessageType.POSITION) {
-            conflicts.onSiblingStatus(link.getPeer(), SiblingStatus.decode(message));
-        }
-        run(current -> {
+        try {
             switch (type) {
-                case MessageType.OUTCOME_CONFLICT -> conflicts.onVotes(link.getPeer(), message, nowNanos);
-                case MessageType.FETCH_OUTCOMES -> current.outcomeServer.onFetchOutcomes(link, message);
-                case MessageType.OUTCOMES -> onOutcomes(link.getPeer(), message, nowNanos);
-                case MessageType.FETCH_HISTORY -> current.onFetchHistory(link, message);
-                case MessageType.HISTORY -> onHistory(link, HistoryPiece.decode(message), nowNanos);
-                case MessageType.FETCH_POSITION -> onFetchPosition(link, message);
-                case MessageType.POSITION -> onPosition(link, SiblingStatus.decode(message));
-                case MessageType.OPEN_SNAPSHOT ->
-                    current.snapshotServer.onOpenSnapshot(link, message.readVarint(), nowNanos);
-                case MessageType.FETCH_SNAPSHOT_RANGE -> current.snapshotServer.onFetchRange(link, message, nowNanos);
-                case MessageType.CLOSE_SNAPSHOT -> current.snapshotServer.onCloseSnapshot(link);
+                case MessageType.OUTCOME_CONFLICT -> conflicts.onVotes(message, nowNanos);
+                case MessageType.FETCH_POSITION -> sendStatus(link, current);
+                case MessageType.POSITION -> onSiblingStatus(link, SiblingStatus.decode(message));
                 case MessageType.SNAPSHOT_MANIFEST ->
                     snapshots.onManifest(link, message, current.catchUp, getHistoryBytes());
                 case MessageType.SNAPSHOT_RANGE -> snapshots.onRange(link, message);
-                case MessageType.FETCH_SEGMENT -> current.maintenance.onFetchSegment(link, message);
-                case MessageType.SEGMENT -> current.maintenance.onSegment(link, message);
-                case MessageType.SLICE -> current.catchUp.onSlice(link, message, nowNanos);
                 case MessageType.PROBE_WAITS -> {
                     // A replica that is catching up does not know what waits.
                     if (feed.isCaughtUp(getExecutedPosition())) {
                         current.input.onProbeWaits(link, message, nowNanos);
                     }
                 }
-                case MessageType.RELEASE_DEBITS -> current.input.onReleaseDebits(message);
-                case MessageType.FIND_ORIGINALS -> current.retryServer.onFindOriginals(link, message, nowNanos);
-                case MessageType.FETCH_ID_INTERVALS -> current.retryServer.onFetchIntervals(link);
-                case MessageType.FETCH_ID_RESULTS -> current.idRepair.onFetchResults(link, message);
-                case MessageType.ID_RESULTS -> current.idRepair.onResults(link.getPeer(), message);
-                case MessageType.QUERY -> current.queries.onQuery(link, message);
-                default -> throw new IllegalStateException("unexpected message type=" + type);
+                default -> ReplicaMessages.routeMessage(current, link, type, message, nowNanos);
             }
-        });
-    }
-
-    private void onOutcomes(int node, ByteReader message, long nowNanos) {
-        Replica current = getReplica();
-        long afterPosition = current.getDecidedPosition();
-        long undecidedCount = current.engine.getUndecidedCount();
-        current.repair.onOutcomes(node, message, nowNanos);
-        if (current.engine.getUndecidedCount() < undecidedCount
-                && runtime.getCluster().getPeer(node).ledgers().contains(ledger)) {
-            confirmation.onOutcomesAdopted(node, afterPosition, current.getExecutedPosition());
+        } catch (CorruptDataException cause) {
+            rebuild(cause);
         }
     }
 
-    private void onHistory(Link link, HistoryPiece piece, long nowNanos) {
-        CatchUp catchUp = getReplica().catchUp;
-        long afterPosition = catchUp.getPosition();
-        boolean hasOperations = piece.records().getRemaining() > HistoryRecord.MARK_BYTES;
-        catchUp.onHistory(link, piece, nowNanos);
-        if (hasOperations && catchUp.getPosition() > afterPosition) {
-            confirmation.onHistoryFetched(link.getPeer(), afterPosition, catchUp.getPosition());
-            getReplica().maintenance.markRecordsCopied(catchUp.getPosition());
-        }
-    }
-
-    /** See {@link CopyConfirmation#pollChecksumRequest}. */
-    public boolean pollChecksumRequest() {
-        return confirmation.pollChecksumRequest();
-    }
-
-    private void onFetchPosition(Link link, ByteReader request) {
-        InputChecksum inputChecksum = request.hasRemaining()
-                ? getReplica()
-                        .inputAudit
-                        .pollChecksum(link.getPeer(), new InputAudit.Range(request.readVarint(), request.readVarint()))
-                : null;
+    private void sendStatus(Link link, Replica current) {
         var status = new SiblingStatus(
-                isReady(),
-                getHistoryBytes(),
-                getReplica().createReport(countsTowardMajority()),
-                getReplica().getAccountCount(),
-                confirmation.isPending(),
-                inputChecksum);
+                isReady(), getHistoryBytes(), current.createReport(countsTowardMajority()), current.getAccountCount());
         MessageFragments.sendMessage(
                 link,
                 status.encode(new ByteWriter().writeByte(MessageType.POSITION).writeVarint(ledger)));
     }
 
-    private void onPosition(Link link, SiblingStatus status) {
+    private void onSiblingStatus(Link link, SiblingStatus status) {
         getReplica().catchUp.onPosition(link, status.report().executedPosition());
         snapshots.onSiblingStatus(link.getPeer(), status);
         watchdog.onSiblingStatus(link.getPeer(), status);
         admission.onSiblingStatus(status);
         if (status.isReady()) {
             cleanup.onSiblingReady(link.getPeer());
-        }
-        if (confirmation.isPending()) {
-            confirmation.compareHashes(
-                    link.getPeer(), status, getReplica().engine.collectHashes());
         }
     }
 
@@ -354,8 +300,7 @@ public final class ReplicaHost {
         if (replica == null) {
             return LOADING_REPORT;
         }
-        ReplicaReport report = replica.createReport(hasDiskSpace && countsTowardMajority());
-        return confirmation.isPending() ? report.omitHashes() : report;
+        return replica.createReport(hasDiskSpace && countsTowardMajority());
     }
 
     private boolean countsTowardMajority() {
@@ -368,15 +313,14 @@ public final class ReplicaHost {
                 && !isBackfilling()
                 && hasComparedCopies
                 && !getReplica().maintenance.hasTiedCopy()
-                && getReplica().maintenance.getDamagedSegmentCount() == 0
-                && !getReplica().idIndex.isVerifying();
+                && getReplica().maintenance.getDamagedSegmentCount() == 0;
     }
 
     private boolean isBackfilling() {
         return replica != null && replica.maintenance.isBackfilling();
     }
 
-    private boolean isServing() {
+    boolean isServing() {
         return countsTowardMajority() && feed.isCaughtUp(getExecutedPosition());
     }
 
@@ -409,64 +353,15 @@ public final class ReplicaHost {
     }
 
     public void addProblems(List<String> problems, long nowNanos) {
-        OutcomeConflictException conflict = conflicts.getUnresolved();
-        if (conflict != null) {
-            problems.add(code + " waits for two replicas to agree on an outcome: " + conflict.getMessage());
-            return;
-        }
-        if (replica == null) {
-            problems.add(code + " is loading its checkpoint");
-            return;
-        }
-        replica.maintenance.addProblems(problems, nowNanos);
-        String refusal = admission.getProblem();
-        if (refusal != null) {
-            problems.add(refusal);
-            return;
-        }
-        RestoreLoader restore = getReplica().restore;
-        if (restore != null && restore.getProblem() != null) {
-            problems.add(code + " cannot load its restored state: " + restore.getProblem());
-        }
-        String catchUpProblem = getReplica().catchUp.getProblem();
-        var oldest = getReplica().engine.getOldestUndecided();
-        if (getReplica().isRecovering()) {
-            problems.add(code + " is replaying its history, at position "
-                    + getReplica().getExecutedPosition());
-        } else if (snapshots.isCopying()) {
-            problems.add(code + " is copying a snapshot: " + snapshots.describeProgress());
-        } else if (restore != null && !restore.isComplete()) {
-            problems.add(code + " is loading its restored state, at position " + replica.getDecidedPosition());
-        } else if (catchUpProblem != null) {
-            problems.add(code + " cannot catch up: " + catchUpProblem);
-        } else if (durabilityTarget.getPosition() == DurabilityTarget.UNKNOWN) {
-            problems.add(code + " waits for two sequencers to report the end of the log");
-        } else if (replica.idIndex.isVerifying()) {
-            problems.add(
-                    code + " is comparing its ids of format version 2 with its history, which may need the archive");
-        } else if (!isServing()) {
-            problems.add(code + " is catching up, at position " + getReplica().getExecutedPosition());
-        } else if (isBackfilling()) {
-            problems.add(code + " serves, and is fetching the archived files that its siblings keep: "
-                    + replica.maintenance.describeBackfill());
-        } else if (!hasComparedCopies) {
-            problems.add(code + " serves, and is comparing the segments that it has copied with its siblings'");
-        } else if (replica.maintenance.getDamagedSegmentCount() > 0) {
-            problems.add(code + " serves, and is fetching intact copies of "
-                    + replica.maintenance.getDamagedSegmentCount() + " damaged segments");
-        } else if (oldest != null && nowNanos > oldest.repairNanos + OutcomeRepair.DELAY_NANOS) {
-            List<String> ledgers = IntStream.range(0, oldest.getParticipantCount())
-                    .map(oldest::getParticipant)
-                    .filter(participant -> participant != ledger)
-                    .mapToObj(runtime.getCluster().ledgers()::get)
-                    .toList();
-            problems.add("%s has %d undecided operations; the oldest, at position %d, waits for %s"
-                    .formatted(
-                            code,
-                            getReplica().engine.getUndecidedCount(),
-                            oldest.position,
-                            ledgers.isEmpty() ? "its id check" : "one of " + ledgers));
-        }
+        new ReplicaProblems(runtime, code, this, conflicts, admission, snapshots).addProblems(problems, nowNanos);
+    }
+
+    boolean hasComparedCopies() {
+        return hasComparedCopies;
+    }
+
+    boolean knowsLogEnd() {
+        return durabilityTarget.getPosition() != DurabilityTarget.UNKNOWN;
     }
 
     private long getHistoryBytes() {
@@ -502,13 +397,8 @@ public final class ReplicaHost {
                             try {
                                 if (!isDeleted) {
                                     replica = open.apply(result.get());
-                                    confirmation.onReplicaOpened(
-                                            replica.getHistory().getEndPosition());
-                                    if (confirmation.hasUnconfirmedSnapshot()) {
-                                        replica.maintenance.markSnapshotCopied();
-                                    }
-                                    migrationCleanup =
-                                            MigrationCleanup.createIfNeeded(runtime, directory, services.fileQueue());
+                                    hasUnverifiedOutcomes = directory.hasUnverifiedOutcomes();
+
                                     runtime.log(
                                             Level.INFO,
                                             "replica_opened",
@@ -576,7 +466,13 @@ public final class ReplicaHost {
                     return LoadedCheckpoint.load(runtime, next, true);
                 },
                 loaded -> {
-                    Replica installed = directory.adoptGeneration(next, () -> createReplica(loaded));
+                    Replica installed = directory.adoptGeneration(next, () -> {
+                        Replica copy = createReplica(loaded);
+                        if (snapshots.isFromSibling()) {
+                            copy.maintenance.markSnapshotCopied();
+                        }
+                        return copy;
+                    });
                     snapshotCount++;
                     runtime.log(Level.INFO, "snapshot_installed", "ledger", code);
                     return installed;
@@ -606,6 +502,10 @@ public final class ReplicaHost {
 
     private void startRebuild(CorruptDataException cause) {
         reportRebuild(String.valueOf(cause.getMessage()));
+        // The next snapshot could have the same wrong record or outcome.
+        if (hasUnverifiedOutcomes) {
+            snapshots.setPrefersExecution(true);
+        }
         hasReachedTarget = false;
         durabilityTarget = new DurabilityTarget(runtime);
         conflicts.clearConflicts();

@@ -33,6 +33,10 @@ record ReplicaMetrics(NodeRuntime runtime, String code, ReplicaHost host) {
                 "Rounds of direct requests for outcomes.",
                 replica -> replica.repair.getRoundCount());
         register("checkpoints_total", "Checkpoints completed.", replica -> replica.checkpointer.getCompletedCount());
+        register(
+                "certification_wait_seconds",
+                "How long the next checkpoint has waited for a sibling's equal state hash.",
+                replica -> replica.certifier.getWaitNanos() / 1e9);
         register("rebuilds_total", "Rebuilds after a failed integrity check.", () -> host.getRebuildCount());
         registerIdMetrics();
         register("inbox_bytes", "Received input that is not yet executed.", replica -> replica.inbox.getByteCount());

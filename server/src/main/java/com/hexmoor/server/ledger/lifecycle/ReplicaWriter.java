@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.ledger.checkpoint.Certifier;
 import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.engine.plan.HistoryIdRecords;
@@ -65,7 +66,7 @@ public final class ReplicaWriter implements AutoCloseable {
         if (metadata != null) {
             engine.restoreState(new ByteReader(metadata.engineState()));
         }
-        checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints, metadata);
+        checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints, metadata, Certifier.IMMEDIATE);
         while (getPosition() < history.getEndPosition()) {
             executeAndWait(history.readForReplay(getPosition(), REPLAY_BYTES), true);
         }

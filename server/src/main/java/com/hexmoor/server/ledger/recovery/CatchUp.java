@@ -6,6 +6,7 @@ import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.ledger.input.Inbox;
+import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Slice;
@@ -32,6 +33,7 @@ public final class CatchUp {
     private final NodeRuntime runtime;
     private final int ledger;
     private final Inbox inbox;
+    private final OutcomeCheck outcomeCheck;
 
     private final PeerLinks peers;
     /** The size of a request, and of the inbox below which the next one is sent. */
@@ -64,11 +66,18 @@ public final class CatchUp {
     private @Nullable String problem;
 
     /** memoryBytes is the replica's share of the heap. */
-    public CatchUp(NodeRuntime runtime, int ledger, Inbox inbox, PeerLinks peers, long memoryBytes) {
+    public CatchUp(
+            NodeRuntime runtime,
+            int ledger,
+            Inbox inbox,
+            OutcomeCheck outcomeCheck,
+            PeerLinks peers,
+            long memoryBytes) {
 
         this.runtime = runtime;
         this.ledger = ledger;
         this.inbox = inbox;
+        this.outcomeCheck = outcomeCheck;
 
         this.peers = peers;
         maxSliceBytes = Math.clamp(memoryBytes / 512, 8 << 10, Integer.MAX_VALUE);
@@ -184,7 +193,7 @@ public final class CatchUp {
         if (positions == null) {
             return;
         }
-        Inbox.Admission admission = inbox.addHistory(piece.afterPosition(), piece.records());
+        Inbox.Admission admission = inbox.addHistory(piece.afterPosition(), piece.records(), outcomeCheck);
         boolean advanced = recordAdmission(link, admission);
         if (admission == Inbox.Admission.HASH_MISMATCH) {
             positions.rejectHistory(link.getPeer(), getPosition(), toActiveNanos(nowNanos) + MISMATCH_EXCLUSION_NANOS);

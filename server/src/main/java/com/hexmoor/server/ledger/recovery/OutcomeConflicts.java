@@ -10,7 +10,6 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.OutcomeConflictException;
 import com.hexmoor.server.runtime.PeerLinks;
-import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds which copy of a ledger has diverged when a replica's checks exclude an outcome that it has received. That replica
  * cannot pass the position, so a relay never gets its hash. It asks its siblings for their outcomes instead, and notifies
- * those that have the excluded one. As with hashes, only a copy that conflicts with two others is outvoted, and
- * {@link CopyConfirmation} withholds the votes of copies that are not independent.
+ * those that have the excluded one. As with hashes, only a copy that conflicts with two others is outvoted.
  */
 public final class OutcomeConflicts {
     private static final int OUTVOTING_COUNT = 2;
@@ -29,10 +27,6 @@ public final class OutcomeConflicts {
     private final NodeRuntime runtime;
     private final int ledger;
     private final PeerLinks peers;
-    private final CopyConfirmation confirmation;
-
-    /** The node indexes of the siblings whose last status since the conflict was confirmed. */
-    private final BitSet confirmedSiblings = new BitSet();
 
     /** When each sibling that conflicts with this copy was last known to, by node index. */
     private final Map<Integer, Long> voteNanosByNode = new TreeMap<>();
@@ -42,12 +36,11 @@ public final class OutcomeConflicts {
 
     private @Nullable OutcomeConflictException conflict;
     private boolean hasRecurred;
-    private boolean isSnapshotContradicted;
+
     private long conflictNanos;
     private long nextPollNanos;
 
-    public OutcomeConflicts(NodeRuntime runtime, int ledger, PeerLinks peers, CopyConfirmation confirmation) {
-        this.confirmation = confirmation;
+    public OutcomeConflicts(NodeRuntime runtime, int ledger, PeerLinks peers) {
         this.runtime = runtime;
         this.ledger = ledger;
         this.peers = peers;
@@ -61,7 +54,7 @@ public final class OutcomeConflicts {
     public void onConflict(OutcomeConflictException found) {
         hasRecurred = conflict != null;
         conflict = found;
-        confirmedSiblings.clear();
+
         hasExcludedOutcomeByNode.clear();
         conflictNanos = runtime.getNanoTime();
         nextPollNanos = conflictNanos + 1;
@@ -76,7 +69,7 @@ public final class OutcomeConflicts {
     /** Forgets the conflict and the votes, which concerned a state that the replica no longer has. */
     public void clearConflicts() {
         conflict = null;
-        isSnapshotContradicted = false;
+
         voteNanosByNode.clear();
     }
 
@@ -84,7 +77,7 @@ public final class OutcomeConflicts {
         if (voteNanosByNode.size() >= OUTVOTING_COUNT) {
             voteNanosByNode.values().removeIf(voteNanos -> nowNanos - voteNanos > VOTE_LIFETIME_NANOS);
         }
-        return isSnapshotContradicted || voteNanosByNode.size() >= OUTVOTING_COUNT;
+        return voteNanosByNode.size() >= OUTVOTING_COUNT;
     }
 
     /** Sends the messages that are due while the replica is closed, and returns a deadline. */
@@ -100,20 +93,13 @@ public final class OutcomeConflicts {
                 Link link = peers.getLink(sibling.index());
                 if (link.getQueuedBytes() < OutcomeServer.getMaxQueuedBytes(runtime)) {
                     sendVotes(link);
-                    link.send(new ByteWriter()
-                            .writeByte(MessageType.FETCH_POSITION)
-                            .writeVarint(ledger));
+
                     link.send(request);
                 }
             }
             hasExcludedOutcomeByNode.clear();
         }
         return nextPollNanos;
-    }
-
-    /** Handles POSITION while the replica is closed. It precedes the OUTCOMES of the same poll. */
-    public void onSiblingStatus(int node, SiblingStatus status) {
-        confirmedSiblings.set(node, !status.isUnconfirmed());
     }
 
     /** Handles OUTCOMES while the replica is closed. It ignores replies to the requests before the conflict. */
@@ -128,10 +114,8 @@ public final class OutcomeConflicts {
                 boolean isExcluded = outcome == current.receivedOutcome
                         || (!Outcome.isFirstUse(outcome) && Outcome.isDuplicate(current.receivedOutcome));
                 hasExcludedOutcomeByNode.put(node, isExcluded);
-                if (isExcluded && hasRecurred) {
-                    isSnapshotContradicted |= confirmation.recordOutcomeConflict(node);
-                }
-                if (isExcluded && confirmedSiblings.get(node)) {
+
+                if (isExcluded) {
                     voteNanosByNode.put(node, nowNanos);
                 }
             }
@@ -144,8 +128,8 @@ public final class OutcomeConflicts {
     }
 
     /** Handles OUTCOME_CONFLICT. */
-    public void onVotes(int sender, ByteReader nodes, long nowNanos) {
-        isSnapshotContradicted |= confirmation.recordOutcomeConflict(sender);
+    public void onVotes(ByteReader nodes, long nowNanos) {
+
         while (nodes.hasRemaining()) {
             voteNanosByNode.put(nodes.readVarintAsInt(), nowNanos);
         }
@@ -156,11 +140,9 @@ public final class OutcomeConflicts {
         if (hasRecurred && hasExcludedOutcomeByNode.getOrDefault(link.getPeer(), false)) {
             var message =
                     new ByteWriter().writeByte(MessageType.OUTCOME_CONFLICT).writeVarint(ledger);
-            if (confirmation.mayVoteAgainst(link.getPeer())) {
-                message.writeVarint(runtime.getSelf().index());
-            }
+            message.writeVarint(runtime.getSelf().index());
             hasExcludedOutcomeByNode.forEach((node, isExcluded) -> {
-                if (!isExcluded && confirmedSiblings.get(node)) {
+                if (!isExcluded) {
                     message.writeVarint(node);
                 }
             });

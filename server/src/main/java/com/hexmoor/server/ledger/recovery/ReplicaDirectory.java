@@ -2,7 +2,6 @@ package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.server.files.FileOwner;
 import com.hexmoor.server.ledger.history.HistoryExtent;
-import com.hexmoor.server.ledger.history.Version1History;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import java.util.Arrays;
@@ -10,11 +9,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Names the directories of a replica. A rebuild starts a new generation and keeps the oldest and the longest earlier
@@ -61,11 +58,6 @@ public final class ReplicaDirectory {
             hasEarlierGeneration = !listGenerationsBefore(generation).isEmpty();
             clearNextGeneration();
         }
-        if (Version1History.isPresent(disk, getDirectory(ReplicaPart.HISTORY))) {
-            generation++;
-            writeMarker();
-            hasEarlierGeneration = true;
-        }
     }
 
     /** Returns whether disk has any file of a generation of the ledger. */
@@ -73,12 +65,6 @@ public final class ReplicaDirectory {
         String root = FileOwner.ofLedger(ledgerCode).root();
         return disk.listDirectories(root).stream()
                 .anyMatch(name -> !disk.list(root + "/" + name).isEmpty());
-    }
-
-    /** Returns the history that this generation migrates, if any. A rebuild does not use it again, as it may be the cause. */
-    public @Nullable Version1History openMigratedHistory() {
-        String previous = getDirectory(ReplicaPart.HISTORY, generation - 1);
-        return Version1History.isPresent(disk, previous) ? new Version1History(disk, previous) : null;
     }
 
     /** Returns whether the start found files without the current generation's marker, and so began a rebuild. */
@@ -112,35 +98,18 @@ public final class ReplicaDirectory {
         return new Generation(root, generation + 1);
     }
 
-    /** Records durably that the next generation is a copy of sourceNode's state; see {@link CopyConfirmation}. */
-    public void markUnconfirmedCopy(int sourceNode) {
-        disk.open(root + "/" + getSourcePrefix(generation + 1) + sourceNode).close();
+    /** Records durably that the outcomes in the history of marked, after its checkpoint, must be verified before they are used. */
+    public void markOutcomesUnverified(Generation marked) {
+        disk.open(getUnverifiedPath(marked.number())).close();
         disk.syncDirectory(root);
     }
 
-    /** Returns the index of the node from which the current generation was copied, until {@link #confirmCopy}. */
-    OptionalInt findUnconfirmedSource() {
-        return listSuffixes(getSourcePrefix(generation)).findFirst();
+    public boolean hasUnverifiedOutcomes() {
+        return disk.exists(getUnverifiedPath(generation));
     }
 
-    /** Records durably that the operations after afterPosition may be from a sibling's history; see {@link CopyConfirmation}. */
-    void markFetchedInput(long afterPosition) {
-        deleteMarkers(getFetchPrefix(generation));
-        disk.open(root + "/" + getFetchPrefix(generation) + afterPosition).close();
-        disk.syncDirectory(root);
-    }
-
-    /** Returns the argument of {@link #markFetchedInput}, until {@link #confirmCopy}. */
-    OptionalLong findFetchedInput() {
-        String prefix = getFetchPrefix(generation);
-        return disk.list(root).stream()
-                .filter(name -> name.startsWith(prefix))
-                .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
-                .min();
-    }
-
-    void confirmCopy() {
-        deleteSourceMarker(generation);
+    public void markOutcomesVerified() {
+        deleteIfPresent(getUnverifiedPath(generation));
     }
 
     /** Returns the earlier generation with the longest history, if that ends after position. */
@@ -238,23 +207,8 @@ public final class ReplicaDirectory {
         }
     }
 
-    private static String getSourcePrefix(int copiedGeneration) {
-        return "unconfirmed-" + copiedGeneration + "-from-";
-    }
-
-    private static String getFetchPrefix(int fetchingGeneration) {
-        return "unconfirmed-" + fetchingGeneration + "-after-";
-    }
-
-    private void deleteSourceMarker(int copiedGeneration) {
-        deleteMarkers(getFetchPrefix(copiedGeneration));
-        deleteMarkers(getSourcePrefix(copiedGeneration));
-    }
-
-    private void deleteMarkers(String prefix) {
-        disk.list(root).stream()
-                .filter(name -> name.startsWith(prefix))
-                .forEach(name -> deleteIfPresent(root + "/" + name));
+    private String getUnverifiedPath(int markedGeneration) {
+        return root + "/unverified-" + markedGeneration;
     }
 
     private void deleteFiles(int deleted) {
@@ -266,7 +220,7 @@ public final class ReplicaDirectory {
                 disk.syncDirectory(directory);
             }
         }
-        deleteSourceMarker(deleted);
+        deleteIfPresent(getUnverifiedPath(deleted));
     }
 
     private List<Integer> listKeptGenerations() {

@@ -6,13 +6,11 @@ import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.files.DiskReserve;
 import com.hexmoor.server.ledger.history.BackfillRange;
 import com.hexmoor.server.ledger.recovery.CatchUp;
-import com.hexmoor.server.ledger.recovery.CopyConfirmation;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.ledger.recovery.SiblingPositions;
 import com.hexmoor.server.ledger.recovery.SiblingStatus;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.messages.MessageType;
-import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -43,14 +41,11 @@ public final class SnapshotClient {
     /** Executing a byte of history takes about as long as copying this many; see journal/snapshots.md. */
     private static final int EXECUTION_COST = 2;
 
-    /** A lone survivor only finishes the sequenced operations. This many times minLagBytes is taken as a bound on those. */
-    private static final int MAX_SURVIVOR_LAG_FACTOR = 64;
-
     private final NodeRuntime runtime;
     private final int ledger;
     private final ReplicaDirectory directory;
     private final PeerLinks links;
-    private final CopyConfirmation confirmation;
+
     private final long minLagBytes;
     /** By node index, for the current catch-up. */
     private final Map<Integer, SiblingStatus> statuses = new TreeMap<>();
@@ -64,24 +59,29 @@ public final class SnapshotClient {
     private long suspensionEndNanos;
     private int primaryNode;
     private boolean isFromSibling;
+    private boolean prefersExecution;
     private long positionAtRequest = -1;
     /** Whether the catch-up made no progress between the last two requests, as when it needs an archive that is down. */
     private boolean isCatchUpStalled;
 
     private @Nullable SnapshotDownload download;
 
-    public SnapshotClient(
-            NodeRuntime runtime,
-            int ledger,
-            ReplicaDirectory directory,
-            PeerLinks links,
-            CopyConfirmation confirmation) {
-        this.confirmation = confirmation;
+    public SnapshotClient(NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks links) {
         this.runtime = runtime;
         this.ledger = ledger;
         this.directory = directory;
         this.links = links;
         minLagBytes = runtime.getCluster().settings().get(SettingKeys.SNAPSHOT_MIN_LAG_BYTES);
+    }
+
+    /** Returns whether the last copy was of a sibling's files, and not of the archive's. */
+    public boolean isFromSibling() {
+        return isFromSibling;
+    }
+
+    /** While prefersExecution is set, the replica copies a snapshot only if it can fetch no history. */
+    public void setPrefersExecution(boolean prefersExecution) {
+        this.prefersExecution = prefersExecution;
     }
 
     public boolean isCopying() {
@@ -125,8 +125,7 @@ public final class SnapshotClient {
             download.addSource(source);
         } else if (isUsable
                 && runtime.getNanoTime() >= exclusionEndNanos.getOrDefault(link.getPeer(), 0L)
-                && (isCatchUpStalled
-                        || !(isBehindLoneSurvivor(source.manifest, historyBytes) || isDisputed(source.manifest)))
+                && (isCatchUpStalled || !prefersExecution)
                 && isCopyFaster(source.manifest, catchUp.getPosition(), historyBytes)) {
             primaryNode = link.getPeer();
             startDownload(source.manifest, source, catchUp);
@@ -165,8 +164,8 @@ public final class SnapshotClient {
         if (!catchUp.isActive()) {
             cancel("the replica follows a relay");
             statuses.clear();
-        } else if (isDiskLow || hasDisagreement()) {
-            cancel(isDiskLow ? "the disk is nearly full" : "the state hashes of two siblings differ");
+        } else if (isDiskLow) {
+            cancel("the disk is nearly full");
         } else if (download != null) {
             return advanceDownload(download, catchUp.getPosition(), nowNanos);
         } else if ((requestNanos == 0
@@ -216,7 +215,7 @@ public final class SnapshotClient {
             current.close();
             download = null;
             if (isFromSibling) {
-                directory.markUnconfirmedCopy(primaryNode);
+                directory.markOutcomesUnverified(directory.getNextGeneration());
             }
             return true;
         }
@@ -255,33 +254,6 @@ public final class SnapshotClient {
         double skippedShare = (double) (manifest.checkpointPosition() - position) / (manifest.endPosition() - position);
         double skippedBytes = skippedShare * (manifest.historyBytes() - historyBytes);
         return isCatchUpStalled || manifest.getFileBytes() < EXECUTION_COST * skippedBytes;
-    }
-
-    /** If both other replicas copied a lone survivor, no independent state would remain to detect its divergence. */
-    private boolean isBehindLoneSurvivor(SnapshotManifest manifest, long historyBytes) {
-        return positionAtRequest > 0
-                && (manifest.historyBytes() - historyBytes) / MAX_SURVIVOR_LAG_FACTOR <= minLagBytes
-                && statuses.values().stream()
-                                .filter(status -> status.report().executedPosition() >= manifest.checkpointPosition())
-                                .count()
-                        < 2;
-    }
-
-    /** A sibling that has stopped at a conflicting outcome has no hash to compare, and would contradict the next copy too. */
-    private boolean isDisputed(SnapshotManifest manifest) {
-        return confirmation.wasSnapshotContradicted()
-                && statuses.values().stream()
-                                .filter(status -> !status.isUnconfirmed()
-                                        && status.report().executedPosition() >= manifest.checkpointPosition())
-                                .count()
-                        < 2;
-    }
-
-    /** A copy of a diverged replica has its accounts, whereas executing the history recomputes them. */
-    private boolean hasDisagreement() {
-        return ReplicaReport.hasContradiction(statuses.values().stream()
-                .flatMap(status -> status.report().hashes().stream())
-                .toList());
     }
 
     private ByteWriter startMessage(int type) {

@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.messages.Batch;
-import com.hexmoor.server.messages.InputChecksum;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.relay.evaluation.PendingOperations;
 import java.util.BitSet;
@@ -66,11 +65,6 @@ public final class SlicedBatch {
     void copyRun(int ledger, long timeMillis, Slice target) {
         Run run = getRun(ledger);
         target.addRun(run.firstPosition, run.lastPosition, timeMillis, run.items.getArray(), 0, run.items.getLength());
-    }
-
-    public void checksumRun(int ledger, long timeMillis, InputChecksum.Builder target) {
-        Run run = getRun(ledger);
-        target.addRun(run.firstPosition, run.lastPosition, timeMillis, run.items.getArray(), run.items.getLength());
     }
 
     private Run getRun(int ledger) {

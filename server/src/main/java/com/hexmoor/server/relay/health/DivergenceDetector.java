@@ -1,46 +1,36 @@
 package com.hexmoor.server.relay.health;
 
-import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
-import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 
 /**
- * Compares the state hashes of one ledger's replicas, and tells the outvoted ones to rebuild. While a difference has no
- * majority, it sends every replica the checksums of the ledger's input, so that one with altered input can detect that.
+ * Compares the state hashes of one ledger's replicas, and tells the outvoted ones to rebuild. If a difference has no majority,
+ * all of them execute again from their certified checkpoints, which corrects the diverged one.
  */
 public final class DivergenceDetector {
     private static final int MAX_RECENT_HASHES = 16;
+    /** A vote stops only the diverged replica, so a difference gets at least this long for a third hash to arrive. */
+    private static final long MIN_VOTE_TIMEOUT_NANOS = 5_000_000_000L;
+    /** The timeout doubles while a difference recurs, so that the replicas still serve most of the time. */
+    private static final long MAX_VOTE_TIMEOUT_NANOS = 300_000_000_000L;
 
-    /** A vote reads no history, so a difference gets this long for the hash of a third copy to arrive. */
-    private static final long VOTE_TIMEOUT_NANOS = 10_000_000_000L;
-
-    private static final long CHECKSUM_INTERVAL_NANOS = 2_000_000_000;
-
-    public final InputChecksums inputChecksums;
-
-    private final NodeRuntime runtime;
     private final List<ReplicaPeer> replicas;
+    private boolean hasTiedAnswers;
     private boolean hadDifference;
-    private boolean areChecksumsDue;
+    private long voteTimeoutNanos = MIN_VOTE_TIMEOUT_NANOS;
     private long nextComparisonNanos;
-    private long nextChecksumNanos;
 
-    /** replicas is the monitor's list. The relay has the ledger's input after servedSincePosition. */
-    DivergenceDetector(NodeRuntime runtime, List<ReplicaPeer> replicas, long servedSincePosition) {
-        this.runtime = runtime;
+    /** replicas is the monitor's list. */
+    DivergenceDetector(List<ReplicaPeer> replicas) {
         this.replicas = replicas;
-        inputChecksums = new InputChecksums(
-                Math.max(servedSincePosition, runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION)));
     }
 
-    /** A replica that is loading or unconfirmed reports no hashes, and loses the votes of its earlier state. */
+    /** A replica that is loading reports no hashes, and loses the votes of its earlier state. */
     void onHashes(ReplicaPeer replica, List<ReplicaReport.Hash> hashes) {
         if (hashes.isEmpty()) {
             replica.recentHashes.clear();
@@ -57,35 +47,40 @@ public final class DivergenceDetector {
         }
     }
 
-    public void onChecksumRequest() {
-        areChecksumsDue = true;
+    /** Reports a read whose answers differ and have no majority. */
+    public void onTiedAnswers() {
+        hasTiedAnswers = true;
     }
 
     /** The relay's health updates call this often enough, so it returns no deadline. */
-    void doWork(long headPosition, long nowNanos) {
-        if (nowNanos >= nextComparisonNanos) {
-            nextComparisonNanos = nowNanos + VOTE_TIMEOUT_NANOS;
-            boolean hasDifference = ReplicaReport.hasContradiction(replicas.stream()
-                    .flatMap(replica -> replica.recentHashes.stream())
-                    .toList());
-            areChecksumsDue |= hadDifference && hasDifference;
+    void doWork(long nowNanos) {
+        if (hasTiedAnswers && voteTimeoutNanos == MIN_VOTE_TIMEOUT_NANOS) {
+            // Every replica that could decide the read has answered it.
+            requestRecomputation(nowNanos);
+        } else if (nowNanos >= nextComparisonNanos) {
+            boolean hasDifference = hasTiedAnswers
+                    || ReplicaReport.hasContradiction(replicas.stream()
+                            .flatMap(replica -> replica.recentHashes.stream())
+                            .toList());
+            if (hasDifference && (hadDifference || hasTiedAnswers)) {
+                requestRecomputation(nowNanos);
+                return;
+            }
             hadDifference = hasDifference;
-        }
-        if (areChecksumsDue && nowNanos >= nextChecksumNanos) {
-            areChecksumsDue = false;
-            nextChecksumNanos = nowNanos + CHECKSUM_INTERVAL_NANOS;
-            replicas.forEach(replica -> sendChecksums(replica, headPosition));
+            voteTimeoutNanos = hasDifference ? voteTimeoutNanos : MIN_VOTE_TIMEOUT_NANOS;
+            nextComparisonNanos = nowNanos + voteTimeoutNanos;
         }
     }
 
-    private void sendChecksums(ReplicaPeer replica, long headPosition) {
-        ByteWriter ranges = inputChecksums.encodeRanges(headPosition, replica.node.output.getMaxPayloadBytes());
-        if (!ranges.isEmpty()) {
-            replica.node
-                    .output
-                    .addSection(FeedProtocol.INPUT_CHECKSUMS, replica.ledger, ranges.getLength())
-                    .writeBytes(ranges);
+    private void requestRecomputation(long nowNanos) {
+        for (ReplicaPeer replica : replicas) {
+            replica.recentHashes.clear();
+            replica.addSection(FeedProtocol.RECOMPUTE);
         }
+        hadDifference = false;
+        hasTiedAnswers = false;
+        voteTimeoutNanos = Math.min(2 * voteTimeoutNanos, MAX_VOTE_TIMEOUT_NANOS);
+        nextComparisonNanos = nowNanos + voteTimeoutNanos;
     }
 
     /** If more replicas share one value at hash's position than any other value, the others rebuild. */

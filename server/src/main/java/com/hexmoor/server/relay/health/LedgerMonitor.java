@@ -65,7 +65,7 @@ public final class LedgerMonitor {
     public LedgerMonitor(NodeRuntime runtime, long servedSincePosition) {
         this.runtime = runtime;
         this.servedSincePosition = servedSincePosition;
-        divergence = new DivergenceDetector(runtime, replicas, servedSincePosition);
+        divergence = new DivergenceDetector(replicas);
         ClusterConfig cluster = runtime.getCluster();
         reportSlackNanos = FeedProtocol.getReportIntervalNanos(cluster) * 3 / 2;
         silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(cluster);
@@ -119,7 +119,7 @@ public final class LedgerMonitor {
     /** Updates the lag estimates and the choice of publishers, and returns the ledger's health. */
     public ClusterHealth.Ledger update(
             BatchWindow window, long nowNanos, BiConsumer<ReplicaPeer, Boolean> setPublishing) {
-        divergence.doWork(window.getHead().position(), nowNanos);
+        divergence.doWork(nowNanos);
         live.clear();
         for (ReplicaPeer replica : replicas) {
             long silenceNanos = nowNanos - replica.reportNanos;

@@ -12,6 +12,7 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.input.Inbox;
+import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Slice;
@@ -106,7 +107,7 @@ class CatchUpTest {
             var links = new PeerLinks(runtime);
             var reply = new ByteWriter().writeByte(Slice.STATUS_OK);
             new Slice(LogCursor.START).drainTo(new LogCursor(LOG_POSITION, 0), reply);
-            new CatchUp(runtime, 0, inbox, links, 1 << 20)
+            new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, links, 1 << 20)
                     .onSlice(links.getLink(0), new ByteReader(reply.toByteArray()), runtime.getNanoTime());
             return new ScriptedNode((_, _) -> {});
         });
@@ -154,7 +155,7 @@ class CatchUpTest {
 
     private Node createReplica(NodeRuntime runtime) {
 
-        var catchUp = new CatchUp(runtime, 0, inbox, new PeerLinks(runtime), 1 << 20);
+        var catchUp = new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, new PeerLinks(runtime), 1 << 20);
         return new ScriptedNode(
                 (link, message) -> {
                     long previousPosition = inbox.getCursor().position();

@@ -148,7 +148,8 @@ public final class Decider {
     void finishOperation(Plan plan, int operation, int outcome) {
         if (!plan.input.inHistory) {
             history.setOutcome(plan.getHistorySlot(operation), outcome);
-        } else if (plan.getKnownOutcome(operation) == Outcome.UNDECIDED) {
+        } else if (plan.getKnownOutcome(operation) == Outcome.UNDECIDED
+                && !recorder.unverifiedOutcomes.verifyOutcome(plan.getPosition(operation), outcome)) {
             history.setOutcomeAt(plan.getPosition(operation), outcome);
         }
         recorder.recordStoredOutcome(plan.getPosition(operation), outcome);

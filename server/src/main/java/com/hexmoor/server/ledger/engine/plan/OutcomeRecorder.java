@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.engine.state.OutcomeHash;
+import com.hexmoor.server.ledger.engine.state.StateHashes;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.scheduling.Decision;
@@ -13,6 +14,8 @@ import java.util.Arrays;
 /** Takes every outcome to the history, the outcome hash and the publication. */
 public final class OutcomeRecorder implements DependencyGraph.Listener {
     public final OutcomeHash outcomeHash;
+    public final StateHashes stateHashes = new StateHashes();
+    public final UnverifiedOutcomes unverifiedOutcomes = new UnverifiedOutcomes();
     /** The outcomes, reads and chains that are not yet published. */
     public final ResultStream results = new ResultStream();
 
@@ -39,6 +42,7 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
 
     @Override
     public void onDecided(Decision decision, int outcome) {
+        stateHashes.onDecided(decision.position, outcome);
         if (decision.getParticipantCount() > 0 && !decision.hasKnownOutcome()) {
             // A relay decides from reads alone, and a publication otherwise omits those of a decided operation.
             decision.writeOwnReads(ownReads.clear());
@@ -53,6 +57,8 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     /** Leaves the history to {@link #storeDeferredOutcomes}. */
     @Override
     public void onPassedDecided(long position, long historySlot, int outcome, boolean hadEntries) {
+        stateHashes.onDecided(position, outcome);
+        unverifiedOutcomes.verifyOutcome(position, outcome);
         int offset = 2 * deferredCount++;
         if (offset == deferredOutcomes.length) {
             deferredOutcomes = Arrays.copyOf(deferredOutcomes, 2 * offset);
@@ -89,7 +95,9 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     }
 
     void recordOutcome(long position, int outcome) {
-        history.setOutcomeAt(position, outcome);
+        if (!unverifiedOutcomes.verifyOutcome(position, outcome)) {
+            history.setOutcomeAt(position, outcome);
+        }
         recordStoredOutcome(position, outcome);
     }
 
@@ -104,6 +112,7 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
      * nothing waits for that here; the relay or the gateway does.
      */
     void recordRepeat(long position, long originalPosition, long originalTimeMillis, int originalOutcome) {
+        unverifiedOutcomes.verifyOutcome(position, Outcome.REPEAT);
         history.setOriginalAt(position, originalPosition, originalTimeMillis);
         history.setOutcomeAt(position, Outcome.REPEAT);
         countOutcomes(position, OutcomeHash.hashOutcome(position, Outcome.REPEAT), 1);

@@ -31,10 +31,9 @@ public final class AccountHash extends UndecidedAccounts {
         sum += AccountTable.hashValues(account, balance, overdraftLimit, state);
     }
 
-    /** An account's term is linear in its balance. */
     @Override
     void onRejectedLeg(long account, long amount) {
-        sum -= AccountTable.hashValues(account, amount, 0, 0) - AccountTable.hashValues(account, 0, 0, 0);
+        sum -= StateHashes.hashAmount(account, amount);
     }
 
     @Override

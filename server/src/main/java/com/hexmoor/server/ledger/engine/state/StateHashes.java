@@ -1,0 +1,124 @@
+package com.hexmoor.server.ledger.engine.state;
+
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.UndecidedLegs;
+import com.hexmoor.server.scheduling.rules.IdKeys;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * A replica's state hashes at its recent common positions. A state hash covers the accounts without the effects of undecided
+ * operations, the sum of the opening balances, and the outcome of every executed operation, which may be UNDECIDED.
+ *
+ * <p>Replicas decide in different orders, so each hash follows the later outcomes of the operations through its position. Two
+ * correct replicas thus reach equal hashes even if some operations stay undecided. Different hashes prove nothing.
+ */
+public final class StateHashes {
+    private static final int MAX_RECENT_COUNT = 64;
+    /** Each takes 16 bytes for an undecided operation. */
+    private static final int MAX_FOLLOWING_COUNT = 3;
+
+    private static final long[] NO_VALUES = {};
+
+    private static final class Capture {
+        long value;
+        /** Of the operations that were undecided at the capture; ascending. */
+        long[] positions = NO_VALUES;
+        /** What the commit of each adds to the hash of the accounts. */
+        long[] commitTerms = NO_VALUES;
+
+        int undecidedCount;
+    }
+
+    private final ArrayDeque<Capture> recentCaptures = new ArrayDeque<>();
+    private final List<Capture> followingCaptures = new ArrayList<>();
+    private long lastFollowedPosition;
+    private long captureCount;
+
+    /** Returns the hash after the last executed operation. It takes time for each undecided one. */
+    public static long computeHash(Accounts accounts, DependencyGraph graph, OutcomeHash outcomes) {
+        graph.resolveDecidedChecks();
+        long hash = accounts.getHash()
+                + outcomes.getTotal()
+                + IdKeys.mix(accounts.getIssued().longValue());
+        for (long account : accounts.sums.listAllAccounts()) {
+            hash += hashAmount(account, accounts.computeDecidedBalance(account) - accounts.getBalance(account));
+        }
+        for (long position : graph.listUndecidedPositions()) {
+            hash += OutcomeHash.hashOutcome(position, Outcome.UNDECIDED);
+        }
+        return hash;
+    }
+
+    /** Adds the hash after the last executed operation. */
+    public void captureHash(Accounts accounts, DependencyGraph graph, OutcomeHash outcomes) {
+        var capture = new Capture();
+        capture.value = computeHash(accounts, graph, outcomes);
+        capture.undecidedCount = graph.getUndecidedCount();
+        captureCount++;
+        recentCaptures.add(capture);
+        if (recentCaptures.size() > MAX_RECENT_COUNT) {
+            recentCaptures.remove();
+        }
+        if (capture.undecidedCount > 0) {
+            startFollowing(capture, graph);
+        }
+    }
+
+    /** Must be called for each operation that the graph decides. */
+    public void onDecided(long position, int outcome) {
+        for (int item = followingCaptures.size() - 1; item >= 0 && position <= lastFollowedPosition; item--) {
+            Capture capture = followingCaptures.get(item);
+            int index = Arrays.binarySearch(capture.positions, position);
+            if (index >= 0) {
+                capture.value += OutcomeHash.hashOutcome(position, outcome)
+                        - OutcomeHash.hashOutcome(position, Outcome.UNDECIDED)
+                        + (outcome == Outcome.COMMITTED ? capture.commitTerms[index] : 0);
+                if (--capture.undecidedCount == 0) {
+                    stopFollowing(item);
+                }
+            }
+        }
+    }
+
+    public long getCaptureCount() {
+        return captureCount;
+    }
+
+    /** Returns the recent hashes that were captured since {@link #getCaptureCount} was earlierCount. */
+    public LongStream streamHashesSince(long earlierCount) {
+        return recentCaptures.reversed().stream()
+                .limit(captureCount - earlierCount)
+                .mapToLong(capture -> capture.value);
+    }
+
+    private void startFollowing(Capture capture, DependencyGraph graph) {
+        if (followingCaptures.size() == MAX_FOLLOWING_COUNT) {
+            stopFollowing(0);
+        }
+        capture.positions = graph.listUndecidedPositions();
+        capture.commitTerms = new long[capture.positions.length];
+        UndecidedLegs.visitLegs(
+                graph,
+                (position, account, amount) -> capture.commitTerms[Arrays.binarySearch(capture.positions, position)] +=
+                        hashAmount(account, amount));
+        lastFollowedPosition = Math.max(lastFollowedPosition, capture.positions[capture.positions.length - 1]);
+        followingCaptures.add(capture);
+    }
+
+    private void stopFollowing(int item) {
+        Capture capture = followingCaptures.remove(item);
+        capture.positions = NO_VALUES;
+        capture.commitTerms = NO_VALUES;
+    }
+
+    /** An account's term in the table's hash is linear in its balance. */
+    static long hashAmount(long account, long amount) {
+        return AccountTable.hashValues(account, amount, 0, 0) - AccountTable.hashValues(account, 0, 0, 0);
+    }
+}

@@ -1,0 +1,98 @@
+package com.hexmoor.server.ledger.recovery;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.ledger.checkpoint.Certifier;
+import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.rpc.ReplicaClient;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Certifies a state once a sibling has the same hash as this engine, at that cursor or a later one. Execution is deterministic,
+ * and a hash covers all earlier outcomes, so a replay from the certified state reaches a state on which two copies agree.
+ */
+public final class SiblingCertifier implements Certifier {
+    private static final long MIN_POLL_INTERVAL_NANOS = 100_000_000;
+    private static final long MAX_POLL_INTERVAL_NANOS = 1_000_000_000;
+
+    private final NodeRuntime runtime;
+    private final int ledger;
+    private final LedgerEngine engine;
+    private final ReplicaClient siblings;
+    private @Nullable Runnable onCertified;
+    /** Also identifies the requests. */
+    private long startNanos;
+
+    private long earlierCaptureCount;
+    private long nextPollNanos;
+
+    public SiblingCertifier(NodeRuntime runtime, int ledger, LedgerEngine engine, ReplicaClient siblings) {
+        this.runtime = runtime;
+        this.ledger = ledger;
+        this.engine = engine;
+        this.siblings = siblings;
+    }
+
+    @Override
+    public void certifyState(Runnable onCertified) {
+        this.onCertified = onCertified;
+        startNanos = runtime.getNanoTime();
+        nextPollNanos = startNanos;
+        earlierCaptureCount = engine.getCommonHashes().getCaptureCount();
+    }
+
+    /** Returns for how long the present call of {@link #certifyState} has waited, or 0. */
+    public long getWaitNanos() {
+        return onCertified == null ? 0 : runtime.getNanoTime() - startNanos;
+    }
+
+    /** Must be called between inputs, and returns a deadline. */
+    public long doWork(long nowNanos) {
+        if (onCertified == null) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos >= nextPollNanos) {
+            nextPollNanos = nowNanos
+                    + Math.clamp((nowNanos - startNanos) / 2, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
+            ByteWriter request = startMessage(MessageType.COMPARE_STATE, startNanos);
+            request.writeLong(engine.getCursor().inputHash()).writeLong(engine.computeDecidedHash());
+            engine.getCommonHashes().streamHashesSince(earlierCaptureCount).forEach(request::writeLong);
+            siblings.sendToAll(siblings.listReplicas(ledger), request);
+        }
+        return nextPollNanos;
+    }
+
+    /** Handles COMPARE_STATE, after its ledger. The hashes at the cursors certify a ledger that has no further input. */
+    public void onCompareState(Link link, ByteReader request) {
+        long requestId = request.readVarint();
+        boolean hasSameInput = request.readLong() == engine.getCursor().inputHash();
+        long cursorHash = request.readLong();
+        Set<Long> commonHashes =
+                engine.getCommonHashes().streamHashesSince(0).boxed().collect(Collectors.toSet());
+        boolean isMatch = commonHashes.contains(cursorHash);
+        while (request.hasRemaining()) {
+            isMatch |= commonHashes.contains(request.readLong());
+        }
+        if (isMatch || (hasSameInput && cursorHash == engine.computeDecidedHash())) {
+            link.send(startMessage(MessageType.STATE_MATCH, requestId));
+        }
+    }
+
+    /** Handles STATE_MATCH, after its ledger. */
+    public void onStateMatch(ByteReader reply) {
+        Runnable callback = onCertified;
+        if (callback != null && reply.readVarint() == startNanos) {
+            onCertified = null;
+            callback.run();
+        }
+    }
+
+    private ByteWriter startMessage(int type, long requestId) {
+        return new ByteWriter().writeByte(type).writeVarint(ledger).writeVarint(requestId);
+    }
+}

@@ -1,0 +1,68 @@
+package com.hexmoor.server.ledger.engine;
+
+import static com.hexmoor.server.ledger.engine.EngineHarness.createExchange;
+import static com.hexmoor.server.ledger.engine.EngineHarness.createOpening;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Positions 3 to 6 are FX transfers, of which the last waits in a queue for its funds. Position 6 is a common position. */
+class StateHashesTest {
+    @Test
+    void replicasThatDecideInDifferentOrdersReachEqualHashesWhileOperationsStayUndecided() {
+        EngineHarness early = executeExchanges(3);
+        EngineHarness late = executeExchanges();
+        assertThat(getCommonHash(late)).isNotEqualTo(getCommonHash(early));
+
+        late.executeSlice(List.of(createOpening(3, 9)), 3);
+
+        assertThat(late.engine.getUndecidedCount()).isEqualTo(3);
+        assertThat(getCommonHash(late)).isEqualTo(getCommonHash(early));
+    }
+
+    @Test
+    void hashAtACommonPositionIgnoresLaterOperations() {
+        EngineHarness busy = executeExchanges();
+        EngineHarness idle = executeExchanges();
+
+        busy.executeSlice(List.of(createExchange(7, 1)), 3, 5, 7);
+        idle.executeSlice(List.of(), 3, 5);
+
+        assertThat(getCommonHash(busy)).isEqualTo(idle.engine.computeDecidedHash());
+    }
+
+    @Test
+    void checkpointWithAnAlteredAccountIsRefused() {
+        EngineHarness source = executeExchanges(3);
+        var state = new ByteWriter();
+        source.engine.encodeState(state);
+        var loader = new EngineHarness(Map.of());
+        loader.accounts.restoreAccount(1, source.accounts.getBalance(1), 0, Operation.STATE_OPEN);
+        loader.accounts.restoreAccount(2, source.accounts.getBalance(2), 1000, Operation.STATE_OPEN);
+
+        assertThatThrownBy(() -> loader.engine.restoreState(new ByteReader(state.toByteArray())))
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining("certified state hash");
+    }
+
+    private static EngineHarness executeExchanges(long... committedPositions) {
+        var harness = new EngineHarness(Map.of());
+        harness.executeSlice(List.of(createOpening(1, 100), createOpening(2, 0)));
+        harness.executeSlice(
+                List.of(createExchange(3, 10), createExchange(4, 50), createExchange(5, 20)), committedPositions);
+        harness.engine.announceRecord(7, 1000);
+        harness.executeSlice(List.of(createExchange(6, 40)));
+        return harness;
+    }
+
+    private static long getCommonHash(EngineHarness harness) {
+        return harness.engine.getCommonHashes().streamHashesSince(0).findFirst().orElseThrow();
+    }
+}
