@@ -23,7 +23,7 @@ final class FaultScenarios {
     static final int MAX_GAP_MILLIS = 1000;
 
     private static final int MAX_SECOND_P99_MILLIS = 75;
-    private static final int RECOVERY_SECONDS = 7;
+    static final int RECOVERY_SECONDS = 7;
     private static final int ZONE_RESTART_SECONDS = 20;
     private static final int BUSIEST_LEDGER = 0;
     static final Profile LOW_BALANCES = new Profile(Map.of(), 0, true);

@@ -30,7 +30,8 @@ final class LastCopyScenario {
         List<NodeConfig> replicas = copies.subList(0, ClusterConfig.ZONE_COUNT);
         List<NodeConfig> standbys = cluster.config.findNodes(Role.STANDBY);
         var faults = new FaultScenarios(context);
-        LoadRun run = faults.startLoad(Workload.TIGHT_MAKERS, LEAD_SECONDS + faultSeconds);
+        LoadRun run =
+                faults.startLoad(Workload.TIGHT_MAKERS, LEAD_SECONDS + faultSeconds + FaultScenarios.RECOVERY_SECONDS);
         run.sleepUntil(0);
         double clusterCpuSeconds = sumCpuSeconds(cluster.config.nodes());
         double standbyCpuSeconds = sumCpuSeconds(standbys);
@@ -41,10 +42,10 @@ final class LastCopyScenario {
                 (sumCpuSeconds(standbys) - standbyCpuSeconds) / LEAD_SECONDS);
         cluster.signalNodes("STOP", replicas);
         double readSeconds = measureSecondsUntilRead();
-        LoadReport report = run.awaitReport();
-        // The measurement stops the node, so it follows the load.
+        run.sleepUntil(LEAD_SECONDS + faultSeconds);
         double faultHeapBytes = cluster.measureLiveHeapBytes(copies.getLast());
         cluster.signalNodes("CONT", replicas);
+        LoadReport report = run.awaitReport();
         cluster.waitUntilReady(replicas);
         while (cluster.readMetric(copies.getLast(), "shadow_ledgers").sum() > 0) {
             Thread.sleep(100);

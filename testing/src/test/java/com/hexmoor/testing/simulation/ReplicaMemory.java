@@ -39,11 +39,7 @@ record ReplicaMemory(Replica replica) {
     private static Optional<ReplicaMemory> findInNode(@Nullable HostingNode node, int ledger) {
         return node == null
                 ? Optional.empty()
-                : node.getHosts().stream()
-                        .filter(host -> host.ledger == ledger)
-                        .findFirst()
-                        .flatMap(ReplicaHost::findReplica)
-                        .map(ReplicaMemory::new);
+                : node.findHost(ledger).flatMap(ReplicaHost::findReplica).map(ReplicaMemory::new);
     }
 
     AccountTable getAccountTable() {

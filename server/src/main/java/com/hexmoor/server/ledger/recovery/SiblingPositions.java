@@ -6,6 +6,7 @@ import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,12 @@ public final class SiblingPositions {
         request.writeByte(MessageType.FETCH_POSITION).writeVarint(ledger);
     }
 
+    /** Returns the other copies of ledger. A shadow runs because only its own node's copy answers, so it waits for no other. */
     public static List<NodeConfig> findSiblings(NodeRuntime runtime, int ledger) {
+        if (NodeConfig.isShadow(runtime.getSelf().index())) {
+            return List.of(runtime.getCluster()
+                    .getPeer(NodeConfig.toNodeIndex(runtime.getSelf().index())));
+        }
         return runtime.getCluster().findReplicas(ledger).stream()
                 .filter(node -> node.index() != runtime.getSelf().index())
                 .toList();
@@ -57,12 +63,11 @@ public final class SiblingPositions {
     long pollSiblings(long nowNanos) {
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-            List<Integer> nodes = findSiblings(runtime, ledger).stream()
-                    .map(NodeConfig::index)
-                    .toList();
+            List<Integer> nodes = listSources(nowNanos);
             siblingsByNode.keySet().retainAll(nodes);
             nodes.forEach(node -> siblingsByNode.putIfAbsent(node, new Sibling()));
             siblingsByNode.forEach((node, sibling) -> {
+                sibling.isAwaited &= !NodeConfig.isShadow(node);
                 Link link = peers.getLink(node);
                 if (!link.isOpen()) {
                     setPosition(node, 0);
@@ -72,6 +77,16 @@ public final class SiblingPositions {
             });
         }
         return nextPollNanos;
+    }
+
+    /** Returns the siblings and, if the catch-up outlasts their first replies, this node's shadow, which may not be running. */
+    private List<Integer> listSources(long nowNanos) {
+        NodeConfig self = runtime.getSelf();
+        List<NodeConfig> sources = new ArrayList<>(findSiblings(runtime, ledger));
+        if (nowNanos >= firstReplyDeadlineNanos && !NodeConfig.isShadow(self.index())) {
+            sources.add(self.toShadow());
+        }
+        return sources.stream().map(NodeConfig::index).toList();
     }
 
     int getSiblingCount() {

@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.shadow;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.lifecycle.ReplicaHost;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.lang.System.Logger.Level;
@@ -29,6 +30,7 @@ public final class ShadowHost {
     private final ShadowRuntime shadowRuntime;
     private final Function<NodeRuntime, HostingNode> createShadow;
     private final Map<Integer, Long> stopNanosByLedger = new TreeMap<>();
+    private final Map<Integer, ShadowComparison> comparisonsByLedger = new TreeMap<>();
     private final BitSet ledgersWithoutHeap = new BitSet();
 
     /** Null until the first ledger needs it. */
@@ -55,7 +57,14 @@ public final class ShadowHost {
     /** Drops a message for a ledger without a shadow. Its sender has a timeout. */
     public void onMessage(Link link, ByteReader message) {
         if (shadow != null) {
+            ByteReader request = new ByteReader().wrap(message.getArray(), message.getOffset(), message.getRemaining());
             shadow.onMessage(link, message);
+            if (request.readByte() == MessageType.FETCH_OUTCOMES) {
+                ShadowComparison comparison = comparisonsByLedger.get(request.readVarintAsInt());
+                if (comparison != null) {
+                    comparison.compareRequestedOutcomes(request);
+                }
+            }
         }
     }
 
@@ -71,6 +80,7 @@ public final class ShadowHost {
             nextUpdateNanos = nowNanos + UPDATE_INTERVAL_NANOS;
             ledgersWithoutHeap.clear();
             node.getHosts().forEach(host -> updateLedger(host, nowNanos));
+            comparisonsByLedger.values().forEach(ShadowComparison::compareHashes);
         }
         return shadow == null || stopNanosByLedger.isEmpty() ? Long.MAX_VALUE : shadow.doWork(nowNanos);
     }
@@ -120,6 +130,11 @@ public final class ShadowHost {
             shadow = createShadow.apply(shadowRuntime);
         } else {
             shadow.onClusterChanged(runtime.getCluster());
+        }
+        comparisonsByLedger.clear();
+        for (ReplicaHost host : shadow.getHosts()) {
+            comparisonsByLedger.put(
+                    host.ledger, new ShadowComparison(node.findHost(host.ledger).orElseThrow(), host));
         }
     }
 

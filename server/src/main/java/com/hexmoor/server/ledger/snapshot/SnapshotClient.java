@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.snapshot;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.files.DiskReserve;
 import com.hexmoor.server.ledger.history.BackfillRange;
@@ -234,6 +235,9 @@ public final class SnapshotClient {
         isCatchUpStalled = position == positionAtRequest;
         positionAtRequest = position;
         SiblingPositions.findSiblings(runtime, ledger).forEach(node -> askedLinks.add(links.getLink(node.index())));
+        statuses.keySet().stream()
+                .filter(NodeConfig::isShadow)
+                .forEach(shadow -> askedLinks.add(links.getLink(shadow)));
         askedLinks.forEach(
                 link -> link.send(startMessage(MessageType.OPEN_SNAPSHOT).writeVarint(nowNanos)));
     }
