@@ -31,8 +31,13 @@ The proof stands. Only a client has state that differs, so the safest behaviour 
   them `unknown`. The connection therefore stays open, and refuses each call.
 - The client could label positions itself, from a list of branches. But a gateway that is cut off from the sequencers serves reads past
   the branches that it knows, and such a label would later be refused wrongly. The gateway issues marks only for positions from a leader.
+- The first branch of every log had one fixed id, so the log's id stood in for it. But a log gets that id only with its first archive, which
+  would have invalidated every mark. The first branch now has a random id too.
+- A gateway without a leader accepted any position on a known branch. It now accepts only positions that it knows to be committed.
+- HTTP requests ignored their marks at first, because the decoder keeps only listed headers. `HistoryMarkTest` found that.
 
 **Limits.** A rollback of the processes' memory starts no branch, so it shows only until the log passes the mark. An operation that a
 gateway had sent to the old leader is sent to the new one.
 
 `HistoryLostTest` replaces the expected failure `UndetectedRollbackTest.rollbackOfUnarchivedTransfersIsDetected`, which required the impossible.
+`LostLogTest.rolledBackLogGetsNoOutcomesOfTheOldOne` submits through a new client, because its earlier one is now refused.

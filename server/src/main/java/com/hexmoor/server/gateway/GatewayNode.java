@@ -161,6 +161,7 @@ public final class GatewayNode implements Node {
     public long doWork(long nowNanos) {
         timers.runExpired(nowNanos);
         tokenLease.recordPosition(positions.getKnownPosition(), nowNanos);
+        sequencer.getHistory().setObservedPosition(positions.getKnownPosition());
         slowness.doWork(nowNanos);
         admission.applyReports();
         long deadlineNanos = Math.min(queues.doWork(nowNanos), submissions.doWork(nowNanos));

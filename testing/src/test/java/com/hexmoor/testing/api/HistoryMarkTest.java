@@ -28,7 +28,9 @@ class HistoryMarkTest {
         for (HistoryMark lost : List.of(
                 new HistoryMark(mark.position(), ~mark.branchId()), new HistoryMark(1L << 50, mark.branchId()))) {
             HttpCaller.Response refused = postTransfer(1, lost.toString());
-            assertThat(refused.status()).isEqualTo(409);
+            assertThat(refused.status())
+                    .as("mark=%s after %s: %s", lost, first, refused)
+                    .isEqualTo(409);
             assertThat(refused.parseJson().get("code").asText()).isEqualTo("history_lost");
             assertThat(refused.historyMark()).isEmpty();
         }

@@ -87,6 +87,19 @@ class HistoryLostTest {
         }
     }
 
+    @Test
+    void addingAnArchiveLosesNoHistory() {
+        submitPayment(client);
+        cluster.context
+                .getCluster()
+                .getMachines()
+                .forEach(machine ->
+                        ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", "file:/archive")));
+        restartOnDisks(copyDisks(false));
+
+        assertThat(submitPayment(client).code()).isEqualTo(ResultCode.COMMITTED);
+    }
+
     private Connection createClient() {
         LibraryConnection connection;
         do {

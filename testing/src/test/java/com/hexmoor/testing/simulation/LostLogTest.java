@@ -102,6 +102,8 @@ class LostLogTest {
             gateway.crash();
             gateway.start(NodeFactory::createNode);
         }
+        // The earlier client would get history_lost, and its transfers would not reach the log.
+        workload.getAdmin().disconnect();
         List<SimulatedClient.Call> calls = submitTransfers(workload, 10);
         context.getScheduler().runFor(20 * SECOND);
 

@@ -1,5 +1,7 @@
 package com.hexmoor.server.gateway.http;
 
+import static com.hexmoor.server.process.http.HttpExchange.HISTORY_HEADER;
+
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.frame.FrameLimits;
@@ -30,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 public final class HttpApi implements HttpRoutes {
     private static final String BEARER = "Bearer ";
     private static final String TIMEOUT_PARAMETER = "timeout_ms";
-    private static final String HISTORY_HEADER = "Hexmoor-History";
 
     private final ClientPool clients;
 

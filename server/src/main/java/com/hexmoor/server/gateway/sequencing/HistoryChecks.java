@@ -12,31 +12,25 @@ public final class HistoryChecks {
 
     /**
      * Passes onVerdict null if the log includes mark, and otherwise the refusal, possibly before returning. Only a leader with a quorum can show a loss.
-     * Without a leader, a mark on a known branch passes, because no operation is sequenced before the next leader has reported its branches.
      */
     public static void checkMark(
             SequencerClient sequencer, HistoryMark mark, Consumer<Reply.@Nullable Failure> onVerdict) {
         KnownHistory history = sequencer.getHistory();
-        if (history.includes(mark) || (history.hasBranchOf(mark) && !sequencer.isLeaderKnown())) {
+        if (history.includes(mark)) {
             onVerdict.accept(null);
             return;
         }
         sequencer.requestReadPosition(position -> {
-            if (position == SequencerClient.NO_POSITION) {
-                onVerdict.accept(
-                        history.hasBranchOf(mark)
-                                ? null
-                                : new Reply.Failure(
-                                        ErrorCode.SEQUENCER_UNAVAILABLE,
-                                        "no sequencer leader confirms history mark=" + mark));
+            if (history.includes(mark)) {
+                onVerdict.accept(null);
+            } else if (position == SequencerClient.NO_POSITION) {
+                onVerdict.accept(new Reply.Failure(
+                        ErrorCode.SEQUENCER_UNAVAILABLE, "no sequencer leader confirms history mark=" + mark));
             } else {
-                onVerdict.accept(
-                        history.includes(mark)
-                                ? null
-                                : new Reply.Failure(
-                                        ErrorCode.HISTORY_LOST,
-                                        "the cluster has lost operations through history mark=" + mark
-                                                + "; reconcile earlier results before submitting more"));
+                onVerdict.accept(new Reply.Failure(
+                        ErrorCode.HISTORY_LOST,
+                        "the cluster has lost operations through history mark=" + mark
+                                + "; reconcile earlier results before submitting more"));
             }
         });
     }

@@ -9,6 +9,9 @@ public final class KnownHistory {
     private @Nullable LogBranches branches;
     private long committedPosition;
 
+    /** A committed position from any source, whose branch the leader may not have reported yet. */
+    private long observedPosition;
+
     /** Returns the mark of the committed position, or of placedPosition, that of an operation from this gateway, if it is higher. */
     public HistoryMark createMark(long placedPosition) {
         return branches == null ? HistoryMark.NONE : branches.createMark(Math.max(committedPosition, placedPosition));
@@ -21,7 +24,11 @@ public final class KnownHistory {
 
     /** Returns whether the reported log includes mark. That is conclusive after a leader has confirmed a read position. */
     public boolean includes(HistoryMark mark) {
-        return hasBranchOf(mark) && mark.position() <= committedPosition;
+        return hasBranchOf(mark) && mark.position() <= Math.max(committedPosition, observedPosition);
+    }
+
+    public void setObservedPosition(long position) {
+        observedPosition = position;
     }
 
     void recordCommit(long position) {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * refused by its headers takes none. Only the connection's I/O thread calls it.
  */
 public final class HttpExchange {
+    /** Carries a history mark, in requests and responses. */
+    public static final String HISTORY_HEADER = "Hexmoor-History";
+
     /** Parsed values, results and the response take about this many bytes for each byte of a body. */
     private static final int EXPANSION_FACTOR = 3;
 

@@ -32,6 +32,7 @@ final class RequestHeaders extends DefaultHttpHeaders {
             HttpHeaderNames.CONTENT_ENCODING,
             HttpHeaderNames.CONTENT_LENGTH,
             HttpHeaderNames.EXPECT,
+            HttpExchange.HISTORY_HEADER,
             HttpHeaderNames.TRANSFER_ENCODING);
 
     @Override

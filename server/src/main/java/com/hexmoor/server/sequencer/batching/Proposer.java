@@ -349,7 +349,7 @@ public final class Proposer {
 
     private LogLineage createLineage(boolean isNewLog) {
         if (isNewLog) {
-            return LogLineage.createRoot(state.getPosition());
+            return LogLineage.createRoot(state.getPosition(), runtime.getRandom());
         }
         return hasStartedBranch
                 ? state.getLineage().addBranch(state.getPosition(), runtime.getRandom())

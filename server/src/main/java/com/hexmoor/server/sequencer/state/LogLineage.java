@@ -18,7 +18,10 @@ public record LogLineage(List<Branch> branches) {
     static final int MAX_BRANCH_COUNT = 256;
 
     private static final long UNKNOWN_ID = 0;
+
+    /** The id of the first branch of a log that an earlier release created. */
     private static final long ROOT_ID = 1;
+
     private static final long UNKNOWN_TIME = 0;
 
     /**
@@ -50,9 +53,9 @@ public record LogLineage(List<Branch> branches) {
         public static final Tag UNKNOWN = new Tag(UNKNOWN_ID, UNKNOWN_ID);
     }
 
-    /** Returns the lineage of a new log, which its log id already tells from others. */
-    public static LogLineage createRoot(long startPosition) {
-        return new LogLineage(List.of(new Branch(ROOT_ID, startPosition)));
+    /** Returns the lineage of a new log. Its random id tells it from a restored cluster's source, and from any other log. */
+    public static LogLineage createRoot(long startPosition, RandomGenerator random) {
+        return EMPTY.addBranch(startPosition, random);
     }
 
     /** Returns EMPTY at the end of in, where the data of an earlier build stops. */
@@ -92,10 +95,9 @@ public record LogLineage(List<Branch> branches) {
         return new LogLineage(extended.subList(Math.max(0, extended.size() - MAX_BRANCH_COUNT), extended.size()));
     }
 
-    /** The root branch gets logId as its id, so that it differs from the root of a restored or new cluster. */
-    LogBranches toLogBranches(long logId) {
+    LogBranches toLogBranches() {
         return new LogBranches(branches.stream()
-                .map(branch -> new LogBranches.Branch(branch.id == ROOT_ID ? logId : branch.id, branch.startPosition))
+                .map(branch -> new LogBranches.Branch(branch.id, branch.startPosition))
                 .toList());
     }
 

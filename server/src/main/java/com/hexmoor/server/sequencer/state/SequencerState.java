@@ -93,7 +93,7 @@ public final class SequencerState {
     }
 
     public LogBranches getLogBranches() {
-        return lineage.toLogBranches(getLogId());
+        return lineage.toLogBranches();
     }
 
     public LogLineage getLineage() {

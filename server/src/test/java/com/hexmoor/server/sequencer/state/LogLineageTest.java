@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class LogLineageTest {
     private final SplittableRandom random = new SplittableRandom(1);
-    private final LogLineage root = LogLineage.createRoot(0);
+    private final LogLineage root = new LogLineage(List.of(new LogLineage.Branch(1, 0)));
 
     @Test
     void stateOfAnotherBranchConflictsOnlyAfterTheFork() {
