@@ -3,7 +3,7 @@
 ## Problem
 
 69 settings were read by string, each with a default at the call. `archive_interval_millis` had its default in four places, and
-`restored_position` in ten. Ranges were in one class, and descriptions in eight pages.
+`restored_position` in nine. Ranges were in one class, and descriptions in eight pages.
 
 ## Decision
 
