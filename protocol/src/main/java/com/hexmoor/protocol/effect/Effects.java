@@ -82,11 +82,12 @@ public abstract class Effects {
         return -1;
     }
 
-    /** Recomputes participants from the other fields. */
+    /** Recomputes participants. An operation that administers an account or creates a ledger has no legs. */
     public void collectParticipants() {
         participantCount = 0;
         if (administersAccount() || createsLedger()) {
             addParticipant(ledger);
+            return;
         }
         for (int index = 0; index < legCount; index++) {
             // A ledger's legs are usually adjacent.
