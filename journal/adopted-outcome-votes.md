@@ -6,7 +6,7 @@ The two then outvoted the correct replica, which discarded its state.
 **Cause.** An outcome names the failing leg, so a replica detects a wrong result of its own ledger's checks. It cannot detect one of another ledger's. Fetched history was confirmed by checksums of the input, which omit outcomes,
 and an outcome that a sibling supplied on request made no replica unconfirmed.
 
-**Fix.** A replica is also [unconfirmed](../docs/recovery.md#unconfirmed-state) after a sibling's reply has decided one of its operations. Unless its siblings' hashes confirm it first, it compares the outcomes of the
+**Fix.** A replica is also unconfirmed after a sibling's reply has decided one of its operations. Unless its siblings' hashes confirm it first, it compares the outcomes of the
 multi-ledger operations in that range with another participant's, using the existing `FETCH_OUTCOMES`.
 
 | Option | Result |
@@ -55,3 +55,5 @@ all four cases of `EvaluatorTest.rootKeepsNoPublishedOutcomeOfAnEvictedOperation
 | A third participant fetches the wrong outcome, and supplies it to the siblings | While a ledger is lost, that fetch can be the only source of a correct outcome. With [two sources for each fetch](diverged-replica-answers.md#an-attempt-to-compare-before-storing), the correct replica got the rejection but was still outvoted. | `outcomeThroughAThirdLedgerReachesNoCorrectReplica` |
 
 By reading, a gateway also accepts the wrong outcome from a fetch, because no zone can contradict it while the other ledger is silent.
+
+[Certified checkpoints](certified-checkpoints.md) have replaced the unconfirmed state.

@@ -12,7 +12,7 @@ copied the wrong state. `status` printed "no problems". Models' reviews of the f
 **Cause.** The votes counted nodes, although several nodes can hold the result of one execution, or of one receipt of the input.
 
 **Fix.** A durable marker makes a replica *unconfirmed* once it copies a snapshot or fetches operations from a sibling. It then has no vote, and says so in its status, so it confirms nobody either.
-[The rules](../docs/recovery.md#unconfirmed-state) need no list of ancestors: of two confirmed siblings, one is independent of the source, however many copies lie between.
+The rules need no list of ancestors: of two confirmed siblings, one is independent of the source, however many copies lie between.
 
 That turns the altered record into a tie, and the log has dropped the record by then. So each relay keeps checksums of the input that it has sliced, and the replicas compare their histories with those
 during a tie. This also ends a tie between the only two running copies.
@@ -56,3 +56,5 @@ and a stored one counts against a history only if that has the same.
 The file was the attempt, and it covers restarts. Two zones' relays can still lack a record's checksum: they were down when it was sequenced, stopped before their next write, or have lost the file. Nothing but the two histories then knows the record.
 No replica is outvoted, and `status` reports the differing hashes, but the altered copies go on answering. Only the last option above would decide every such tie.
 `DivergencePropagationTest.alteredRecordIsFoundAfterTheRelaysHaveLostTheirDisks` is the expected failure.
+
+[Certified checkpoints](certified-checkpoints.md) have replaced the unconfirmed state.

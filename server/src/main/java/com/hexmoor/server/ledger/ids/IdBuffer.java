@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.server.runtime.CacheLines;
+import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.Arrays;
 
 /**
@@ -54,6 +55,9 @@ final class IdBuffer implements IdSource {
     private final int shardShift;
     private final int shardCapacity;
     private long entryCount;
+    /** The sum of {@link #hashClaim} as each claim was added. */
+    private long claimChecksum;
+
     private long minPosition = Long.MAX_VALUE;
     private long maxPosition;
 
@@ -81,6 +85,7 @@ final class IdBuffer implements IdSource {
         claims[CLAIM_LONGS * index + 2] = high;
         claims[CLAIM_LONGS * index + 3] = low;
         claims[CLAIM_LONGS * index + 4] = hash >>> IdSource.KEY_SHIFT;
+        claimChecksum += hashClaim(claims, index);
         minPosition = Math.min(minPosition, position);
         maxPosition = Math.max(maxPosition, position);
         entryCount++;
@@ -126,8 +131,9 @@ final class IdBuffer implements IdSource {
         return maxPosition;
     }
 
-    /** Visits the claims of a frozen buffer, and prepares {@link #selectPositions}. */
+    /** Visits the claims of a frozen buffer, and prepares {@link #selectPositions}. Throws {@link CorruptDataException} if one has changed. */
     void visitClaims(ClaimVisitor visitor) {
+        verifyClaims();
         for (Shard shard : shards) {
             long[] bounds = new long[2 * Math.ceilDiv(shard.count, CHUNK_ENTRY_COUNT)];
             Arrays.setAll(bounds, index -> index % 2 == 0 ? Long.MAX_VALUE : 0);
@@ -182,8 +188,31 @@ final class IdBuffer implements IdSource {
             Arrays.fill(shard.bucketHeads, 0);
         }
         entryCount = 0;
+        claimChecksum = 0;
         minPosition = Long.MAX_VALUE;
         maxPosition = 0;
+    }
+
+    /** A changed claim would enter a run with valid checksums, and from there every copy of this replica's checkpoint. */
+    private void verifyClaims() {
+        long checksum = 0;
+        for (Shard shard : shards) {
+            for (int index = 0; index < shard.count; index++) {
+                checksum += hashClaim(shard.claims, index);
+            }
+        }
+        if (checksum != claimChecksum) {
+            throw new CorruptDataException(
+                    "the ids of positions %d to %d fail their checksum in memory".formatted(minPosition, maxPosition));
+        }
+    }
+
+    private static long hashClaim(long[] claims, int index) {
+        long hash = 0;
+        for (int field = 0; field < CLAIM_LONGS; field++) {
+            hash = 31 * hash + claims[CLAIM_LONGS * index + field];
+        }
+        return hash;
     }
 
     private Shard getShard(long hash) {

@@ -53,6 +53,9 @@ public final class Checkpointer {
     /** A scan takes about 30 ns for each account, so a shortened interval gives it at most 3% of the node thread. */
     private static final long MIN_INTERVAL_NANOS_PER_ACCOUNT = 1000;
 
+    /** A snapshot waits this long for the certification of a newer checkpoint. */
+    private static final long MAX_SNAPSHOT_DELAY_NANOS = 800_000_000;
+
     private final NodeRuntime runtime;
     private final LedgerEngine engine;
     private final History history;
@@ -102,7 +105,7 @@ public final class Checkpointer {
     /** Opens the files that a restart would use now. Returns null without an intact checkpoint, and while one is written. */
     @Nullable
     OpenSnapshot openSnapshot() {
-        if ((attempt != null && !attempt.isAwaitingCertifier()) || checkpointPosition == 0 || store.isDamaged()) {
+        if ((attempt != null && !attempt.isCertificationOverdue()) || checkpointPosition == 0 || store.isDamaged()) {
             return null;
         }
         var snapshot = new OpenSnapshot(
@@ -166,6 +169,7 @@ public final class Checkpointer {
         private final CheckpointStore.Writer writer;
         private final AccountTable.Snapshot scan;
         private final long decidedPosition = engine.getDecidedPosition();
+        private final long startNanos = runtime.getNanoTime();
         private final long historyPosition;
         private final ByteWriter engineState = new ByteWriter();
         private byte @Nullable [] idManifest;
@@ -190,8 +194,11 @@ public final class Checkpointer {
             certifier.certifyState(() -> certified = true);
         }
 
-        boolean isAwaitingCertifier() {
-            return scanned && idManifest != null && !certified;
+        boolean isCertificationOverdue() {
+            return scanned
+                    && idManifest != null
+                    && !certified
+                    && runtime.getNanoTime() - startNanos > MAX_SNAPSHOT_DELAY_NANOS;
         }
 
         long advance(long nowNanos) {

@@ -1,0 +1,52 @@
+# Certified checkpoints
+
+**Problem.** A snapshot or fetched history could carry a sibling's error, so a copy was *unconfirmed* until hashes or two audits cleared it. That took over 1,000 lines
+of rules, and a tie still needed an operator.
+
+## Where to checkpoint
+
+| Option | Verdict |
+|---|---|
+| Write checkpoints at common positions, and keep the last certified one beside the newest | The plan; not built. A common position lies inside a slice, where there is no cursor to resume from, and two checkpoints need two sets of id files. |
+| Write at the replica's own cursor, and delay the rename until a later hash of the same execution matches a sibling's | Chosen. Every committed checkpoint is certified, and the stores did not change. |
+
+The second is sound because execution is deterministic and the hash covers all earlier outcomes. A wrong checkpoint leads to a wrong hash, unless a second
+error undoes the first, or a later update overwrites the wrong limit before any outcome depends on it.
+
+Multiples of a position would leave a quiet cluster without common positions for hours, so they follow batch time. The existing account hash waits for every earlier
+outcome, and so never completes on a stalled ledger. The new one omits undecided operations, and adds each when it is decided.
+
+## Outcomes in fetched history
+
+| Option | Verdict |
+|---|---|
+| Always drop them | Not built. Every catch-up would repeat the cold id checks, and fetch each FX outcome. |
+| Fetch each piece twice | Not built. It doubles the bytes. |
+| Ask the siblings for a digest, and drop the outcomes without two equal ones | Chosen |
+
+The source is asked too. Otherwise a copy that has not yet verified its snapshot would count beside the replica that it came from.
+
+## Wrong guesses
+
+- A tied balance read first waited 5 to 10 s for a third hash. `ComparedAnswersTest` requires the right balance within 1 s, so such a tie recomputes at once.
+- Letting every copy vote is not enough by itself: five `AdoptedOutcomeTest` cases failed while one sibling's outcome could still arrive through a relay or a direct request.
+
+## Not built
+
+The state hash does not read the id files. Their layout differs between replicas, so each run would need a stored sum that flushes, merges and seals preserve.
+Only the claims in memory got a checksum. A run that a defect has written wrongly, with valid checksums, still reaches every copy of that snapshot.
+The same holds for records before the checkpoint, until the segments are compared.
+
+## Replaced tests
+
+| Test | Replacement |
+|---|---|
+| Setups that asserted that a copy has its source's wrong balance, in `DivergencePropagationTest` and `DivergedReplicaTest` | They assert the correct balance |
+| `relaysConfirmFetchedHistoryWhileTheThirdReplicaIsDown` | `replicaWithFetchedHistoryCertifiesWhileTheThirdIsDown` |
+| `fetchedRecordOutvotesNobodyAfterTheRelaysHaveLostTheirDisks` | No operator acts; the altered replica may rebuild |
+| `oneReplicaThatReceivesAWrongOutcomeKeepsItsStateUntilTheThirdReturns` | `oneReplicaThatFetchesAWrongOutcomeNeedsNoThirdToCorrectItsSource` |
+| `divergedReplicaThatReceivesTheRightOutcomeRebuilds` | `divergedSurvivorRestartsFromItsCertifiedCheckpoint`: the error no longer reaches the disk |
+| `restartsDuringAnOutcomeConflictLeaveNoTie` expected a conflict | It expects the correct balance at that point |
+| `ComparedAnswersTest.balancesThatNoThirdCopyDecidesAreRefused` | `balancesThatNoThirdCopyDecidesAreComputedAgain` |
+| `CopiedSegmentArchivingTest.statusNamesTheMissingConfirmationOfACopyOfTheOnlySibling` | `replicaThatFetchedFromItsOnlySiblingConfirmsItsSegments`; `UnconfirmedReceiptsTest` checks the warning |
+| Assertions on the events `snapshot_confirmed` and `fetched_history_confirmed` | Removed with the events |
