@@ -156,6 +156,12 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from the sequencers' median by over 100 ms."
           runbook: docs/operations.md#metrics
+      - alert: HexmoorBatchTimeAhead
+        expr: hexmoor_log_time_ahead_seconds > 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Batch time is over 1 s ahead of the clock of {{ $labels.instance }}. If that clock is right, transfers expire early."
+          runbook: docs/operations.md#metrics
       - alert: HexmoorCertificateExpiring
         expr: hexmoor_certificate_expiry_seconds - time() < 90 * 24 * 3600
         labels: {severity: warning}

@@ -10,7 +10,12 @@
 
 **Cost.** None.
 
-**Test.** `SequencerClockTest.ignoresWitnessesThatAgreeWithNoSequencer`. `ignoresOneWrongSequencerThatTheWitnessesAgreeWith` is expected to fail.
+**Test.** `SequencerClockTest.ignoresWitnessesThatAgreeWithNoSequencer`.
+
+**The limit.** Five clocks that are fast by a day, and four that are slow by a day, give every node the same readings. Monotonic clocks would show which side
+jumped, but not after a restart or a slow drift. Halting on any split would let one zone and one more clock stop the log. The cluster therefore follows the majority, and alerts.
+The existing alert needed five minutes, and ended when the clocks returned, although batch time stayed ahead. `HexmoorBatchTimeAhead` fires at once, and lasts as long as the effect.
+`reportsBatchTimeThatAWrongMajorityMovedAlsoAfterTheClocksReturn` replaces the expected failure `ignoresOneWrongSequencerThatTheWitnessesAgreeWith`, with the same fault.
 
 ## Why it stays open
 

@@ -96,6 +96,10 @@ public final class SequencerNode implements Node {
         roundTrips = new RoundTripMonitor(runtime);
         archiver = new StateArchiver(runtime, rollbackCheck);
         runtime.registerMetric("hexmoor_sequencer_position", "The committed position.", committedState::getPosition);
+        runtime.registerMetric(
+                "hexmoor_log_time_ahead_seconds",
+                "How far the last committed batch's time is ahead of this node's wall clock, or 0.",
+                () -> Math.max(0, committedState.getTimeMillis() - runtime.getEpochMillis()) / 1e3);
     }
 
     @Override

@@ -11,7 +11,6 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.sequencer.state.TestGateway;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
 import java.util.List;
@@ -128,13 +127,22 @@ class SequencerClockTest {
     }
 
     @Test
-    @ExpectedFailure("to be between")
-    void ignoresOneWrongSequencerThatTheWitnessesAgreeWith() {
+    void reportsBatchTimeThatAWrongMajorityMovedAlsoAfterTheClocksReturn() {
+        String metric = "hexmoor_log_time_ahead_seconds";
+        checkBatchTime();
+        assertThat(group.readMetric(leader, metric)).isLessThan(0.01);
+
         setClockOffsets(node -> node.role() != Role.SEQUENCER, DAY_MILLIS);
         group.getMachine(firstFollower).setClockOffsetMillis(DAY_MILLIS);
         group.scheduler.runFor(SECOND);
+        checkBatchTime(DAY_MILLIS);
+        assertThat(group.readMetric(leader, metric)).isBetween(86_390.0, 86_401.0);
 
-        checkBatchTime();
+        setClockOffsets(_ -> true, 0);
+        group.scheduler.runFor(3 * SECOND);
+        for (int sequencer : new int[] {leader, firstFollower, secondFollower}) {
+            assertThat(group.readMetric(sequencer, metric)).isBetween(86_390.0, 86_401.0);
+        }
     }
 
     @Test
