@@ -489,13 +489,6 @@ public final class SettingKeys {
             DEVELOPER,
             "How many of a zone's busiest ledger nodes the root serves itself."));
 
-    public static final Setting.WithDefault<String> RELAY_EVALUATION = register(new Setting.WithDefault<>(
-            "relay_evaluation",
-            SettingType.ofChoice("on", "off"),
-            "on",
-            DEVELOPER,
-            "`off` makes relays only forward."));
-
     public static final Setting.WithDefault<Long> RELAY_MESSAGE_INTERVAL_MICROS = register(new Setting.WithDefault<>(
             "relay_message_interval_micros",
             SettingType.ofLong(0, MAX_INT),

@@ -123,6 +123,7 @@ public final class GatewayNode implements Node {
         }
         switch (type) {
             case MessageType.RESULTS -> events.handleResults(getZone(link), message);
+            case MessageType.CONFIRMED_RESULTS -> events.handleResults(OutcomeTracker.CONFIRMED, message);
             case MessageType.HEALTH -> {
                 RelayHealth health = RelayHealth.decode(message);
                 relayViews.onHealth(link, health);
@@ -137,7 +138,7 @@ public final class GatewayNode implements Node {
                 // Only replicas use the ledger and the send time.
                 message.readVarint();
                 message.readVarint();
-                tracker.onFetchedOutcomes(getZone(link), message, runtime.getNanoTime());
+                tracker.onFetchedOutcomes(runtime.getCluster().getPeer(link.getPeer()), message, runtime.getNanoTime());
             }
             default -> throw new MalformedDataException("a gateway does not handle message type=" + type);
         }
@@ -212,7 +213,7 @@ public final class GatewayNode implements Node {
     }
 
     private int getZone(Link link) {
-        return runtime.getCluster().nodes().get(link.getPeer()).zone();
+        return runtime.getCluster().getPeer(link.getPeer()).zone();
     }
 
     private void drainWork(long deadlineNanos, Runnable onStopped) {

@@ -12,7 +12,8 @@ public final class FeedProtocol {
 
     /**
      * Feed: whether the relay is live, the varint start of its window, its varint evicted position, and the varint ledgers
-     * that must attach to the root too. Root to leaf: the first and the third.
+     * that must attach to the root too. Root to leaf: the first, the third, and whether the
+     * root is isolated. Between roots: the first.
      */
     public static final int STATUS = 0;
 
@@ -58,13 +59,10 @@ public final class FeedProtocol {
     /** Publication: a {@link HeapCredit}, after each report. */
     public static final int HEAP_CREDIT = 18;
 
-    /**
-     * To a root: the sized bytes of a bit set of the ledgers whose only publisher is the zone's own replica. A leaf sends those
-     * that it serves, and a root those of its zone.
-     */
-    public static final int VOTING_LEDGERS = 19;
+    /** Leaf to root: the varint peer index and ledger of a copy whose results need a second computation, and its {@link Publication}. */
+    public static final int PUBLISH_COPY = 19;
 
-    /** Between roots: a {@link ResultStream} of the multi-ledger outcomes that the zone has computed from its own replicas. */
+    /** Between roots: a {@link ResultStream} of the multi-ledger outcomes that the zone has computed. */
     public static final int VOTES = 20;
 
     /** How long one replica's answer or check result waits for that of a live but silent sibling. */

@@ -35,6 +35,9 @@ public final class MessageType {
     /** Relay to gateway; see {@link ResultStream}. */
     public static final int RESULTS = 51;
 
+    /** Root to gateway: like RESULTS, for outcomes that two computations have produced. */
+    public static final int CONFIRMED_RESULTS = 59;
+
     /** Relay to gateway: a {@link RelayHealth}. */
     public static final int HEALTH = 52;
 

@@ -12,25 +12,14 @@ import java.util.function.Consumer;
  *
  * @param position the last position that the relay has sliced
  * @param servedLedgers every ledger that the relay slices
- * @param nonVotingLedgers the served ledgers whose only publisher is not the zone's own replica
  * @param ledgers the state of some of servedLedgers, by ledger index
  */
-public record RelayHealth(
-        long position,
-        BitSet servedLedgers,
-        BitSet nonVotingLedgers,
-        SortedMap<Integer, ClusterHealth.Ledger> ledgers) {
-
-    /** Creates the report of a relay that votes on all of servedLedgers. */
-    public RelayHealth(long position, BitSet servedLedgers, SortedMap<Integer, ClusterHealth.Ledger> ledgers) {
-        this(position, servedLedgers, new BitSet(), ledgers);
-    }
+public record RelayHealth(long position, BitSet servedLedgers, SortedMap<Integer, ClusterHealth.Ledger> ledgers) {
 
     /** Passes consumer one or more HEALTH messages of at most maxBytes. */
     public void encodeMessages(int maxBytes, Consumer<ByteWriter> consumer) {
         var message = new ByteWriter().writeByte(MessageType.HEALTH).writeVarint(position);
         message.writeSizedBytes(servedLedgers.toByteArray());
-        message.writeSizedBytes(nonVotingLedgers.toByteArray());
         int headerBytes = message.getLength();
         var entry = new ByteWriter();
         ledgers.forEach((index, ledger) -> {
@@ -48,11 +37,7 @@ public record RelayHealth(
 
     /** Decodes a HEALTH message after its type. */
     public static RelayHealth decode(ByteReader in) {
-        var health = new RelayHealth(
-                in.readVarint(),
-                BitSet.valueOf(in.readSizedBytes()),
-                BitSet.valueOf(in.readSizedBytes()),
-                new TreeMap<>());
+        var health = new RelayHealth(in.readVarint(), BitSet.valueOf(in.readSizedBytes()), new TreeMap<>());
         while (in.hasRemaining()) {
             int index = in.readVarintAsInt();
             HeapCredit credit = HeapCredit.decode(in);

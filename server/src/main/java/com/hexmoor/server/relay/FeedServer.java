@@ -78,11 +78,7 @@ final class FeedServer {
         if (rootIndex != runtime.getSelf().index()) {
             return new LeafRole(runtime, new ReadMerger(table, feeds, router), limits, context.ticks(), rootIndex);
         }
-        boolean evaluates = !runtime.getCluster()
-                .settings()
-                .getString("relay_evaluation", "on")
-                .equals("off");
-        var evaluator = new Evaluator(table, feeds, router, evaluates, limits.chainLinkCount(), runtime::getNanoTime);
+        var evaluator = new Evaluator(table, feeds, router, limits.chainLinkCount(), runtime::getNanoTime);
         return new RootRole(runtime, evaluator, limits, context.ticks(), context.rootLinks());
     }
 
@@ -160,7 +156,7 @@ final class FeedServer {
         }
         long deadlineNanos = exchange.doWork(nowNanos);
         context.stages().updateExchange(exchange.table, nowNanos);
-        return feeds.backfill(window, exchange, nowNanos) ? nowNanos : deadlineNanos;
+        return feeds.backfill(window, exchange.table, nowNanos) ? nowNanos : deadlineNanos;
     }
 
     void close() {

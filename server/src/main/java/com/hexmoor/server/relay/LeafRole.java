@@ -14,7 +14,6 @@ import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import java.util.BitSet;
 
 /** Connects a leaf's exchange to the root of its zone. */
 final class LeafRole implements TreeRole {
@@ -25,10 +24,11 @@ final class LeafRole implements TreeRole {
     private final PeerLinks links;
     private final int rootIndex;
     private final PublicationQueue held = new PublicationQueue();
-    private final VotingLedgers.Sender votingLedgers = new VotingLedgers.Sender();
+
     private Link link;
     private SectionWriter output;
     private boolean isRestartRequested;
+    private boolean isRootIsolated;
     private long rootLiveUntilNanos;
     private long rootEvictedPosition;
     private long nextTickNanos;
@@ -51,6 +51,11 @@ final class LeafRole implements TreeRole {
 
     @Override
     public void applyPublication(ReplicaPeer replica, Publication publication) {
+        if (isRootIsolated || !replica.isInZone(runtime.getSelf().zone())) {
+            merger.addParticipants(publication.results());
+            publication.encodeCopy(output, replica.number, replica.getOrigin());
+            return;
+        }
         merger.applyPublication(publication.results());
         ResultStream results = merger.forwarded;
         if (!results.isEmpty() || publication.chainMode() != Publication.ChainMode.CONTINUE) {
@@ -72,6 +77,7 @@ final class LeafRole implements TreeRole {
                             ? nowNanos + FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster())
                             : 0;
                     rootEvictedPosition = body.readVarint();
+                    isRootIsolated = body.readBoolean();
                 }
                 case FeedProtocol.SET_PUBLISHING -> isRestartRequested = true;
                 case FeedProtocol.PUBLISH -> held.add(Publication.decode(subject, body), nowNanos);
@@ -133,12 +139,8 @@ final class LeafRole implements TreeRole {
     }
 
     @Override
-    public void setVotingLedgers(BitSet ledgers, long nowNanos) {
-        votingLedgers.setLedgers(ledgers);
-        if (votingLedgers.isDue(nowNanos)) {
-            votingLedgers.writeSection(output, runtime.getCluster(), nowNanos);
-            output.flush();
-        }
+    public boolean isIsolated() {
+        return isRootIsolated;
     }
 
     @Override

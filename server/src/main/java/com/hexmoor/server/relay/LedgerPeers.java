@@ -90,7 +90,7 @@ public final class LedgerPeers {
             List.copyOf(nodes.keySet()).stream()
                     .filter(earlier -> earlier.getPeer() == link.getPeer())
                     .forEach(this::removeNode);
-            node = new LedgerPeer(link, runtime.getCluster().nodes().get(link.getPeer()));
+            node = new LedgerPeer(link, runtime.getCluster().getPeer(link.getPeer()));
             nodes.put(link, node);
         }
         return node;
@@ -181,23 +181,16 @@ public final class LedgerPeers {
         discountOwnPause(nowNanos);
         updateAccountLimits();
         var ledgers = new TreeMap<Integer, ClusterHealth.Ledger>();
-        var votingLedgers = new BitSet();
-        var nonVotingLedgers = new BitSet();
         servedLedgers.stream().forEach(ledger -> {
             LedgerMonitor monitor = getOrCreateMonitor(ledger);
             if (monitor.replicas.isEmpty() && !assignedLedgers.get(ledger)) {
                 monitors.remove(ledger);
                 setServed(ledger, false);
             } else {
-                // The results of the previous publishers can follow this report.
-                boolean wasVoting = monitor.hasOnlyHomePublisher();
-                ledgers.put(ledger, monitor.update(window, nowNanos, this::setPublishing));
-                votingLedgers.set(ledger, monitor.hasOnlyHomePublisher());
-                nonVotingLedgers.set(ledger, !wasVoting || !votingLedgers.get(ledger));
+                ledgers.put(ledger, monitor.update(window, role.isIsolated(), nowNanos, this::setPublishing));
             }
         });
-        role.setVotingLedgers(votingLedgers, nowNanos);
-        return new RelayHealth(window.getHead().position(), servedLedgers, nonVotingLedgers, ledgers);
+        return new RelayHealth(window.getHead().position(), servedLedgers, ledgers);
     }
 
     private void updateAccountLimits() {

@@ -1,6 +1,7 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.MessageType;
@@ -10,7 +11,6 @@ import com.hexmoor.server.messages.SectionWriter;
 import com.hexmoor.server.relay.evaluation.ChainSet;
 import com.hexmoor.server.relay.evaluation.Evaluator;
 import com.hexmoor.server.relay.evaluation.Exchange;
-import com.hexmoor.server.relay.evaluation.ZoneVoter;
 import com.hexmoor.server.relay.peers.LinkQueues;
 import com.hexmoor.server.relay.peers.PublicationQueue;
 import com.hexmoor.server.relay.peers.RelayLimits;
@@ -18,9 +18,8 @@ import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.scheduling.Scheduling;
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,27 +27,24 @@ import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Connects a root's evaluator to its leaves, and to the other zones' roots. The roots share multi-ledger outcomes, so that
- * a zone that lacks a replica's reads need not wait long.
+ * Connects a root's evaluator to its leaves, and to the other zones' roots. The roots vote on multi-ledger outcomes, and
+ * share the confirmed ones, so that a zone that lacks a replica's reads need not wait long.
  */
 final class RootRole implements TreeRole {
     /** A healthy zone needs no shared outcome, so they go in few messages. */
     private static final long SHARING_INTERVAL_NANOS = 8_000_000;
 
-    /** How long a zone has to reach its own outcome, which gateways compare with the others', before it takes a shared one. */
-    private static final long SHARED_OUTCOME_DELAY_NANOS = 100_000_000;
-
-    /** An outcome whose vote was overwritten waits for a shared one. */
-    private static final int MAX_VOTE_SLOTS = 1 << 17;
-
-    private record OtherRoot(ZoneVoter voter, VotingLedgers.Receiver votingLedgers) {}
+    /** voterIndex is 0 or 1. */
+    private record OtherRoot(int voterIndex, PublicationQueue sharedOutcomes) {}
 
     private static final class Leaf {
-        final VotingLedgers.Receiver votingLedgers = new VotingLedgers.Receiver();
+
         final Link link;
         final SectionWriter output;
         final PublicationQueue held = new PublicationQueue();
         final Int2ObjectHashMap<ChainSet> chainsByPublisher = new Int2ObjectHashMap<>();
+
+        boolean needsRestart = true;
 
         Leaf(Link link) {
             this.link = link;
@@ -63,22 +59,17 @@ final class RootRole implements TreeRole {
     private final PeerLinks rootLinks;
     private final List<Leaf> leaves = new ArrayList<>();
 
-    /** By the node index of another root. */
-    private final Map<Integer, PublicationQueue> sharedOutcomes = new TreeMap<>();
-
-    /** The shared outcomes whose positions this relay has reached. */
-    private final PublicationQueue delayedOutcomes = new PublicationQueue();
-
-    /** Without the evaluation of chains, each step of a dependency path would wait for its own vote. */
-    private final boolean isVoting;
-
     /** By node index. */
     private final Map<Integer, OtherRoot> otherRoots = new TreeMap<>();
 
-    private final VotingLedgers.Sender zoneVotingLedgers = new VotingLedgers.Sender();
-    private BitSet servedVotingLedgers = new BitSet();
+    /** By the number of a replica that publishes to this relay. */
+    private final Int2ObjectHashMap<ChainSet> chainsByPublisher = new Int2ObjectHashMap<>();
+
+    private final IsolationDetector isolation;
+    private boolean hasIsolationChanged;
+
     private long nextVoteNanos;
-    private long nextDelayedOutcomeNanos = Long.MAX_VALUE;
+    private long nextRootHeartbeatNanos;
     private long nextSharingNanos;
     private long nextLeafTickNanos;
     private long nextHeartbeatNanos;
@@ -87,22 +78,14 @@ final class RootRole implements TreeRole {
     RootRole(NodeRuntime runtime, Evaluator evaluator, RelayLimits limits, TickPolicy ticks, PeerLinks rootLinks) {
         this.runtime = runtime;
         this.evaluator = evaluator;
-        isVoting = evaluator.evaluates
-                && Scheduling.readSetting(runtime.getCluster().settings()) == Scheduling.DEFERRED;
         this.limits = limits;
         this.ticks = ticks;
         this.rootLinks = rootLinks;
-        new RelayTree(runtime.getCluster())
-                .findRoots().stream()
-                        .filter(root -> root.zone() != runtime.getSelf().zone())
-                        .forEach(root -> sharedOutcomes.put(root.index(), new PublicationQueue()));
-        int slotCount = Integer.highestOneBit((int) Math.min(limits.heldBytes() / 4 / Long.BYTES, MAX_VOTE_SLOTS));
-        for (int root : sharedOutcomes.keySet()) {
-            var voter = new ZoneVoter(slotCount);
-            var votingLedgers = new VotingLedgers.Receiver();
-            votingLedgers.assumeAllLedgers(runtime.getCluster(), runtime.getNanoTime());
-            otherRoots.put(root, new OtherRoot(voter, votingLedgers));
-            evaluator.quorum.otherZones.add(voter);
+        isolation = new IsolationDetector(runtime);
+        for (NodeConfig root : new RelayTree(runtime.getCluster()).findRoots()) {
+            if (root.zone() != runtime.getSelf().zone()) {
+                otherRoots.put(root.index(), new OtherRoot(otherRoots.size(), new PublicationQueue()));
+            }
         }
     }
 
@@ -113,42 +96,62 @@ final class RootRole implements TreeRole {
 
     @Override
     public void applyPublication(ReplicaPeer replica, Publication publication) {
-        evaluator.applyPublication(publication, replica.chains, false);
+        boolean isOwnResult =
+                !isIsolated() && replica.isInZone(runtime.getSelf().zone());
+        evaluator.applyPublication(
+                isOwnResult ? publication : publication.withOrigin(replica.getOrigin()),
+                chainsByPublisher.computeIfAbsent(replica.number, _ -> new ChainSet()),
+                false);
     }
 
     @Override
     public void endPublication(ReplicaPeer replica) {
-        evaluator.discardChains(replica.chains);
+        ChainSet chains = chainsByPublisher.remove(replica.number);
+        if (chains != null) {
+            evaluator.discardChains(chains);
+        }
     }
 
     @Override
     public void onRelayMessage(Link link, ByteReader message, long nowNanos) {
         OtherRoot root = otherRoots.get(link.getPeer());
-        PublicationQueue shared = sharedOutcomes.get(link.getPeer());
-        PublicationQueue queue = shared == null ? getOrAddLeaf(link).held : shared;
+        if (root == null) {
+            onLeafMessage(getOrAddLeaf(link), message, nowNanos);
+            return;
+        }
+        SectionWriter.decodeSections(message, (kind, subject, body) -> {
+            switch (kind) {
+                case FeedProtocol.VOTES -> evaluator.proposals.addVotes(root.voterIndex, body);
+                case FeedProtocol.PUBLISH -> root.sharedOutcomes.add(Publication.decode(subject, body), nowNanos);
+                case FeedProtocol.STATUS -> {
+                    if (body.readBoolean()) {
+                        isolation.onHeartbeat(nowNanos);
+                    }
+                }
+                default -> throw new IllegalStateException("unknown section kind=" + kind + " from another root");
+            }
+        });
+    }
+
+    private static void onLeafMessage(Leaf leaf, ByteReader message, long nowNanos) {
         SectionWriter.decodeSections(message, (kind, publisher, body) -> {
-            if (kind == FeedProtocol.PUBLISH) {
-                queue.add(Publication.decode(publisher, body), nowNanos);
-            } else if (kind == FeedProtocol.VOTES && root != null) {
-                evaluator.quorum.addVotes(root.voter, body);
-            } else if (kind == FeedProtocol.VOTING_LEDGERS) {
-                VotingLedgers.Receiver receiver = root == null ? getOrAddLeaf(link).votingLedgers : root.votingLedgers;
-                receiver.onSection(body, runtime.getCluster(), nowNanos);
-                updateVoters(nowNanos);
+            switch (kind) {
+                case FeedProtocol.PUBLISH -> leaf.held.add(Publication.decode(publisher, body), nowNanos);
+                case FeedProtocol.PUBLISH_COPY -> leaf.held.add(Publication.decodeCopy(publisher, body), nowNanos);
+                case FeedProtocol.SUBSCRIBE -> {}
+                default -> throw new IllegalStateException("unknown section kind=" + kind + " from a leaf");
             }
         });
     }
 
     @Override
-    public void setVotingLedgers(BitSet ledgers, long nowNanos) {
-        servedVotingLedgers = ledgers;
-        updateVoters(nowNanos);
+    public boolean isIsolated() {
+        return evaluator.isIsolated();
     }
 
     @Override
     public void applyHeldResults(long headPosition) {
-        long maxHeldBytes = limits.heldBytes() / (leaves.size() + sharedOutcomes.size() + 1);
-        long nowNanos = runtime.getNanoTime();
+        long maxHeldBytes = limits.heldBytes() / (leaves.size() + otherRoots.size());
         for (int index = leaves.size() - 1; index >= 0; index--) {
             Leaf leaf = leaves.get(index);
             leaf.held.applyThrough(headPosition, publication -> applyLeafPublication(leaf, publication));
@@ -159,22 +162,20 @@ final class RootRole implements TreeRole {
                 evaluator.hasLeaves = !leaves.isEmpty();
             }
         }
-        for (PublicationQueue queue : sharedOutcomes.values()) {
-            queue.applyThrough(headPosition, publication -> delayedOutcomes.add(publication, nowNanos));
-            queue.trimTo(maxHeldBytes);
+        for (OtherRoot root : otherRoots.values()) {
+            root.sharedOutcomes.applyThrough(
+                    headPosition, publication -> evaluator.applySharedOutcomes(publication.results()));
+            root.sharedOutcomes.trimTo(maxHeldBytes);
         }
-        nextDelayedOutcomeNanos = delayedOutcomes.applyOlderThan(
-                SHARED_OUTCOME_DELAY_NANOS,
-                nowNanos,
-                publication -> evaluator.applySharedOutcomes(publication.results()));
-        delayedOutcomes.trimTo(maxHeldBytes);
     }
 
     @Override
     public boolean pollRestartRequest() {
-        boolean isRequested = evaluator.pollRestartRequest();
+        boolean isRequested = evaluator.pollRestartRequest() || hasIsolationChanged;
+        hasIsolationChanged = false;
         if (isRequested) {
-            leaves.forEach(this::requestRestart);
+            leaves.forEach(leaf -> leaf.needsRestart = true);
+            nextHeartbeatNanos = 0;
         }
         return isRequested;
     }
@@ -182,8 +183,8 @@ final class RootRole implements TreeRole {
     @Override
     public long getLeadNanos(long position, long nowNanos) {
         long leadNanos = 0;
-        for (PublicationQueue queue : sharedOutcomes.values()) {
-            leadNanos = Math.max(leadNanos, queue.getLeadNanos(position, nowNanos));
+        for (OtherRoot root : otherRoots.values()) {
+            leadNanos = Math.max(leadNanos, root.sharedOutcomes.getLeadNanos(position, nowNanos));
         }
         return leadNanos;
     }
@@ -200,10 +201,22 @@ final class RootRole implements TreeRole {
 
     @Override
     public long sendOutput(boolean followsLog, long nowNanos) {
+        boolean isIsolated = isolation.updateIsolation(followsLog, nowNanos);
+        if (isIsolated != evaluator.isIsolated()) {
+            chainsByPublisher.values().forEach(evaluator::discardChains);
+            leaves.forEach(leaf -> leaf.chainsByPublisher.values().forEach(evaluator::discardChains));
+            evaluator.setIsolated(isIsolated);
+            hasIsolationChanged = true;
+            runtime.log(Level.INFO, isIsolated ? "root_isolated" : "root_isolation_ended");
+            return nowNanos;
+        }
+        if (nowNanos >= nextRootHeartbeatNanos) {
+            nextRootHeartbeatNanos = nowNanos + FeedProtocol.getHeartbeatIntervalNanos(runtime.getCluster());
+            sendToRoots(output -> output.addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT)
+                    .writeBoolean(followsLog));
+        }
         long deadlineNanos = Math.min(sendToLeaves(followsLog, nowNanos), shareOutcomes(nowNanos));
-        deadlineNanos = Math.min(deadlineNanos, sendVotes(nowNanos));
-        // A relay that has stopped following the log applies nothing, so a past deadline would make it spin.
-        return nextDelayedOutcomeNanos > nowNanos ? Math.min(deadlineNanos, nextDelayedOutcomeNanos) : deadlineNanos;
+        return Math.min(Math.min(deadlineNanos, nextRootHeartbeatNanos), sendVotes(nowNanos));
     }
 
     @Override
@@ -220,15 +233,8 @@ final class RootRole implements TreeRole {
         var leaf = new Leaf(link);
         leaves.add(leaf);
         evaluator.hasLeaves = true;
-        requestRestart(leaf);
-        return leaf;
-    }
-
-    private void requestRestart(Leaf leaf) {
-        leaf.output
-                .addSection(FeedProtocol.SET_PUBLISHING, FeedProtocol.NO_SUBJECT)
-                .writeBoolean(true);
         nextHeartbeatNanos = 0;
+        return leaf;
     }
 
     private void applyLeafPublication(Leaf leaf, Publication publication) {
@@ -249,7 +255,15 @@ final class RootRole implements TreeRole {
             leaf.output
                     .addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT)
                     .writeBoolean(followsLog)
-                    .writeVarint(getEvictedPosition());
+                    .writeVarint(getEvictedPosition())
+                    .writeBoolean(isIsolated());
+            // The request follows the status, which says how the leaf must forward the restarted publications.
+            if (leaf.needsRestart) {
+                leaf.needsRestart = false;
+                leaf.output
+                        .addSection(FeedProtocol.SET_PUBLISHING, FeedProtocol.NO_SUBJECT)
+                        .writeBoolean(true);
+            }
             sendResults(leaf.output, results);
         }
         LinkQueues.enforceLimit(leaves, leaf -> leaf.link, limits.queuedBytes() / 2);
@@ -274,7 +288,7 @@ final class RootRole implements TreeRole {
     }
 
     private long sendVotes(long nowNanos) {
-        ResultStream votes = evaluator.quorum.unsentVotes;
+        ResultStream votes = evaluator.proposals.unsentVotes;
         if (votes.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -288,23 +302,6 @@ final class RootRole implements TreeRole {
                         .writeBytes(part)));
         votes.clear();
         return Long.MAX_VALUE;
-    }
-
-    private void updateVoters(long nowNanos) {
-        var ledgers = new BitSet();
-        if (isVoting) {
-            ledgers.or(servedVotingLedgers);
-            leaves.forEach(leaf -> ledgers.or(leaf.votingLedgers.getLedgers(nowNanos)));
-        }
-        evaluator.quorum.setLedgers(evaluator.quorum.ownZone, ledgers);
-        for (OtherRoot root : otherRoots.values()) {
-            evaluator.quorum.setLedgers(root.voter, root.votingLedgers.getLedgers(nowNanos));
-        }
-        zoneVotingLedgers.setLedgers(sentFollowsLog ? ledgers : new BitSet());
-        if (zoneVotingLedgers.isDue(nowNanos)) {
-            evaluator.quorum.repeatDisputedVotes();
-            sendToRoots(output -> zoneVotingLedgers.writeSection(output, runtime.getCluster(), nowNanos));
-        }
     }
 
     /** Skips the roots whose links are congested. */

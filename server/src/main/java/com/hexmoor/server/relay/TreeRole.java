@@ -5,7 +5,6 @@ import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.relay.evaluation.Exchange;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
-import java.util.BitSet;
 
 /** What differs between a root and a leaf: the exchange, and the links to other relays. */
 sealed interface TreeRole permits RootRole, LeafRole {
@@ -37,8 +36,8 @@ sealed interface TreeRole permits RootRole, LeafRole {
     /** Sends what is due, and returns the time at which to call again at the latest. */
     long sendOutput(boolean followsLog, long nowNanos);
 
-    /** Takes the served ledgers whose only publisher is this zone's replica. Each health update calls it. */
-    void setVotingLedgers(BitSet ledgers, long nowNanos);
+    /** Returns whether the zone's root hears no other root, and so needs two copies of every ledger. */
+    boolean isIsolated();
 
     void close();
 }

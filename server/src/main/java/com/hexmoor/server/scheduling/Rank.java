@@ -31,6 +31,19 @@ public final class Rank {
         return legIndex >= 0 ? FIRST_LEG + legIndex : conditionIndex >= 0 ? FIRST_CONDITION + conditionIndex : -1;
     }
 
+    /** Returns the rank of the check that rejection names. All id checks fail with one code, and count as rank 0. */
+    static int getFailedRank(int rejection) {
+        int namedRank = findFailedRank(rejection);
+        if (namedRank >= 0) {
+            return namedRank;
+        }
+        return switch (rejection) {
+            case Outcome.ID_CONFLICT -> 0;
+            case Outcome.EXPIRED -> EXPIRY;
+            default -> ACCOUNT;
+        };
+    }
+
     /** Returns the ranks below 64, as a bit set, of the id checks and legs whose indexes are in the given bit sets. */
     public static long getLowMask(int participants, long legs) {
         return Integer.toUnsignedLong(participants) | legs << FIRST_LEG;

@@ -1,6 +1,7 @@
 package com.hexmoor.server.scheduling;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 
@@ -80,18 +81,74 @@ public class ReadSet {
         return ((rank < Long.SIZE ? pendingLow >>> rank : pendingHigh >>> (rank - Long.SIZE)) & 1) != 0;
     }
 
-    /** Returns whether this set has a read for every rank for which other has one. */
-    public boolean containsRanks(ReadSet other) {
-        return (pendingLow & ~other.pendingLow) == 0 && (pendingHigh & ~other.pendingHigh) == 0;
+    public long getPendingLow() {
+        return pendingLow;
     }
 
-    /** Returns whether one set has another result for the check that fails in the other. Each must end at its first failure. */
-    public boolean contradictsReads(ReadSet other) {
-        return failure != other.failure && (hasReadOfFailure(other) || other.hasReadOfFailure(this));
+    public long getPendingHigh() {
+        return pendingHigh;
     }
 
-    private boolean hasReadOfFailure(ReadSet other) {
-        return other.failure != NO_FAILURE && !lacksRead(other.getFailedRank());
+    /** Returns the first failure as {@link #encodeFailure} encodes it, or NO_FAILURE. */
+    public int getFailure() {
+        return failure;
+    }
+
+    /** Returns whether other has a verdict that this set lacks. */
+    public boolean lacksVerdictOf(ReadSet other) {
+        return other.failure < failure
+                || (pendingLow & ~other.pendingLow) != 0
+                || (pendingHigh & ~other.pendingHigh) != 0;
+    }
+
+    /** Adds a passing read for each rank in a bit set. */
+    public void addPassedRanks(long lowMask, long highMask) {
+        pendingLow &= ~lowMask;
+        pendingHigh &= ~highMask;
+    }
+
+    /** Replaces the reads by the verdicts that outcome implies. It must be neither UNDECIDED nor a duplicate. */
+    public void setOutcome(int outcome) {
+        pendingLow = 0;
+        pendingHigh = 0;
+        failure = outcome == Outcome.COMMITTED
+                ? NO_FAILURE
+                : encodeFailure(Rank.getFailedRank(outcome), LegRead.encodeFailure(Outcome.getCode(outcome)));
+    }
+
+    /** Adds the verdicts that first and second share. A set has no verdict after its first failure. */
+    void addCommonVerdicts(ReadSet first, ReadSet second) {
+        int rankLimit = Math.min(first.getFailedRank(), second.getFailedRank());
+        if (first.failure == second.failure) {
+            failure = Math.min(failure, first.failure);
+            rankLimit++;
+        }
+        addPassedRanks(
+                ~(first.pendingLow | second.pendingLow) & getMaskBelow(rankLimit),
+                ~(first.pendingHigh | second.pendingHigh) & getMaskBelow(rankLimit - Long.SIZE));
+    }
+
+    /** Returns whether the first check that fails in either set has another verdict in the other. */
+    boolean contradictsVerdicts(ReadSet other) {
+        int rank = Math.min(getFailedRank(), other.getFailedRank());
+        return failure != other.failure && !lacksRead(rank) && !other.lacksRead(rank);
+    }
+
+    private static long getMaskBelow(int bitIndex) {
+        return bitIndex >= Long.SIZE ? -1 : (1L << Math.max(bitIndex, 0)) - 1;
+    }
+
+    /** Writes the verdicts that receiver lacks as the body of a reads record. */
+    public void writeMissingReads(ReadSet receiver, ByteWriter out) {
+        for (int rank = 0; rank < Math.min(getFailedRank(), Rank.ACCOUNT + 1); rank++) {
+            if (!lacksRead(rank) && receiver.lacksRead(rank)) {
+                out.writeByte(rank).writeSignedVarint(LegRead.PASSED);
+            }
+        }
+        if (failure < receiver.failure) {
+            out.writeByte(getFailedRank())
+                    .writeSignedVarint(LegRead.encodeFailure(Outcome.getCode(toOutcome(failure))));
+        }
     }
 
     public void addRead(int rank, long read) {

@@ -29,7 +29,7 @@ class SettingsTest {
                 "shceduling             | locks | the closest name is scheduling",
                 "wrokers                | 2    | the closest name is workers",
                 "scheduling             | lock | must be one of deferred, bounds, locks",
-                "relay_evaluation       | false | must be one of on, off",
+                "adaptive_workers       | false | must be one of on, off",
                 "workers                | 0    | must be an integer from 1 to 8",
                 "workers                | 9    | must be an integer from 1 to 8",
                 "log_cache_bytes        | 64MB | must be an integer",

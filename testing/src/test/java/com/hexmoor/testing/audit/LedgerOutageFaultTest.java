@@ -12,10 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stragglers and lost ledgers on real processes, under audited load with every balance near zero. */
 class LedgerOutageFaultTest {
@@ -23,12 +22,10 @@ class LedgerOutageFaultTest {
     private static final long ONE_MEAN_AMOUNT = 10_000;
     private static final List<String> EURO_HOSTS = List.of("ledger-eur-0", "ledger-eur-1", "ledger-eur-2", "standby-0");
 
-    @ParameterizedTest(name = "relay_evaluation={0}")
-    @ValueSource(strings = {"on", "off"})
-    void transfersThatAvoidALostLedgerKeepCommitting(
-            String relayEvaluation, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    @Test
+    void transfersThatAvoidALostLedgerKeepCommitting(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         var topology = new Topology(LEDGERS, LEDGERS.size(), 2, 1);
-        try (var cluster = new FaultCluster(directory, topology, Map.of("relay_evaluation", relayEvaluation))) {
+        try (var cluster = new FaultCluster(directory, topology, Map.of())) {
             cluster.startAllNodes();
             try (HexmoorClient client = cluster.connectClient();
                     Audit audit = cluster.startAudit(ONE_MEAN_AMOUNT)) {

@@ -15,7 +15,6 @@ import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.messages.ResultStream;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
@@ -84,19 +83,11 @@ class AdoptedOutcomeTest {
     }
 
     @Test
-    void outcomeThroughARelayWithoutEvaluationOutvotesNoCorrectReplica() {
-        setCluster(new DamageCluster(Map.of("relay_evaluation", "off")));
-        requireCorrectStateAfterPublication(FX_OVERDRAFT, Outcome.COMMITTED);
-    }
-
-    @Test
-    @ExpectedFailure(PROMISE)
     void idConflictThroughARelayOutvotesNoCorrectReplica() {
         requireCorrectStateAfterPublication(FX_OVERDRAFT, Outcome.ID_CONFLICT);
     }
 
     @Test
-    @ExpectedFailure(REJECTION_PROMISE)
     void outcomeThroughAThirdLedgerReachesNoCorrectReplica() {
         setCluster(new DamageCluster(new Topology(List.of("USD", "EUR", "GBP"), 3, 1, 0, 0), Map.of()));
         requireCorrectStateAfterPublication(
@@ -203,7 +194,7 @@ class AdoptedOutcomeTest {
         lagging.start(NodeFactory::createNode);
         cluster.waitUntilReady(lagging);
         cluster.runFor(30);
-        assertThat(getBalance(lagging)).isEqualTo(getBalance(source));
+        assertThat(getBalance(lagging)).as(REJECTION_PROMISE).isEqualTo(BALANCE);
         stopped.start(NodeFactory::createNode);
         cluster.runFor(60);
     }

@@ -116,7 +116,6 @@ final class ClusterGenerator {
 
     private void drawSettings(Scenario scenario) {
         settings.put("scheduling", random.pickElement(List.of("locks", "bounds", "deferred", "deferred", "deferred")));
-        settings.put("relay_evaluation", random.drawChance(0.25) ? "off" : "on");
         settings.put("parallel_threshold", random.pickElement(List.of("1", "1", "8", "2048")));
         drawSetting("checkpoint_interval_millis", 20, 3000);
         drawPowerOfTwo("relay_window_positions", 5, 12);

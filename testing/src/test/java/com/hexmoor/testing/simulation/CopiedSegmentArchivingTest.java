@@ -111,7 +111,7 @@ class CopiedSegmentArchivingTest {
 
     /** The transfers on EUR move the relays' windows, so that machine fetches its missing records from a sibling. */
     private static void startWithCatchUp(DamageCluster cluster, SimulatedMachine machine) {
-        cluster.commitTransfers("EUR", 2000);
+        cluster.commitIndependentTransfers("EUR", 2000);
         machine.start(NodeFactory::createNode);
         cluster.waitUntilReady(machine);
     }

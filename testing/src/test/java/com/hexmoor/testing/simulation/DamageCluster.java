@@ -56,6 +56,18 @@ final class DamageCluster {
         runFor(5);
     }
 
+    /** Like {@link #commitTransfers}, but earlier calls may stay unfinished, such as one whose outcome is disputed. */
+    void commitIndependentTransfers(String ledgerCode, int transferCount) {
+        int firstIndex = started.workload.getCalls().size();
+        submitTransfers(ledgerCode, transferCount);
+        context.requireProgress(
+                "independent transfers finish",
+                10 * SECOND,
+                () -> started.workload.getCalls().stream().skip(firstIndex).allMatch(SimulatedClient.Call::isFinished),
+                started.workload::describeUnfinished);
+        runFor(5);
+    }
+
     void submitTransfers(String ledgerCode, int transferCount) {
         Workload workload = started.workload;
         Stream.<LedgerOperation>generate(() -> workload.getGenerator()

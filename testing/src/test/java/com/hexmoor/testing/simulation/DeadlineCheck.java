@@ -61,7 +61,10 @@ final class DeadlineCheck {
         long fixedDeadlineNanos = scheduler.getNowNanos() + timeoutNanos;
         runWithoutStall(fixedDeadlineNanos);
         // The chains depend on the published order, so these deadlines are known only afterwards.
-        new LockModel(config.ledgers().stream().collect(Collectors.toMap(code -> code, this::estimateRelayDelayNanos)))
+        new LockModel(
+                        config.ledgers().stream()
+                                .collect(Collectors.toMap(code -> code, this::estimateRelayDelayNanos)),
+                        context.getCluster().getNetwork().getMeanLatencyNanos())
                 .computeEndNanosByCall(workload.getCalls())
                 .forEach((call, modelEndNanos) -> require(
                         call.getFinishNanos() <= Math.max(fixedDeadlineNanos, modelEndNanos + MODEL_SLACK_NANOS),

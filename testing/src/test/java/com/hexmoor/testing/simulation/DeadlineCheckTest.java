@@ -19,18 +19,18 @@ class DeadlineCheckTest {
     private static final int CHAIN_LENGTH = 800;
 
     @Test
-    void chainUnderLocksGetsOneRoundTripForEachTransfer() {
+    void chainUnderLocksGetsOneRoundTripAndOneVoteForEachTransfer() {
         StartedCluster cluster = startCluster("locks");
         long startNanos = cluster.context.getScheduler().getNowNanos();
         cluster.submitTransfers(CHAIN_LENGTH);
         runCheck(cluster);
 
-        var model = new LockModel(Map.of("USD", LATENCY_NANOS, "EUR", LATENCY_NANOS));
+        var model = new LockModel(Map.of("USD", LATENCY_NANOS, "EUR", LATENCY_NANOS), LATENCY_NANOS);
         long modelEndNanos = model.computeEndNanosByCall(cluster.workload.getCalls())
                 .lastEntry()
                 .getValue();
         assertThat(modelEndNanos - startNanos)
-                .isEqualTo(CHAIN_LENGTH * 2 * LATENCY_NANOS)
+                .isEqualTo(CHAIN_LENGTH * 3 * LATENCY_NANOS)
                 .isGreaterThan(5 * SECOND);
         assertThat(cluster.context.getScheduler().getNowNanos()).isGreaterThan(modelEndNanos);
     }
@@ -56,7 +56,7 @@ class DeadlineCheckTest {
         isolateNodes(cluster, node -> node.role() == Role.GATEWAY, 5100 * MILLISECOND);
         assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(DeadlineCheck.PROMISE);
 
-        long modelEndNanos = new LockModel(Map.of("USD", LATENCY_NANOS, "EUR", LATENCY_NANOS))
+        long modelEndNanos = new LockModel(Map.of("USD", LATENCY_NANOS, "EUR", LATENCY_NANOS), LATENCY_NANOS)
                 .computeEndNanosByCall(cluster.workload.getCalls())
                 .lastEntry()
                 .getValue();

@@ -13,7 +13,6 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
@@ -46,12 +45,16 @@ class DelayedRootsTest {
     private final Random random = new Random(1);
     private long lastId = 1L << 40;
 
+    /** The latency depends on the phase of the nodes' timers. */
     @Test
-    @ExpectedFailure(LATENCY_PROMISE)
     void dependentTransfersMeetTheDeadlineWithDelayedRoots() {
-        openAccounts();
-        crashLedgerWithWaitingTransfers();
-        checkLatencyAfterRestarts(300);
+        for (int startDelayMillis : new int[] {0, 37, 74, 111, 148, 185, 333, 481}) {
+            var run = new DelayedRootsTest();
+            run.openAccounts();
+            run.crashLedgerWithWaitingTransfers();
+            run.context.getScheduler().runFor(startDelayMillis * MILLISECOND);
+            run.checkLatencyAfterRestarts(300);
+        }
     }
 
     @Test

@@ -14,7 +14,6 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.ledger.accounts.AccountTable;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
@@ -133,15 +132,14 @@ class DivergedReplicaTest {
     }
 
     @Test
-    @ExpectedFailure(OVERDRAFT_PROMISE)
     void survivorWithAConservedTotalCommitsNoOverdraft() {
         requireNoOverdraft();
     }
 
     private void requireNoOverdraft() {
-        assertThat(executeOnDivergedReplica(FX_OVERDRAFT).getLastResult().isCommitted())
-                .as(OVERDRAFT_PROMISE)
-                .isFalse();
+        Call call = executeOnDivergedReplica(FX_OVERDRAFT);
+        cluster.started.requireFinished(10 * SECOND);
+        assertThat(call.getLastResult().code()).as(OVERDRAFT_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
     }
 
     @Test
@@ -152,7 +150,6 @@ class DivergedReplicaTest {
     }
 
     @Test
-    @ExpectedFailure("the replicas are ready")
     void ledgerWithAConservedTotalResumesAfterItsWrongOutcome() {
         requireResumption();
     }
@@ -309,9 +306,13 @@ class DivergedReplicaTest {
     /** The other replicas stop just before the transfer is sequenced. It then leaves the relays' windows. */
     private Call executeOnDivergedReplica(Transfer transfer) {
         alterAfterPause();
-        Call call = executeOperation(transfer);
+        long position = diverged.getStatus().position();
+        Call call = submitOperation(transfer);
+        cluster.context.getScheduler().runFor(SECOND / 10);
+        assertThat(AdoptedOutcomeTest.getEngine(diverged).getLastOperationPosition())
+                .isGreaterThan(position);
         healthy.forEach(SimulatedMachine::crash);
-        cluster.commitTransfers("EUR", 2000);
+        cluster.commitIndependentTransfers("EUR", 2000);
         return call;
     }
 

@@ -42,7 +42,10 @@ class ForgottenOutcomesTest {
     @Test
     @ExpectedFailure(INDEPENDENCE_PROMISE)
     void burstDuringASlowSyncDoesNotFillTheHeapAfterACrash() {
-        checkCrashAfterBurst(SECOND);
+        // The number of unsynced outcomes depends on when the last sync ends.
+        for (long delaySeconds = 1; delaySeconds <= 3; delaySeconds++) {
+            new ForgottenOutcomesTest().checkCrashAfterBurst(delaySeconds * SECOND);
+        }
     }
 
     private void checkCrashAfterBurst(long diskDelayNanos) {

@@ -17,10 +17,12 @@ import java.util.SequencedMap;
  */
 final class LockModel {
     private final Map<String, Long> relayDelayNanos;
+    private final long voteDelayNanos;
     private final Map<AccountKey, Long> releaseNanosByAccount = new HashMap<>();
 
-    /** relayDelayNanos has the one-way delay between each ledger and the root relay. */
-    LockModel(Map<String, Long> relayDelayNanos) {
+    /** relayDelayNanos has the one-way delay between each ledger and the root relay, and voteDelayNanos that between two roots. */
+    LockModel(Map<String, Long> relayDelayNanos, long voteDelayNanos) {
+        this.voteDelayNanos = voteDelayNanos;
         this.relayDelayNanos = relayDelayNanos;
     }
 
@@ -79,6 +81,6 @@ final class LockModel {
     private long getDelayNanos(String sourceLedger, String targetLedger) {
         return sourceLedger.equals(targetLedger)
                 ? 0
-                : relayDelayNanos.get(sourceLedger) + relayDelayNanos.get(targetLedger);
+                : relayDelayNanos.get(sourceLedger) + voteDelayNanos + relayDelayNanos.get(targetLedger);
     }
 }

@@ -15,7 +15,6 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.ledger.accounts.AccountTable;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.ArrayList;
@@ -124,9 +123,8 @@ class StoredOutcomeQuorumTest {
         setup.requireDecided(700 * MILLISECOND);
     }
 
-    /** Zone 2 has no vote on the FX transfer, but its EUR chain continues with the diverged replica's outcome. */
+    /** Zone 2 lacks its USD replica, so its EUR chain must not continue with the diverged replica's verdict. */
     @Test
-    @ExpectedFailure(OUTCOME_PROMISE)
     void creditOfADisputedTransferCannotBeSpent() {
         requireUnspentCredit(1);
     }
@@ -148,15 +146,13 @@ class StoredOutcomeQuorumTest {
     }
 
     @Test
-    @ExpectedFailure(OUTCOME_PROMISE)
     void fxOverdraftIsRejectedWithSchedulingByBounds() {
         requireRejectionWithSettings(Map.of("scheduling", "bounds"));
     }
 
     @Test
-    @ExpectedFailure(OUTCOME_PROMISE)
-    void fxOverdraftIsRejectedWithoutRelayEvaluation() {
-        requireRejectionWithSettings(Map.of("relay_evaluation", "off"));
+    void fxOverdraftIsRejectedWithSchedulingByLocks() {
+        requireRejectionWithSettings(Map.of("scheduling", "locks"));
     }
 
     @Test

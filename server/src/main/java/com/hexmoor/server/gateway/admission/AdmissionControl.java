@@ -458,13 +458,18 @@ public final class AdmissionControl {
         return operation.opensAccount() && gates[operation.ledger].load.freeAccountCount() <= 0;
     }
 
-    /** Between reports each gateway uses an equal part of the free accounts, so together they do not exceed them. */
+    /**
+     * Between reports each gateway uses an equal part of half of the free accounts. The other half covers the openings that
+     * other gateways have admitted under an earlier report.
+     */
     private @Nullable RefusalCause checkAccountCapacity(LedgerGate gate) {
         long freeCount = gate.load.freeAccountCount();
         if (freeCount <= 0) {
             return gate.full;
         }
-        return lastAppliedReportNanos == 0 || openings.getCount() * gatewayCount >= freeCount ? gate.backlogged : null;
+        return lastAppliedReportNanos == 0 || 2 * openings.getCount() * gatewayCount >= freeCount
+                ? gate.backlogged
+                : null;
     }
 
     public void changeOperationsInFlight(ClientConnection connection, int change) {

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Subscribes to every relay, and merges their health reports into the most favourable view of each ledger. */
@@ -50,7 +49,7 @@ public final class RelayViews implements ReplicaClient.Relays {
         }
     }
 
-    private record Report(Relay relay, ClusterHealth.Ledger view, int relayLagMillis, boolean isVoting) {}
+    private record Report(Relay relay, ClusterHealth.Ledger view, int relayLagMillis) {}
 
     public final CommitSamples commitSamples = new CommitSamples();
 
@@ -64,13 +63,9 @@ public final class RelayViews implements ReplicaClient.Relays {
     /** By zone and then by ledger: the relay that the configuration routes it to. */
     private final List<List<Relay>> assignedRelays = new ArrayList<>();
 
-    // By ledger: the fresh reports, their merge, and the result of getVotingZones.
+    // By ledger: the fresh reports, and their merge.
     private final List<List<Report>> reports = new ArrayList<>();
     private final List<ClusterHealth.Ledger> ledgers = new ArrayList<>();
-    private final IntArrayList votingZones = new IntArrayList();
-
-    /** By ledger: the result of getHomePublisherZones. */
-    private final IntArrayList homePublisherZones = new IntArrayList();
 
     private final BitSet changedLedgers = new BitSet();
     private long lastReportNanos;
@@ -111,8 +106,6 @@ public final class RelayViews implements ReplicaClient.Relays {
                     cluster.findReplicas(ledger).stream().map(NodeConfig::index).toList();
             ledgers.add(new ClusterHealth.Ledger(true, 0, false, List.of(), replicas));
             reports.add(new ArrayList<>());
-            votingZones.addInt(0);
-            homePublisherZones.addInt(0);
         }
     }
 
@@ -156,16 +149,6 @@ public final class RelayViews implements ReplicaClient.Relays {
     /** Returns the merged view of ledger. Its lag includes the time by which the reporting relay trails the leader. */
     public ClusterHealth.Ledger getLedger(int ledger) {
         return ledgers.get(ledger);
-    }
-
-    /** Returns a bit for each zone whose relay follows the log and hears from its own replica of ledger. */
-    public int getVotingZones(int ledger) {
-        return votingZones.getInt(ledger);
-    }
-
-    /** Returns a bit for each zone whose relays take the results of ledger from no other zone's replica. */
-    public int getHomePublisherZones(int ledger) {
-        return homePublisherZones.getInt(ledger);
     }
 
     /** Passes consumer each ledger whose view has changed since the last call. */
@@ -214,13 +197,7 @@ public final class RelayViews implements ReplicaClient.Relays {
                 commitSamples.measureLagNanos(health.position(), lastReportNanos) / GatewaySettings.NANOS_PER_MILLI;
         health.ledgers()
                 .forEach((ledger, view) -> replaceReport(
-                        ledger,
-                        relay,
-                        new Report(
-                                relay,
-                                view,
-                                Math.clamp(lagMillis, 0, Integer.MAX_VALUE),
-                                !health.nonVotingLedgers().get(ledger))));
+                        ledger, relay, new Report(relay, view, Math.clamp(lagMillis, 0, Integer.MAX_VALUE))));
         setServedLedgers(relay, health.servedLedgers());
         for (Relay other : relays.values()) {
             if (reportClockNanos - other.reportNanos >= STALE_NANOS && !other.servedLedgers.isEmpty()) {
@@ -263,39 +240,7 @@ public final class RelayViews implements ReplicaClient.Relays {
             ledgerReports.add(index, report);
         }
         ledgers.set(ledger, mergeReports(ledgerReports));
-        votingZones.setInt(ledger, findVotingZones(ledgerReports));
-        homePublisherZones.setInt(ledger, findHomePublisherZones(ledgerReports));
         changedLedgers.set(ledger);
-    }
-
-    private static int findHomePublisherZones(List<Report> freshReports) {
-        int zones = -1;
-        for (Report report : freshReports) {
-            if (!report.isVoting && !report.view.liveNodes().isEmpty()) {
-                zones &= ~(1 << report.relay.config.zone());
-            }
-        }
-        return zones;
-    }
-
-    private int findVotingZones(List<Report> freshReports) {
-        List<NodeConfig> nodes = runtime.getCluster().nodes();
-        int zones = 0;
-        for (Report report : freshReports) {
-            if (report.relayLagMillis * GatewaySettings.NANOS_PER_MILLI >= STALE_NANOS) {
-                continue;
-            }
-            int zone = report.relay.config.zone();
-            for (int node : report.view.liveNodes()) {
-                // A relay can know of an added node before this gateway does.
-                if (node < nodes.size()
-                        && nodes.get(node).role() == Role.LEDGER
-                        && nodes.get(node).zone() == zone) {
-                    zones |= 1 << zone;
-                }
-            }
-        }
-        return zones;
     }
 
     private static ClusterHealth.Ledger mergeReports(List<Report> freshReports) {

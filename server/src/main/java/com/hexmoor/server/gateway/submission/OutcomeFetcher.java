@@ -1,7 +1,6 @@
 package com.hexmoor.server.gateway.submission;
 
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.messages.MessageType;
@@ -9,7 +8,6 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.util.Arrays;
-import java.util.List;
 import java.util.TreeMap;
 
 /** Asks replicas, in bulk, for the outcomes that no relay has delivered. */
@@ -17,16 +15,13 @@ final class OutcomeFetcher {
     /** A replica that leaves this much unread is paused, and is not sent more. */
     private static final long MAX_QUEUED_BYTES = 1 << 20;
 
-    /** One replica in each zone, and the standby. */
-    private static final int REPLICA_COUNT = ClusterConfig.ZONE_COUNT + 1;
-
     private final RelayViews relayViews;
     private final PeerLinks peerLinks;
 
-    /** The requests being built, by ledger and then by the rank of the replica to ask. */
+    /** The requests being built, by ledger. */
     private final TreeMap<Integer, PendingFetch> fetches = new TreeMap<>();
 
-    private final PendingFetch[] fetchesByKey;
+    private final PendingFetch[] fetchesByLedger;
     private long fetchedCount;
 
     private static final class PendingFetch {
@@ -37,30 +32,29 @@ final class OutcomeFetcher {
     OutcomeFetcher(NodeRuntime runtime, RelayViews relayViews) {
         this.relayViews = relayViews;
         peerLinks = new PeerLinks(runtime);
-        fetchesByKey = new PendingFetch[LedgerLists.MAX_LEDGER_COUNT * REPLICA_COUNT];
-        Arrays.setAll(fetchesByKey, key -> new PendingFetch());
+        fetchesByLedger = new PendingFetch[LedgerLists.MAX_LEDGER_COUNT];
+        Arrays.setAll(fetchesByLedger, _ -> new PendingFetch());
         runtime.registerMetric(
                 "hexmoor_gateway_outcome_fetches_total", "Outcomes requested from replicas", () -> fetchedCount);
     }
 
     /**
      * Adds chunk's operations that are overdueNanos late; chunks must come in position order. Successive attempts rotate through the
-     * operation's three remembered ledgers and their four replicas, which visits every pair of the two.
+     * operation's three remembered ledgers, and ask every live copy of one.
      */
     void addChunk(TrackedChunk chunk, long overdueNanos) {
         for (int index = 0; index < chunk.getEntryCount(); index++) {
             if (chunk.getSubmission(index) != null && !isExplainedByBacklog(chunk, index, overdueNanos)) {
                 int ledger = chunk.getLedger(index, chunk.fetchCount % TrackedChunk.MAX_LEDGERS);
-                addPosition(ledger, chunk.fetchCount % REPLICA_COUNT, chunk.getPosition(index));
+                addPosition(ledger, chunk.getPosition(index));
             }
         }
     }
 
     void sendRequests() {
-        fetches.forEach((key, fetch) -> {
-            List<Integer> liveNodes = relayViews.findLiveNodes(key / REPLICA_COUNT);
-            if (!liveNodes.isEmpty()) {
-                Link link = peerLinks.getLink(liveNodes.get(key % REPLICA_COUNT % liveNodes.size()));
+        fetches.forEach((ledger, fetch) -> {
+            for (int node : relayViews.findLiveNodes(ledger)) {
+                Link link = peerLinks.getLink(node);
                 if (link.getQueuedBytes() < MAX_QUEUED_BYTES) {
                     link.send(fetch.message);
                 }
@@ -79,9 +73,8 @@ final class OutcomeFetcher {
         return false;
     }
 
-    private void addPosition(int ledger, int replicaRank, long position) {
-        int key = ledger * REPLICA_COUNT + replicaRank;
-        PendingFetch fetch = fetchesByKey[key];
+    private void addPosition(int ledger, long position) {
+        PendingFetch fetch = fetchesByLedger[ledger];
         if (fetch.message.isEmpty()) {
             fetch.message
                     .writeByte(MessageType.FETCH_OUTCOMES)
@@ -89,7 +82,7 @@ final class OutcomeFetcher {
                     .writeVarint(ledger)
                     .writeVarint(0);
             fetch.lastPosition = 0;
-            fetches.put(key, fetch);
+            fetches.put(ledger, fetch);
         }
         fetch.message.writeVarint(position - fetch.lastPosition);
         fetch.lastPosition = position;

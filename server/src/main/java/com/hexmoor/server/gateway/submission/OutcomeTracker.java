@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.gateway.admission.AdmissionControl;
 import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.gateway.admission.UnreportedUsage;
@@ -24,12 +25,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives every admitted operation exactly one result: an outcome, a timeout, or a refusal if its chunk was never sent.
  *
- * <p>While two zones compute an operation's outcome from their own replicas, it needs two of them to agree. An outcome
- * that had to be fetched from a replica suffices if no such zone contradicts it.
+ * <p>An outcome needs two computations that agree, however long the second takes.
  */
 public final class OutcomeTracker {
+    /** Replaces the zone of a result for which a root has already compared two computations. */
+    public static final int CONFIRMED = -1;
+
     private static final long SWEEP_INTERVAL_NANOS = 10_000_000;
-    private static final int REQUIRED_ZONE_COUNT = 2;
+
     private static final int MAX_FETCH_BACKOFF_SHIFT = 2;
 
     private final NodeRuntime runtime;
@@ -37,7 +40,6 @@ public final class OutcomeTracker {
     private final AdmissionControl admission;
     private final ClientOutput output;
     private final OutcomeFetcher fetcher;
-    private final RelayViews relayViews;
     private final Histogram latencies;
     private final Histogram sequencingDurations;
     private final Histogram outcomeDurations;
@@ -64,7 +66,6 @@ public final class OutcomeTracker {
         this.settings = settings;
         this.admission = admission;
         this.output = output;
-        this.relayViews = relayViews;
         fetcher = new OutcomeFetcher(runtime, relayViews);
         latencies = new Histogram(
                 runtime,
@@ -107,7 +108,8 @@ public final class OutcomeTracker {
      * Handles a replica's reply to a fetch, which names only positions. If every sequencer lost the end of the log, the
      * replica has other operations at those positions; their batch time tells them apart.
      */
-    public void onFetchedOutcomes(int zone, ByteReader results, long nowNanos) {
+    public void onFetchedOutcomes(NodeConfig sender, ByteReader results, long nowNanos) {
+        int computation = OutcomeVotes.getComputation(sender);
         ResultStream.decode(results, new ResultStream.Handler() {
             private long batchTimeMillis = -1;
 
@@ -122,7 +124,11 @@ public final class OutcomeTracker {
                 int index = chunk == null || chunk.timeMillis != batchTimeMillis ? -1 : chunk.findEntry(position);
                 if (chunk != null
                         && index >= 0
-                        && (addVote(chunk, index, zone, outcome) || isUncontradicted(chunk, index, outcome))) {
+                        && chunk.getVotes()
+                                .addVote(
+                                        index,
+                                        computation,
+                                        new OutcomeVotes.Result(outcome, originalPosition, originalTimeMillis))) {
                     completeEntry(chunk, index, outcome, originalPosition, originalTimeMillis, nowNanos);
                 }
             }
@@ -136,7 +142,18 @@ public final class OutcomeTracker {
             return;
         }
         int index = chunk.findEntry(position);
-        if (index >= 0 && acceptsRelayResult(chunk, index, zone) && addVote(chunk, index, zone, outcome)) {
+        if (index < 0) {
+            return;
+        }
+        boolean isAccepted = outcome == Outcome.COMMITTED
+                ? addPassed(chunk, index, zone, 0)
+                : zone == CONFIRMED
+                        || chunk.getVotes()
+                                .addVote(
+                                        index,
+                                        zone,
+                                        new OutcomeVotes.Result(outcome, originalPosition, originalTimeMillis));
+        if (isAccepted) {
             completeEntry(chunk, index, outcome, originalPosition, originalTimeMillis, nowNanos);
         }
     }
@@ -153,60 +170,26 @@ public final class OutcomeTracker {
                 index = entries.findNextEntry(index)) {
             if (chunk.getPosition(index) >= firstPosition
                     && chunk.getSubmission(index) != null
-                    && acceptsRelayResult(chunk, index, zone)
-                    && addVote(chunk, index, zone, Outcome.COMMITTED)) {
+                    && addPassed(chunk, index, zone, 0)) {
                 completeEntry(chunk, index, Outcome.COMMITTED, 0, 0, nowNanos);
             }
         }
     }
 
-    /** A zone votes for a commit once each participant has passed on one of its relays. Without a vote, any zones' relays suffice. */
+    /** A zone votes for a commit once each participant has passed on one of its relays. */
     public void onMerged(int zone, long position, int pendingParticipants, long nowNanos) {
         TrackedChunk chunk = findPlacedChunk(position);
         int index = chunk == null ? -1 : chunk.findEntry(position);
-        if (chunk == null || index < 0 || !acceptsRelayResult(chunk, index, zone)) {
-            return;
-        }
-        OutcomeVotes votes = chunk.getVotes();
-        boolean isCommitted = votes.addMerge(index, zone, pendingParticipants)
-                ? addVote(chunk, index, zone, Outcome.COMMITTED)
-                : votes.haveAllPassed(index) && Integer.bitCount(getVotingZones(chunk, index)) < REQUIRED_ZONE_COUNT;
-        if (isCommitted) {
+        if (chunk != null && index >= 0 && addPassed(chunk, index, zone, pendingParticipants)) {
             completeEntry(chunk, index, Outcome.COMMITTED, 0, 0, nowNanos);
         }
     }
 
-    /** Returns false if the relays of zone may repeat another zone's replica, and the other two zones report independently. */
-    private boolean acceptsRelayResult(TrackedChunk chunk, int index, int zone) {
-        int independentZones = -1;
-        for (int ledgerRank = 0; ledgerRank < TrackedChunk.MAX_LEDGERS; ledgerRank++) {
-            independentZones &= relayViews.getHomePublisherZones(chunk.getLedger(index, ledgerRank));
-        }
-        return (independentZones & 1 << zone) != 0
-                || Integer.bitCount(independentZones & getVotingZones(chunk, index)) < REQUIRED_ZONE_COUNT;
-    }
-
-    /** Returns whether outcome now has enough votes. */
-    private boolean addVote(TrackedChunk chunk, int index, int zone, int outcome) {
-        int votingZones = getVotingZones(chunk, index);
-        OutcomeVotes votes = chunk.getVotes();
-        votes.setOutcome(index, zone, outcome);
-        return Integer.bitCount(votingZones) < REQUIRED_ZONE_COUNT
-                || Integer.bitCount(votingZones & votes.findZones(index, outcome)) >= REQUIRED_ZONE_COUNT;
-    }
-
-    private boolean isUncontradicted(TrackedChunk chunk, int index, int outcome) {
-        OutcomeVotes votes = chunk.getVotes();
-        int compatibleZones = votes.findZones(index, outcome) | votes.findZones(index, Outcome.UNDECIDED);
-        return (getVotingZones(chunk, index) & ~compatibleZones) == 0;
-    }
-
-    private int getVotingZones(TrackedChunk chunk, int index) {
-        int zones = -1;
-        for (int ledgerRank = 0; ledgerRank < TrackedChunk.MAX_LEDGERS; ledgerRank++) {
-            zones &= relayViews.getVotingZones(chunk.getLedger(index, ledgerRank));
-        }
-        return zones;
+    /** Returns whether two computations now have a commit of the entry at index. */
+    private static boolean addPassed(TrackedChunk chunk, int index, int zone, int pendingParticipants) {
+        return zone == CONFIRMED
+                ? pendingParticipants == 0
+                : chunk.getVotes().addPassed(index, zone, pendingParticipants);
     }
 
     private void completeEntry(

@@ -9,6 +9,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.scheduling.Decision;
+import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -61,7 +62,7 @@ public final class OutcomeRepair {
     private final int ledger;
     private final LedgerEngine engine;
     private final PeerLinks peers;
-    private final ReadQuorum quorum;
+    private final FetchedVerdicts verdicts;
 
     private Stage stage = Stage.AWAITING_RELAY;
     private long oldestPosition;
@@ -72,6 +73,7 @@ public final class OutcomeRepair {
     private long lastRoundNanos;
     private long backoffEndNanos;
     private long roundCount;
+    private long loggedDisputePosition;
     private boolean isRepublicationDue;
     /** The executed position at the last restart of the publication. */
     private long republishedPosition;
@@ -81,7 +83,12 @@ public final class OutcomeRepair {
         this.ledger = ledger;
         this.engine = engine;
         this.peers = peers;
-        quorum = new ReadQuorum(runtime, ledger, engine);
+        verdicts = new FetchedVerdicts(
+                engine,
+                runtime.getMemoryBytes()
+                        / 64
+                        / Math.max(1, runtime.getSelf().ledgers().size()),
+                this::logDispute);
     }
 
     public long getRoundCount() {
@@ -106,13 +113,10 @@ public final class OutcomeRepair {
     }
 
     public long doWork(long nowNanos) {
-        return Math.min(quorum.expireVotes(nowNanos), startRoundIfDue(nowNanos));
-    }
-
-    private long startRoundIfDue(long nowNanos) {
         Decision oldest = engine.getOldestUndecided();
         if (oldest == null) {
             stage = Stage.AWAITING_RELAY;
+            verdicts.clearVotes();
             return Long.MAX_VALUE;
         }
         if (oldest.position != oldestPosition) {
@@ -128,7 +132,7 @@ public final class OutcomeRepair {
     public void onOutcomes(int node, ByteReader message, long nowNanos) {
         long latencyNanos = nowNanos - message.readVarint();
         long decidedBefore = engine.getDecidedPosition();
-        quorum.applyReply(node, message);
+        verdicts.applyReply(node, message);
         repairedOldest |= engine.getDecidedPosition() > decidedBefore;
         long maxBackoffNanos =
                 Math.min(MAX_BACKOFF_NANOS, engine.getUndecidedCount() * MAX_BACKOFF_NANOS_PER_OPERATION);
@@ -141,6 +145,19 @@ public final class OutcomeRepair {
         return IntStream.range(0, Math.min(2, replicas.size()))
                 .mapToObj(offset -> replicas.get(Math.floorMod(2 * round + offset, replicas.size())))
                 .toList();
+    }
+
+    private void logDispute(long position) {
+        if (position > loggedDisputePosition) {
+            loggedDisputePosition = position;
+            runtime.log(
+                    Level.ERROR,
+                    "fetched_reads_differ",
+                    "ledger",
+                    runtime.getCluster().ledgers().get(ledger),
+                    "position",
+                    position);
+        }
     }
 
     private void awaitRelay(Decision oldest, long nowNanos) {
@@ -164,6 +181,7 @@ public final class OutcomeRepair {
         lastRoundNanos = nowNanos;
         intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
         nextRoundNanos = nowNanos + intervalNanos;
+        verdicts.startRound();
         requestOutcomes(oldest, nowNanos);
         isRepublicationDue |=
                 stage == Stage.ASKING_PARTICIPANTS || (stage == Stage.ROTATING && roundCount % ROTATION_ROUNDS == 0);
@@ -222,20 +240,14 @@ public final class OutcomeRepair {
     }
 
     private void sendRequests(int targetLedger, LongArrayList positions, long nowNanos) {
-        List<NodeConfig> replicas = targetLedger == ledger
-                ? SiblingPositions.findSiblings(runtime, ledger)
-                : runtime.getCluster().findReplicas(targetLedger);
-        List<NodeConfig> chosen = chooseReplicas(replicas, roundCount);
-        sendRequests(runtime, peers, chosen, targetLedger, ledger, positions, nowNanos);
-        // The rotation could reach a second live replica only after the quorum's timeout.
-        var votedPositions = new LongArrayList();
-        positions.longStream().filter(quorum::awaitsVotes).forEach(votedPositions::addLong);
-        List<NodeConfig> others =
-                replicas.stream().filter(replica -> !chosen.contains(replica)).toList();
-        sendRequests(runtime, peers, others, targetLedger, ledger, votedPositions, nowNanos);
-        if (targetLedger != ledger) {
-            quorum.onParticipantsAsked(positions.getLong(positions.size() - 1), nowNanos);
-        }
+        List<NodeConfig> sources = stage == Stage.ASKING_SIBLINGS
+                ? runtime.getCluster().findReplicas(targetLedger)
+                : runtime.getCluster().findComputations(targetLedger);
+        List<NodeConfig> otherSources = sources.stream()
+                .filter(source -> targetLedger != ledger
+                        || source.index() != runtime.getSelf().index())
+                .toList();
+        sendRequests(runtime, peers, otherSources, targetLedger, ledger, positions, nowNanos);
     }
 
     /** Sends FETCH_OUTCOMES for the ascending positions to replicas of targetLedger, unless their links are congested. */

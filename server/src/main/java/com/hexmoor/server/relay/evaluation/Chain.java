@@ -4,7 +4,6 @@ import static com.hexmoor.server.relay.evaluation.RecordPool.NONE;
 
 import com.hexmoor.server.scheduling.Bounds;
 import com.hexmoor.server.scheduling.LegRead;
-import java.util.function.IntConsumer;
 
 /**
  * The undecided legs and checks of one account, as one replica published them. The inherited bounds hold the balance
@@ -12,6 +11,12 @@ import java.util.function.IntConsumer;
  * decided, its amount widens the bounds.
  */
 final class Chain extends Bounds {
+    /** Receives the read of each check that a chain settles. */
+    @FunctionalInterface
+    interface ReadListener {
+        void addRead(ChainSet publisherChains, int operation, int rank, long read);
+    }
+
     final ChainSet publisherChains;
     boolean isScheduled;
     boolean isWatched;
@@ -67,8 +72,8 @@ final class Chain extends Bounds {
         return head != NONE;
     }
 
-    /** Settles checks from the head on, and passes onRead each operation that gets a read. */
-    void advance(IntConsumer onRead) {
+    /** Settles checks from the head on, and passes their reads to onRead. */
+    void advance(ReadListener onRead) {
         for (int link = head; link != NONE; link = head) {
             addCommitted(links.getDelta(link));
             if (!settleCheck(link, this, onRead)) {
@@ -86,7 +91,7 @@ final class Chain extends Bounds {
      * If the head has not moved since the last call, settles what the bounds allow behind it and removes the links of
      * decided operations. Returns the number of links visited.
      */
-    int rescan(Bounds bounds, IntConsumer onRead) {
+    int rescan(Bounds bounds, ReadListener onRead) {
         boolean isStalled = !hasAdvancedSinceRescan;
         hasAdvancedSinceRescan = false;
         if (!isStalled || !hasChangedSinceRescan) {
@@ -165,7 +170,7 @@ final class Chain extends Bounds {
     }
 
     /** Returns false if the operation needs the check, and bounds cannot settle it. */
-    private boolean settleCheck(int link, Bounds bounds, IntConsumer onRead) {
+    private boolean settleCheck(int link, Bounds bounds, ReadListener onRead) {
         int operation = links.getOperation(link);
         if (links.isSettled(link) || links.getRank(link) >= links.operations.getFailedRank(operation)) {
             return true;
@@ -175,8 +180,7 @@ final class Chain extends Bounds {
             return false;
         }
         links.setSettled(link);
-        links.operations.addRead(operation, links.getRank(link), read);
-        onRead.accept(operation);
+        onRead.addRead(publisherChains, operation, links.getRank(link), read);
         return true;
     }
 

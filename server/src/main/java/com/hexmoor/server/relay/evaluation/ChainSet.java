@@ -1,7 +1,9 @@
 package com.hexmoor.server.relay.evaluation;
 
+import com.hexmoor.server.messages.Publication;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The chains of one replica's publication, since its last restart. */
 public final class ChainSet {
@@ -10,4 +12,7 @@ public final class ChainSet {
 
     /** Later links are ignored, because each is relative to the one before. It is 0 before the first restart. */
     long maxPosition;
+
+    /** The copy whose checks need a second computation, or null if the zone takes them as its own. */
+    Publication.@Nullable Origin origin;
 }

@@ -5,7 +5,6 @@ import static com.hexmoor.server.relay.evaluation.RecordPool.NONE;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.relay.feed.Feeds;
@@ -15,32 +14,27 @@ import com.hexmoor.server.scheduling.LegRead;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.agrona.collections.IntArrayList;
 
-/** A root's exchange. It decides operations from the reads and chains of all ledgers of its zone. */
-public final class Evaluator extends Exchange implements OutcomeQuorum.Listener {
+/**
+ * A root's exchange. It decides operations from the reads and chains of all ledgers. Its results are its zone's vote: they rest on
+ * the zone's own replicas, and on what two other computations agree on.
+ */
+public final class Evaluator extends Exchange implements Proposals.Listener {
     private static final long RESCAN_INTERVAL_NANOS = 10_000_000;
 
     /** Long stalled chains are rescanned less often, which limits the rescans to a few percent of the thread. */
     private static final long RESCAN_INTERVAL_NANOS_PER_LINK = 1000;
 
-    /** A withheld outcome takes about 256 bytes, so they add at most a quarter to the table's budget. */
-    private static final int TABLE_BYTES_PER_WITHHELD_RESULT = 1024;
+    /** A proposal takes about 256 bytes, so they add at most a quarter to the table's budget. */
+    private static final int TABLE_BYTES_PER_PROPOSAL = 1024;
 
-    private enum Source {
-        REPLICA,
-        LEAF,
-        OTHER_ZONE
-    }
+    private static final long CLEANUP_INTERVAL_NANOS = 250_000_000;
 
-    /** Reads with a failure, whose operation had no outcome when they arrived. */
-    private record WithheldReads(long position, int ledger, ByteWriter reads, long deadlineNanos) {}
+    public final Proposals proposals;
 
-    public final OutcomeQuorum quorum;
-
-    /** The multi-ledger outcomes that this zone has released, for the other roots. */
+    /** The multi-ledger outcomes that this root has confirmed, for the other roots. */
     public final ResultStream sharedOutcomes = new ResultStream();
 
     /** What the replicas of the leaves need. It stays empty unless hasLeaves is set. */
@@ -49,11 +43,8 @@ public final class Evaluator extends Exchange implements OutcomeQuorum.Listener 
     public boolean hasLeaves;
     public long receivedLinkCount;
 
-    public final boolean evaluates;
-
     private final LongSupplier getNanoTime;
-    private final int maxWithheldCount;
-    private final ArrayDeque<WithheldReads> withheldReads = new ArrayDeque<>();
+
     private final long maxLinkCount;
     private final ArrayDeque<Chain> scheduledChains = new ArrayDeque<>();
 
@@ -61,44 +52,94 @@ public final class Evaluator extends Exchange implements OutcomeQuorum.Listener 
     private final List<Chain> watchedChains = new ArrayList<>();
 
     private final ChainLinks links = new ChainLinks(operations);
-    private final IntConsumer onRead = this::updateOperation;
+    private final Chain.ReadListener onRead = this::addChainRead;
+    private final CopyComparison comparison = new CopyComparison(table, this::updateOperation);
     private final RecordPrefetcher prefetcher = new RecordPrefetcher(table, this);
     private final Bounds rescanBounds = new Bounds();
     private final ByteReader reader = new ByteReader();
     private final ByteWriter expandedReads = new ByteWriter();
     private boolean hasIncompleteChains;
+    private boolean isIsolated;
     private long nextRescanNanos;
+    private long nextCleanupNanos;
 
     // The origin of the results that are being applied.
-    private Source source = Source.REPLICA;
+    private boolean isFromLeaf;
     private ChainSet chains = new ChainSet();
 
     public Evaluator(
-            OperationTable table,
-            Feeds feeds,
-            OutcomeRouter router,
-            boolean evaluates,
-            long maxLinkCount,
-            LongSupplier getNanoTime) {
+            OperationTable table, Feeds feeds, OutcomeRouter router, long maxLinkCount, LongSupplier getNanoTime) {
         super(table, feeds, router);
-        this.evaluates = evaluates;
         this.maxLinkCount = maxLinkCount;
         this.getNanoTime = getNanoTime;
-        maxWithheldCount = (int) (table.getMaxBytes() / TABLE_BYTES_PER_WITHHELD_RESULT);
-        quorum = new OutcomeQuorum(maxWithheldCount, this);
+        proposals = new Proposals((int) (table.getMaxBytes() / TABLE_BYTES_PER_PROPOSAL), this);
     }
 
     public void applyPublication(Publication publication, ChainSet publisherChains, boolean isFromLeaf) {
+        if (isIsolated && publication.origin() == null) {
+            // A leaf sent it before it learned of the isolation, or it ends a publication.
+            discardChains(publisherChains);
+            return;
+        }
         if (publication.chainMode() != Publication.ChainMode.CONTINUE) {
             discardChains(publisherChains);
-            boolean acceptsLinks = evaluates && publication.chainMode() == Publication.ChainMode.RESTART;
-            publisherChains.maxPosition = acceptsLinks ? Long.MAX_VALUE : 0;
+            publisherChains.maxPosition = publication.chainMode() == Publication.ChainMode.RESTART ? Long.MAX_VALUE : 0;
         }
-        applyResults(publication.results(), isFromLeaf ? Source.LEAF : Source.REPLICA, publisherChains);
+        publisherChains.origin = publication.origin();
+        chains = publisherChains;
+        this.isFromLeaf = isFromLeaf;
+        prefetcher.decodeRecords(publication.results());
+        advanceChains();
+        table.evictIfFull();
     }
 
+    public boolean isIsolated() {
+        return isIsolated;
+    }
+
+    /**
+     * An isolated root gets no other root's votes. It takes no verdict from one copy, not even from its zone's, so each of its
+     * results is confirmed. It first forgets what it has computed otherwise, and the caller must have discarded all chains.
+     */
+    public void setIsolated(boolean newIsIsolated) {
+        if (newIsIsolated) {
+            removeDiscardedLinks();
+            proposals.dropAllProposals();
+            table.evictUnconfirmed();
+        }
+        isIsolated = newIsIsolated;
+        router.setConfirmed(newIsIsolated);
+    }
+
+    /** Applies the outcomes that another root has confirmed. */
     public void applySharedOutcomes(ByteReader results) {
-        applyResults(results, Source.OTHER_ZONE, new ChainSet());
+        ResultStream.decode(results, new ResultStream.Handler() {
+            @Override
+            public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+                if (table.findConfirmedOutcome(position) == Outcome.UNDECIDED) {
+                    applySharedOutcome(position, outcome);
+                }
+            }
+        });
+        advanceChains();
+    }
+
+    private void applySharedOutcome(long position, int outcome) {
+        int ownOutcome = table.findOutcome(position);
+        if (ownOutcome != outcome) {
+            // The chains have continued with any other outcome.
+            hasIncompleteChains |= isFinal(position);
+            router.routeOutcome(position, outcome, 0, 0);
+        }
+        int operation = table.findOperation(position);
+        if (operation != NONE) {
+            feeds.forwardOutcome(operations, operation, outcome);
+        }
+        recordOutcome(position, operation, outcome);
+        table.setConfirmedOutcome(position, outcome);
+        if (!proposals.confirmOutcome(position, outcome) && hasLeaves) {
+            leafResults.addOutcome(position, outcome, 0, 0);
+        }
     }
 
     public void discardChains(ChainSet discarded) {
@@ -126,16 +167,13 @@ public final class Evaluator extends Exchange implements OutcomeQuorum.Listener 
             advanceChains();
             nextRescanNanos = nowNanos + Math.max(RESCAN_INTERVAL_NANOS, visitedCount * RESCAN_INTERVAL_NANOS_PER_LINK);
         }
-        long timeoutNanos =
-                Math.min(quorum.expireProposals(table.getHeadPosition(), nowNanos), expireWithheldReads(nowNanos));
+        if (nowNanos >= nextCleanupNanos) {
+            nextCleanupNanos = nowNanos + CLEANUP_INTERVAL_NANOS;
+            comparison.removeStalePositions();
+        }
         return Math.min(
-                Math.min(super.doWork(nowNanos), timeoutNanos),
+                Math.min(super.doWork(nowNanos), proposals.resendVotes(nowNanos)),
                 watchedChains.isEmpty() ? Long.MAX_VALUE : nextRescanNanos);
-    }
-
-    @Override
-    public int findReleasedOutcome(long position) {
-        return quorum.isWithheld(position) ? Outcome.UNDECIDED : super.findReleasedOutcome(position);
     }
 
     @Override
@@ -150,52 +188,85 @@ public final class Evaluator extends Exchange implements OutcomeQuorum.Listener 
 
     @Override
     public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-        if (source != Source.OTHER_ZONE) {
-            quorum.onPublishedOutcome(position, outcome);
-        } else if (Outcome.isFirstUse(outcome)) {
-            quorum.onSharedOutcome(position, outcome);
+        if (chains.origin != null) {
+            compareOutcome(chains.origin, position, outcome, originalPosition, originalTimeMillis);
+        } else if (!isFinal(position)) {
+            if (!isFromLeaf) {
+                router.routeOutcome(position, outcome, originalPosition, originalTimeMillis);
+            }
+            acceptOutcome(position, table.findOperation(position), outcome, LegRead.UNSETTLED);
         }
-        if (isFinal(position)) {
+    }
+
+    @Override
+    public void onRepeat(long position, long originalPosition, long originalTimeMillis) {
+        if (chains.origin != null) {
+            compareOutcome(chains.origin, position, Outcome.REPEAT, originalPosition, originalTimeMillis);
+        } else {
+            super.onRepeat(position, originalPosition, originalTimeMillis);
+        }
+    }
+
+    @Override
+    public void onCommittedRange(int ledger, long firstPosition, long lastPosition) {
+        if (chains.origin != null) {
+            comparison.addCommittedRange(
+                    chains.origin,
+                    firstPosition,
+                    lastPosition,
+                    (first, last) -> router.routeCommittedRange(ledger, first, last));
+        } else {
+            super.onCommittedRange(ledger, firstPosition, lastPosition);
+        }
+    }
+
+    private void compareOutcome(
+            Publication.Origin origin, long position, int outcome, long originalPosition, long originalTimeMillis) {
+        int operation = table.getOrCreateOperation(position);
+        if (operation == NONE) {
             return;
         }
-        int operation = table.findOperation(position);
-        if (operation == NONE) {
-            table.setOutcome(position, outcome);
-            table.clearOutcomeIfEvicted(position);
-        } else if (source != Source.OTHER_ZONE
-                && dependsOnOtherLedgers(operation, outcome)
-                && operations.computeOutcome(operation) != outcome) {
-            // The publisher's later links presuppose its outcome, and the missing reads may never arrive.
-            links.removeLinks(
-                    operation,
-                    chain -> chain.publisherChains == chains,
-                    link -> finishLink(link, outcome == Outcome.COMMITTED));
-            answerRepeats(position, operation, outcome);
-        } else {
-            forwardOutcome(operations, operation, outcome);
-            finishOperation(operation, outcome, originalPosition, originalTimeMillis);
-            table.clearOutcomeIfEvicted(position);
+        // The publisher's later links presuppose its outcome, and a second copy's may never arrive.
+        links.removeLinks(
+                operation,
+                chain -> chain.publisherChains == chains,
+                link -> finishLink(link, outcome == Outcome.COMMITTED));
+        if (!Outcome.isDuplicate(outcome)) {
+            comparison.addOutcome(origin, operation, outcome);
+            return;
         }
-        if (source != Source.LEAF) {
-            router.routeOutcome(position, outcome, originalPosition, originalTimeMillis);
+        CopyVotes.Repeat agreed = table.getOrCreateVotes(operation)
+                .addRepeat(origin.computation(), new CopyVotes.Repeat(outcome, originalPosition, originalTimeMillis));
+        if (agreed == null) {
+            return;
+        }
+        if (agreed.outcome() == Outcome.REPEAT) {
+            super.onRepeat(position, agreed.originalPosition(), agreed.originalTimeMillis());
+        } else {
+            router.routeOutcome(position, agreed.outcome(), agreed.originalPosition(), agreed.originalTimeMillis());
+            recordOutcome(position, operation, agreed.outcome());
         }
     }
 
     @Override
     public void onMerged(long position, int pendingParticipants, long tightestRead) {
         int operation = table.findOperation(position);
-        int added =
-                operation == NONE ? 0 : operations.addPassedParticipants(operation, ~pendingParticipants, tightestRead);
+        if (operation == NONE) {
+            return;
+        }
+        if (chains.origin != null) {
+            // A copy publishes only its own participant.
+            comparison.addPassed(chains.origin, operation, Integer.numberOfTrailingZeros(~pendingParticipants));
+            return;
+        }
+        int added = operations.addPassedParticipants(operation, ~pendingParticipants, tightestRead);
         if (added == 0) {
             return;
         }
-        if (!evaluates) {
-            operations.addPassedReads(operation, added);
-            forwardPassedReads(operation, added);
-        } else if (operations.getPendingParticipants(operation) == 0) {
+        if (operations.getPendingParticipants(operation) == 0) {
             decideOperation(operation, Outcome.COMMITTED, operations.getTightestRead(operation));
         } else {
-            if (hasLeaves && source == Source.REPLICA) {
+            if (hasLeaves && !isFromLeaf) {
                 scheduleMerge(operation);
             }
             operations.addPassedReads(operation, added);
@@ -215,31 +286,15 @@ public final class Evaluator extends Exchange implements OutcomeQuorum.Listener 
             return;
         }
         operations.addLedger(operation, ledger);
-        boolean hasFailure = false;
-        for (reader.wrap(bytes, offset, length); reader.hasRemaining(); ) {
-            int rank = reader.readByte();
-            long read = reader.readSignedVarint();
-            hasFailure |= LegRead.isFailure(read);
-            operations.addRead(operation, rank, read);
+        reader.wrap(bytes, offset, length);
+        if (chains.origin != null) {
+            comparison.addReads(chains.origin, operation, reader);
+            return;
         }
-        // The outcome follows, and only a failure is worth knowing sooner: it releases bounds.
-        // A replica can also decide from it, so it waits for another zone like an outcome.
-        boolean isWithheld = hasFailure
-                && evaluates
-                && withheldReads.size() < maxWithheldCount
-                && quorum.expectsVote(operations, operation);
-        if (!evaluates || (hasFailure && !isWithheld && !quorum.hasCommitVote(position))) {
-            forwardReads(operation, ledger, bytes, offset, length);
+        while (reader.hasRemaining()) {
+            operations.addRead(operation, reader.readByte(), reader.readSignedVarint());
         }
-        if (evaluates) {
-            updateOperation(operation);
-        }
-        if (isWithheld && table.findOperation(position) != NONE) {
-            var reads = new ByteWriter(length);
-            reads.writeBytes(bytes, offset, length);
-            withheldReads.add(new WithheldReads(
-                    position, ledger, reads, getNanoTime.getAsLong() + FeedProtocol.SECOND_ANSWER_TIMEOUT_NANOS));
-        }
+        updateOperation(operation);
     }
 
     @Override
@@ -276,14 +331,13 @@ public final class Evaluator extends Exchange implements OutcomeQuorum.Listener 
         }
     }
 
-    private void applyResults(ByteReader results, Source resultSource, ChainSet resultChains) {
-        source = resultSource;
-        chains = resultChains;
-        prefetcher.decodeRecords(results);
-        // This zone shares what its own chains decide.
-        source = Source.REPLICA;
-        advanceChains();
-        table.evictIfFull();
+    private void addChainRead(ChainSet publisherChains, int operation, int rank, long read) {
+        if (publisherChains.origin != null) {
+            comparison.addRead(publisherChains.origin, operation, rank, read);
+        } else {
+            operations.addRead(operation, rank, read);
+            updateOperation(operation);
+        }
     }
 
     private void updateOperation(int operation) {
@@ -297,69 +351,54 @@ public final class Evaluator extends Exchange implements OutcomeQuorum.Listener 
         }
     }
 
-    /** Applies an outcome that follows from the reads. Chains continue with it at once, but replicas await the quorum. */
+    /** Applies an outcome that follows from the reads. */
     private void decideOperation(int operation, int outcome, long mergedRead) {
         long position = operations.getPosition(operation);
-        if (!dependsOnOtherLedgers(operation, outcome)) {
-            router.routeOutcome(position, outcome, 0, 0);
-            forwardOutcome(operations, operation, outcome);
-            finishOperation(operation, outcome, 0, 0);
-            return;
-        }
-        if (quorum.proposeOutcome(operations, operation, outcome, mergedRead, getNanoTime.getAsLong())) {
-            router.routeOutcome(position, outcome, 0, 0);
-        }
-        recordOutcome(position, operation, outcome);
+        router.routeOutcome(position, outcome, 0, 0);
+        acceptOutcome(position, operation, outcome, mergedRead);
     }
 
-    @Override
-    public void onWithdrawn(long position, int newOutcome) {
-        if (isFinal(position)) {
-            table.setOutcome(position, newOutcome);
-        }
-        // The chains have continued with the invalid outcome.
-        hasIncompleteChains = true;
-    }
-
-    @Override
-    public void onReleased(PendingOperations released, OutcomeQuorum.Proposal proposal) {
-        if (proposal.mergedRead == LegRead.UNSETTLED) {
-            forwardOutcome(released, proposal.operation, proposal.outcome);
+    /** Makes outcome this zone's, and ends the validity of the handle operation. Chains continue with it before it is confirmed. */
+    private void acceptOutcome(long position, int operation, int outcome, long mergedRead) {
+        if (!needsConfirmation(operation, outcome)) {
+            recordOutcome(position, operation, outcome);
+        } else if (isIsolated || proposals.hasQuorum(position, outcome)) {
+            proposals.unsentVotes.addOutcome(position, outcome, 0, 0);
+            releaseOutcome(operations, operation, outcome, mergedRead);
+            recordOutcome(position, operation, outcome);
+            table.setConfirmedOutcome(position, outcome);
         } else {
-            feeds.forwardMergedRead(released, proposal.operation, proposal.mergedRead);
+            proposals.addProposal(operations, operation, outcome, mergedRead, getNanoTime.getAsLong());
+            recordOutcome(position, operation, outcome);
+        }
+    }
+
+    @Override
+    public void onDropped(long position) {
+        table.evictOutcome(position);
+    }
+
+    @Override
+    public void onConfirmed(PendingOperations pool, int operation, int outcome, long mergedRead) {
+        releaseOutcome(pool, operation, outcome, mergedRead);
+        table.setConfirmedOutcome(pool.getPosition(operation), outcome);
+    }
+
+    /** Sends a confirmed outcome to the replicas, the leaves and the other roots. */
+    private void releaseOutcome(PendingOperations pool, int operation, int outcome, long mergedRead) {
+        long position = pool.getPosition(operation);
+        if (mergedRead == LegRead.UNSETTLED) {
+            feeds.forwardOutcome(pool, operation, outcome);
             if (hasLeaves) {
-                leafResults.addPassed(proposal.position, ResultStream.ALL_PARTICIPANTS, proposal.mergedRead);
+                leafResults.addOutcome(position, outcome, 0, 0);
+            }
+        } else {
+            feeds.forwardMergedRead(pool, operation, mergedRead);
+            if (hasLeaves) {
+                leafResults.addPassed(position, ResultStream.ALL_PARTICIPANTS, mergedRead);
             }
         }
-        sharedOutcomes.addOutcome(proposal.position, proposal.outcome, 0, 0);
-        // A gateway would have counted it as a second vote before now.
-        if (!proposal.isOwnVote) {
-            router.routeOutcome(proposal.position, proposal.outcome, 0, 0);
-        }
-    }
-
-    /** Forwards the failures whose operations are still undecided after the timeout, and returns the next deadline. */
-    private long expireWithheldReads(long nowNanos) {
-        for (; !withheldReads.isEmpty(); withheldReads.remove()) {
-            WithheldReads withheld = withheldReads.element();
-            int operation = table.findOperation(withheld.position);
-            if (operation != NONE && !quorum.hasCommitVote(withheld.position)) {
-                if (nowNanos < withheld.deadlineNanos) {
-                    return withheld.deadlineNanos;
-                }
-                forwardReads(operation, withheld.ledger, withheld.reads.getArray(), 0, withheld.reads.getLength());
-            }
-        }
-        return Long.MAX_VALUE;
-    }
-
-    /** Ends the validity of the handle operation. */
-    private void finishOperation(int operation, int outcome, long originalPosition, long originalTimeMillis) {
-        long position = operations.getPosition(operation);
-        if (source != Source.OTHER_ZONE && operations.getParticipantCount(operation) > 1) {
-            sharedOutcomes.addOutcome(position, outcome, originalPosition, originalTimeMillis);
-        }
-        recordOutcome(position, operation, outcome);
+        sharedOutcomes.addOutcome(position, outcome, 0, 0);
     }
 
     @Override
@@ -427,34 +466,5 @@ public final class Evaluator extends Exchange implements OutcomeQuorum.Listener 
 
     private void removeDiscardedLinks() {
         table.listOperations().forEachInt(links::removeDiscardedLinks);
-    }
-
-    private void forwardOutcome(PendingOperations pool, int operation, int outcome) {
-        if (pool.getParticipantCount(operation) > 1) {
-            feeds.forwardOutcome(pool, operation, outcome);
-            if (hasLeaves && !Outcome.isDuplicate(outcome)) {
-                leafResults.addOutcome(pool.getPosition(operation), outcome, 0, 0);
-            }
-        }
-    }
-
-    private void forwardReads(int operation, int ledger, byte[] bytes, int offset, int length) {
-        feeds.forwardReads(operations, operation, ledger, bytes, offset, length);
-        if (hasLeaves) {
-            leafResults.addReads(operations.getPosition(operation), ledger, bytes, offset, length);
-        }
-    }
-
-    private void forwardPassedReads(int operation, int participants) {
-        for (int remaining = participants; remaining != 0; remaining &= remaining - 1) {
-            int index = Integer.numberOfTrailingZeros(remaining);
-            operations.writePassedReads(operation, index, expandedReads.clear());
-            forwardReads(
-                    operation,
-                    operations.getLedger(operation, index),
-                    expandedReads.getArray(),
-                    0,
-                    expandedReads.getLength());
-        }
     }
 }

@@ -96,7 +96,7 @@ public abstract sealed class Exchange implements ResultStream.Handler permits Ev
     }
 
     @Override
-    public final void onCommittedRange(int ledger, long firstPosition, long lastPosition) {
+    public void onCommittedRange(int ledger, long firstPosition, long lastPosition) {
         router.routeCommittedRange(ledger, firstPosition, lastPosition);
     }
 
@@ -114,23 +114,15 @@ public abstract sealed class Exchange implements ResultStream.Handler permits Ev
         }
     }
 
-    /** Returns the outcome at position if replicas may store it, or else UNDECIDED. */
-    public int findReleasedOutcome(long position) {
-        return table.findOutcome(position);
-    }
-
     /** Returns whether the outcome at position has been routed before. */
     final boolean isFinal(long position) {
         int outcome = table.findOutcome(position);
         return outcome != Outcome.UNDECIDED && outcome != Outcome.REPEAT;
     }
 
-    /**
-     * Returns whether outcome, as one replica publishes it, includes the results of other ledgers' checks. The replica's siblings
-     * cannot detect an error in those, so they must not get such an outcome from a relay.
-     */
-    final boolean dependsOnOtherLedgers(int operation, int outcome) {
-        return operation != NONE && operations.getParticipantCount(operation) > 1 && Outcome.isFirstUse(outcome);
+    /** Returns whether replicas may be waiting for outcome. They get it only once two computations have produced it. */
+    final boolean needsConfirmation(int operation, int outcome) {
+        return operation != NONE && !Outcome.isDuplicate(outcome) && !table.isSingleLedger(operation);
     }
 
     /** Stores an outcome, removes its operation if the table has it, and answers the repeats that wait for it. */

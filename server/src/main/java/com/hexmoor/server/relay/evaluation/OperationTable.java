@@ -3,7 +3,9 @@ package com.hexmoor.server.relay.evaluation;
 import static com.hexmoor.server.relay.evaluation.RecordPool.NONE;
 
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.relay.peers.RelayLimits;
+import com.hexmoor.server.scheduling.VerdictQuorum;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -19,6 +21,9 @@ public final class OperationTable {
 
     private static final int REPEAT_BYTES = 32;
 
+    /** Marks an outcome that two computations have produced. */
+    private static final int CONFIRMED = 1 << 30;
+
     public final PendingOperations operations = new PendingOperations();
 
     /** Keeps the prefetching loads from being optimized away. */
@@ -27,7 +32,7 @@ public final class OperationTable {
     private final int[] prefetched = new int[RecordPrefetcher.GROUP_SIZE];
     private final long maxBytes;
 
-    /** By the low bits of a position in the window: its operation if that is positive, or else its negated outcome. */
+    /** By the low bits of a position in the window: its operation if that is positive, or else the negation of its outcome and CONFIRMED flag. */
     private final int[] slots;
 
     /** The operations outside the window, by position. */
@@ -36,6 +41,9 @@ public final class OperationTable {
     /** By operation: the position of each repeat that waits for its outcome, and then the operation's batch time. */
     private final Int2ObjectHashMap<LongArrayList> repeats = new Int2ObjectHashMap<>();
 
+    private final Int2ObjectHashMap<CopyVotes> votesByOperation = new Int2ObjectHashMap<>();
+
+    private long voteBytes;
     private long floorPosition;
     private long headPosition;
     private int operationCount;
@@ -64,10 +72,6 @@ public final class OperationTable {
         return maxBytes;
     }
 
-    long getHeadPosition() {
-        return headPosition;
-    }
-
     boolean isInWindow(long position) {
         return position > floorPosition;
     }
@@ -93,6 +97,16 @@ public final class OperationTable {
 
     /** Returns UNDECIDED also outside the window, and for an operation that committed as part of a range. */
     int findOutcome(long position) {
+        return findFlaggedOutcome(position) & ~CONFIRMED;
+    }
+
+    /** Returns the outcome at position if replicas may store it, or else UNDECIDED. */
+    public int findConfirmedOutcome(long position) {
+        int flaggedOutcome = findFlaggedOutcome(position);
+        return (flaggedOutcome & CONFIRMED) == 0 ? Outcome.UNDECIDED : flaggedOutcome & ~CONFIRMED;
+    }
+
+    private int findFlaggedOutcome(long position) {
         return isInWindow(position) ? Math.max(-slots[getSlot(position)], Outcome.UNDECIDED) : Outcome.UNDECIDED;
     }
 
@@ -103,11 +117,49 @@ public final class OperationTable {
         }
     }
 
-    /** Forgets the outcome at position if an eviction may have removed its participants. The table must have no operation there. */
-    void clearOutcomeIfEvicted(long position) {
-        if (position <= evictedPosition) {
+    /** Like {@link #setOutcome}, for an outcome that two computations have produced. */
+    void setConfirmedOutcome(long position, int outcome) {
+        setOutcome(position, outcome | CONFIRMED);
+    }
+
+    /** Forgets the outcome at position, so that the replicas that still lack it publish their reads again. */
+    void evictOutcome(long position) {
+        if (findOutcome(position) != Outcome.UNDECIDED) {
             setOutcome(position, Outcome.UNDECIDED);
+            evictedPosition = Math.max(evictedPosition, position);
         }
+    }
+
+    /** Forgets everything but the confirmed outcomes. No chain may name an operation. */
+    void evictUnconfirmed() {
+        listOperations().forEachInt(this::removeOperation);
+        Arrays.setAll(slots, slot -> (-slots[slot] & CONFIRMED) == 0 ? NONE : slots[slot]);
+        evictedPosition = headPosition;
+    }
+
+    /** Returns whether operation is known to have one participant. The relay decodes the record of every other one. */
+    boolean isSingleLedger(int operation) {
+        return operations.getParticipantCount(operation) <= 1
+                && (operations.getPosition(operation) > getEvictedPosition()
+                        || operations.getShapeParticipantCount(operation) == 1);
+    }
+
+    CopyVotes getOrCreateVotes(int operation) {
+        CopyVotes votes = votesByOperation.get(operation);
+        if (votes == null) {
+            votes = new CopyVotes();
+            votesByOperation.put(operation, votes);
+            voteBytes += votes.getByteCount();
+        }
+        return votes;
+    }
+
+    VerdictQuorum.Vote getOrAddVote(int operation, Publication.Origin origin) {
+        CopyVotes votes = getOrCreateVotes(operation);
+        voteBytes -= votes.getByteCount();
+        VerdictQuorum.Vote vote = votes.verdicts.getOrAddVote(origin.computation(), origin.ledger());
+        voteBytes += votes.getByteCount();
+        return vote;
     }
 
     /** Returns the operation at position, or NONE. */
@@ -177,6 +229,10 @@ public final class OperationTable {
             expiredOperations.remove(position);
         }
         operationCount--;
+        CopyVotes votes = voteBytes == 0 ? null : votesByOperation.remove(operation);
+        if (votes != null) {
+            voteBytes -= votes.getByteCount();
+        }
         removeRepeats(operation);
         operations.releaseOperation(operation);
     }
@@ -245,7 +301,7 @@ public final class OperationTable {
     }
 
     private long getByteCount() {
-        return (long) operations.getRecordCount() * RECORD_BUDGET_BYTES + repeatCount * REPEAT_BYTES;
+        return (long) operations.getRecordCount() * RECORD_BUDGET_BYTES + repeatCount * REPEAT_BYTES + voteBytes;
     }
 
     private int getSlot(long position) {

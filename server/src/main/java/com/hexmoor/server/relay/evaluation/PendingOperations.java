@@ -1,13 +1,10 @@
 package com.hexmoor.server.relay.evaluation;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.Rank;
 import com.hexmoor.server.scheduling.ReadSet;
-import java.util.BitSet;
 
 /** The operations whose outcomes a relay awaits: their participants, the reads that they lack, and their chain links. */
 public final class PendingOperations extends RecordPool {
@@ -24,7 +21,10 @@ public final class PendingOperations extends RecordPool {
     private static final int CONTINUATION = 40;
 
     private static final int PARTICIPANT_COUNT = 44;
-    private static final int HAS_SHAPE = 45;
+
+    /** The participant count in the operation's shape, or 0 while that is unknown. */
+    private static final int SHAPE_PARTICIPANT_COUNT = 45;
+
     private static final int HAS_UNSENT_MERGE = 46;
     private static final int HAS_REPEATS = 47;
     private static final int PARTICIPANTS = 48;
@@ -53,7 +53,7 @@ public final class PendingOperations extends RecordPool {
         putInt(operation + PENDING_PARTICIPANTS, 0);
         putInt(operation + TIGHTEST_READ, Integer.MAX_VALUE);
         putInt(operation + CONTINUATION, NONE);
-        // Also clears the three flags.
+        // Also clears the next three bytes.
         putInt(operation + PARTICIPANT_COUNT, 0);
         return operation;
     }
@@ -135,7 +135,15 @@ public final class PendingOperations extends RecordPool {
     }
 
     boolean hasShape(int operation) {
-        return getByte(operation + HAS_SHAPE) != 0;
+        return getShapeParticipantCount(operation) != 0;
+    }
+
+    int getShapeParticipantCount(int operation) {
+        return getByte(operation + SHAPE_PARTICIPANT_COUNT);
+    }
+
+    void setShapeParticipantCount(int operation, int shape) {
+        putByte(operation + SHAPE_PARTICIPANT_COUNT, OperationCodec.getParticipantCount(shape));
     }
 
     /** Returns a bit for the index of each participant that has not passed; 0 if the relay lacks the operation's record. */
@@ -168,20 +176,24 @@ public final class PendingOperations extends RecordPool {
         retainRanks(operation, ~Rank.getLowMask(participants, legs), ~Rank.getHighMask(legs, conditions));
     }
 
-    /** Writes the body of a reads record in which every check of a participant passes. */
-    void writePassedReads(int operation, int participantIndex, ByteWriter out) {
+    /** Adds a passing read to reads for each check of a participant. The checks must be set. */
+    void copyPassedReads(int operation, int participantIndex, ReadSet reads) {
         int participant = findParticipant(operation, participantIndex);
         long legs = getLong(participant + LEGS);
-        long[] ranks = {Rank.getLowMask(1 << participantIndex, legs), Rank.getHighMask(legs, getConditions(participant))
-        };
-        BitSet.valueOf(ranks).stream().forEach(rank -> out.writeByte(rank).writeSignedVarint(LegRead.PASSED));
+        reads.addPassedRanks(
+                Rank.getLowMask(1 << participantIndex, legs), Rank.getHighMask(legs, getConditions(participant)));
+    }
+
+    void addVerdicts(int operation, ReadSet verdicts) {
+        retainRanks(operation, verdicts.getPendingLow(), verdicts.getPendingHigh());
+        putInt(operation + FAILURE, Math.min(getInt(operation + FAILURE), verdicts.getFailure()));
     }
 
     void addRead(int operation, int rank, long read) {
         if (rank < Long.SIZE) {
             putLong(operation + PENDING_LOW, getLong(operation + PENDING_LOW) & ~(1L << rank));
         } else if (rank == Rank.SHAPE) {
-            putByte(operation + HAS_SHAPE, 1);
+            setShapeParticipantCount(operation, (int) read);
             retainRanks(operation, Rank.getLowMaskOfShape((int) read), Rank.getHighMaskOfShape((int) read));
         } else {
             retainRanks(operation, -1, ~(1L << (rank - Long.SIZE)));

@@ -27,6 +27,30 @@ public final class ReadMerger extends Exchange {
         table.evictIfFull();
     }
 
+    /** Notes which ledgers await the root's outcomes, for a publication that the root compares. It does not consume results. */
+    public void addParticipants(ByteReader results) {
+        ResultStream.decode(
+                new ByteReader().wrap(results.getArray(), results.getOffset(), results.getRemaining()),
+                new ResultStream.Handler() {
+                    @Override
+                    public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
+                        if (position <= table.getEvictedPosition()) {
+                            addParticipant(position, ledger);
+                        }
+                    }
+                });
+        table.evictIfFull();
+    }
+
+    /** Returns false if the table has an outcome at position. */
+    private boolean addParticipant(long position, int ledger) {
+        int operation = table.getOrCreateOperation(position);
+        if (operation != NONE) {
+            operations.addLedger(operation, ledger);
+        }
+        return operation != NONE;
+    }
+
     public void applyRootResults(ByteReader results) {
         ResultStream.decode(results, rootHandler);
     }
@@ -45,14 +69,10 @@ public final class ReadMerger extends Exchange {
         if (!isFinal(position)) {
             forwarded.addOutcome(position, outcome, originalPosition, originalTimeMillis);
             int operation = table.findOperation(position);
-            if (dependsOnOtherLedgers(operation, outcome)) {
+            if (needsConfirmation(operation, outcome)) {
                 answerRepeats(position, operation, outcome);
             } else {
-                if (operation != NONE && operations.getParticipantCount(operation) > 1) {
-                    feeds.forwardOutcome(operations, operation, outcome);
-                }
                 recordOutcome(position, operation, outcome);
-                table.clearOutcomeIfEvicted(position);
             }
             router.routeOutcome(position, outcome, originalPosition, originalTimeMillis);
         }
@@ -80,9 +100,7 @@ public final class ReadMerger extends Exchange {
 
     @Override
     public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
-        int operation = table.getOrCreateOperation(position);
-        if (operation != NONE) {
-            operations.addLedger(operation, ledger);
+        if (addParticipant(position, ledger)) {
             forwarded.addReads(position, ledger, bytes, offset, length);
         }
     }
@@ -97,7 +115,7 @@ public final class ReadMerger extends Exchange {
         forwarded.addChainEnd(account);
     }
 
-    /** Receives the results of the whole zone. The root has told the gateways. */
+    /** Receives the confirmed outcomes. The root has told the gateways. */
     private final class RootHandler implements ResultStream.Handler {
         @Override
         public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
@@ -106,6 +124,7 @@ public final class ReadMerger extends Exchange {
                 feeds.forwardOutcome(operations, operation, outcome);
             }
             recordOutcome(position, operation, outcome);
+            table.setConfirmedOutcome(position, outcome);
         }
 
         @Override
@@ -115,14 +134,7 @@ public final class ReadMerger extends Exchange {
                 feeds.forwardMergedRead(operations, operation, tightestRead);
             }
             recordOutcome(position, operation, Outcome.COMMITTED);
-        }
-
-        @Override
-        public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
-            int operation = table.findOperation(position);
-            if (operation != NONE) {
-                feeds.forwardReads(operations, operation, ledger, bytes, offset, length);
-            }
+            table.setConfirmedOutcome(position, Outcome.COMMITTED);
         }
     }
 }

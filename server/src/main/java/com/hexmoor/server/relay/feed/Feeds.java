@@ -7,7 +7,7 @@ import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.messages.Slice;
-import com.hexmoor.server.relay.evaluation.Exchange;
+import com.hexmoor.server.relay.evaluation.OperationTable;
 import com.hexmoor.server.relay.evaluation.PendingOperations;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
-/** Gives a relay's replicas their slices, and the reads and outcomes of their operations. */
+/** Gives a relay's replicas their slices, and the confirmed outcomes of their operations. */
 public final class Feeds {
     /** The operations to scan for joining replicas in one turn of the event loop. */
     private static final int BACKFILL_OPERATIONS = 16_384;
@@ -83,11 +83,8 @@ public final class Feeds {
         }
     }
 
-    /** Each participant finds a duplicate's outcome in its own history, so that is not forwarded. */
+    /** Two computations must have produced outcome. */
     public void forwardOutcome(PendingOperations operations, int operation, int outcome) {
-        if (Outcome.isDuplicate(outcome)) {
-            return;
-        }
         long position = operations.getPosition(operation);
         for (int index = 0; index < operations.getParticipantCount(operation); index++) {
             for (ReplicaPeer replica : getReplicas(operations.getLedger(operation, index))) {
@@ -109,20 +106,8 @@ public final class Feeds {
         }
     }
 
-    public void forwardReads(
-            PendingOperations operations, int operation, int ledger, byte[] bytes, int offset, int length) {
-        long position = operations.getPosition(operation);
-        for (int index = 0; index < operations.getParticipantCount(operation); index++) {
-            for (ReplicaPeer replica : getReplicas(operations.getLedger(operation, index))) {
-                if (replica.needsResult(position)) {
-                    replica.results.addReads(position, ledger, bytes, offset, length);
-                }
-            }
-        }
-    }
-
     /** Brings joining replicas toward the head, and returns whether more can be done at once. */
-    public boolean backfill(BatchWindow window, Exchange exchange, long nowNanos) {
+    public boolean backfill(BatchWindow window, OperationTable table, long nowNanos) {
         int budget = BACKFILL_OPERATIONS;
         for (ReplicaPeer replica : joining.isEmpty() ? joining : List.copyOf(joining)) {
             while (replica.backfillCursor != null
@@ -131,7 +116,7 @@ public final class Feeds {
                 if (budget <= 0) {
                     return true;
                 }
-                budget -= backfillBatch(replica, replica.backfillCursor, window, exchange);
+                budget -= backfillBatch(replica, replica.backfillCursor, window, table);
                 replica.sendSliceIfLarge(window.getHead(), nowNanos);
             }
         }
@@ -149,7 +134,7 @@ public final class Feeds {
                 .writeBoolean(isContradicted);
     }
 
-    private int backfillBatch(ReplicaPeer replica, LogCursor cursor, BatchWindow window, Exchange exchange) {
+    private int backfillBatch(ReplicaPeer replica, LogCursor cursor, BatchWindow window, OperationTable table) {
         Batch batch = window.findBatchAfter(cursor);
         if (batch == null && !cursor.equals(window.getHead())) {
             endSubscription(replica, cursor.position() >= window.getStartPosition());
@@ -172,8 +157,8 @@ public final class Feeds {
                 if (participants[index] == replica.ledger) {
                     slice.addRecord(position, batch.timeMillis(), bytes, offset, length);
                     slice.setInputHash(batch.getInputHash(replica.ledger));
-                    int outcome = participantCount > 1 ? exchange.findReleasedOutcome(position) : Outcome.UNDECIDED;
-                    if (outcome != Outcome.UNDECIDED && !Outcome.isDuplicate(outcome)) {
+                    int outcome = participantCount > 1 ? table.findConfirmedOutcome(position) : Outcome.UNDECIDED;
+                    if (outcome != Outcome.UNDECIDED) {
                         replica.results.addOutcome(position, outcome, 0, 0);
                     }
                 }

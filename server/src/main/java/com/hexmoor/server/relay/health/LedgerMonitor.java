@@ -27,16 +27,16 @@ public final class LedgerMonitor {
     /** A replica that stays at one position behind a sibling for this long has stopped executing, although it reports. */
     private static final long STOPPED_NANOS = 1_000_000_000;
 
-    /** How much further behind than the fastest replica the publishers may be before that one publishes too. */
+    /** How much further behind than the second-fastest copy another may be, and still keep up. */
     private static final long LAG_TOLERANCE_NANOS = 100_000_000;
 
-    /** The same for this zone's replica. With another publisher the zone has no vote, so it waits as long as a vote is awaited. */
-    private static final long HOME_LAG_TOLERANCE_NANOS = FeedProtocol.SECOND_ANSWER_TIMEOUT_NANOS;
+    /** How much further behind than the fastest copy this zone's replica may be before the other copies publish. */
+    private static final long HOME_LAG_TOLERANCE_NANOS = 500_000_000;
 
     /** A replica that is this much further behind than the second limits no credit, because it is catching up or has stopped. */
     private static final long MAX_CREDIT_LAG_NANOS = 1_000_000_000;
 
-    private static final long SECOND_PUBLISHER_LINGER_NANOS = 1_000_000_000;
+    private static final long PUBLISHER_LINGER_NANOS = 1_000_000_000;
     private static final long MAX_READER_LAG_NANOS = 1_000_000_000;
 
     public final List<ReplicaPeer> replicas = new ArrayList<>();
@@ -47,6 +47,7 @@ public final class LedgerMonitor {
     public final DivergenceDetector divergence;
 
     private final NodeRuntime runtime;
+    private final LastCopyDetector lastCopy;
     private final boolean isLeaf;
     private final long reportSlackNanos;
     private final long silenceTimeoutNanos;
@@ -69,6 +70,7 @@ public final class LedgerMonitor {
         ClusterConfig cluster = runtime.getCluster();
         reportSlackNanos = FeedProtocol.getReportIntervalNanos(cluster) * 3 / 2;
         silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(cluster);
+        lastCopy = new LastCopyDetector(runtime.getNanoTime() + silenceTimeoutNanos);
         isLeaf = new RelayTree(cluster).getRoot(runtime.getSelf().zone()).index()
                 != runtime.getSelf().index();
         majorityNanos = runtime.getNanoTime();
@@ -79,11 +81,6 @@ public final class LedgerMonitor {
     public List<ReplicaPeer> getReaders() {
         readers.removeIf(reader -> !reader.node.link.isOpen());
         return readers;
-    }
-
-    public boolean hasOnlyHomePublisher() {
-        return replicas.stream().anyMatch(replica -> replica.publishing)
-                && replicas.stream().allMatch(replica -> !replica.publishing || isHome(replica));
     }
 
     public void removeReplica(ReplicaPeer replica) {
@@ -118,7 +115,7 @@ public final class LedgerMonitor {
 
     /** Updates the lag estimates and the choice of publishers, and returns the ledger's health. */
     public ClusterHealth.Ledger update(
-            BatchWindow window, long nowNanos, BiConsumer<ReplicaPeer, Boolean> setPublishing) {
+            BatchWindow window, boolean isRootIsolated, long nowNanos, BiConsumer<ReplicaPeer, Boolean> setPublishing) {
         divergence.doWork(nowNanos);
         live.clear();
         for (ReplicaPeer replica : replicas) {
@@ -138,16 +135,17 @@ public final class LedgerMonitor {
             servingMajorityNanos = nowNanos;
         }
         live.sort(Comparator.comparingLong(replica -> replica.lagNanos));
-        ReplicaPeer publisher = choosePublisher();
+        lastCopy.updateLastCopy(replicas, live, nowNanos);
+        List<ReplicaPeer> publishers = choosePublishers(isRootIsolated);
         chooseReaders();
         for (ReplicaPeer replica : replicas) {
             long sinceNanos = isServingVoter(replica) ? servingMajorityNanos : majorityNanos;
             replica.needsRoot = isLeaf && nowNanos - sinceNanos > silenceTimeoutNanos && isVoter(replica);
-            replica.neededNanos = replica == publisher ? nowNanos : replica.neededNanos;
-            boolean publishes = replica == publisher
+            replica.neededNanos = publishers.contains(replica) ? nowNanos : replica.neededNanos;
+            boolean publishes = publishers.contains(replica)
                     || (replica.publishing
                             && ((isHome(replica) && replica.lagNanos < MAX_READER_LAG_NANOS)
-                                    || nowNanos - replica.neededNanos < SECOND_PUBLISHER_LINGER_NANOS));
+                                    || nowNanos - replica.neededNanos < PUBLISHER_LINGER_NANOS));
             if (publishes != replica.publishing) {
                 setPublishing.accept(replica, publishes);
             }
@@ -177,19 +175,20 @@ public final class LedgerMonitor {
                 && (replica.accepted || Objects.requireNonNull(replica.report).serving());
     }
 
-    /** Of the replicas that keep up, prefers this zone's, then one that already publishes, then one that it feeds. */
-    private @Nullable ReplicaPeer choosePublisher() {
-        ReplicaPeer chosen = null;
-        int chosenScore = -1;
+    /** Returns this zone's replica if it keeps up and suffices, or else the two fastest copies and all that keep up with them. */
+    private List<ReplicaPeer> choosePublishers(boolean isRootIsolated) {
         for (ReplicaPeer replica : live) {
-            int score = (isHome(replica) ? 4 : 0) + (replica.publishing ? 2 : 0) + (replica.accepted ? 1 : 0);
-            long toleranceNanos = isHome(replica) ? HOME_LAG_TOLERANCE_NANOS : LAG_TOLERANCE_NANOS;
-            if (replica.lagNanos <= live.getFirst().lagNanos + toleranceNanos && score > chosenScore) {
-                chosen = replica;
-                chosenScore = score;
+            if (!isRootIsolated
+                    && isHome(replica)
+                    && replica.lagNanos <= live.getFirst().lagNanos + HOME_LAG_TOLERANCE_NANOS) {
+                return List.of(replica);
             }
         }
-        return chosen;
+        if (live.size() <= Quorum.REQUIRED_COUNT) {
+            return live;
+        }
+        long maxLagNanos = live.get(Quorum.REQUIRED_COUNT - 1).lagNanos + LAG_TOLERANCE_NANOS;
+        return live.stream().filter(replica -> replica.lagNanos <= maxLagNanos).toList();
     }
 
     private boolean isVoter(ReplicaPeer replica) {

@@ -9,6 +9,9 @@ final class GatewayPeer {
     final long session;
     final ResultStream results = new ResultStream();
 
+    /** The outcomes that two computations have produced. */
+    final ResultStream confirmedResults = new ResultStream();
+
     /** False while results has only placements. The leader sends those too, so they wait for the next message. */
     boolean hasUrgentResults;
 

@@ -53,20 +53,20 @@ public final class Gateways {
 
     /** Returns the stream to which the caller adds a result for the gateway with index node, if it is subscribed. */
     @Nullable
-    ResultStream findResults(int node) {
+    ResultStream findResults(int node, boolean isConfirmed) {
         GatewayPeer gateway = findByNode(node);
         if (gateway == null) {
             return null;
         }
         gateway.hasUrgentResults = true;
         hasUrgentResults = true;
-        return gateway.results;
+        return isConfirmed ? gateway.confirmedResults : gateway.results;
     }
 
-    /** Like {@link #findResults(int)}, but only while link is the gateway's subscription. */
+    /** Like {@link #findResults(int, boolean)}, but only while link is the gateway's subscription. */
     public @Nullable ResultStream findResults(Link link) {
         GatewayPeer gateway = findByNode(link.getPeer());
-        return gateway != null && gateway.link.equals(link) ? findResults(link.getPeer()) : null;
+        return gateway != null && gateway.link.equals(link) ? findResults(link.getPeer(), false) : null;
     }
 
     /** Tells the chunk's gateway its position, and returns the gateway's node index, or a negative number. */
@@ -105,15 +105,20 @@ public final class Gateways {
         LinkQueues.enforceLimit(subscribed, gateway -> gateway.link, maxQueuedBytes);
     }
 
+    /** The first stream has the placements, which must precede the outcomes. */
     private void sendResults(GatewayPeer gateway) {
-        if (!gateway.results.isEmpty()) {
-            gateway.results.splitIntoParts(
-                    gateway.link.getMaxMessageBytes() - 1,
-                    part -> gateway.link.send(
-                            message.clear().writeByte(MessageType.RESULTS).writeBytes(part)));
-            gateway.results.clear();
-        }
+        sendStream(gateway.link, MessageType.RESULTS, gateway.results);
+        sendStream(gateway.link, MessageType.CONFIRMED_RESULTS, gateway.confirmedResults);
         gateway.hasUrgentResults = false;
+    }
+
+    private void sendStream(Link link, int type, ResultStream results) {
+        if (!results.isEmpty()) {
+            results.splitIntoParts(
+                    link.getMaxMessageBytes() - 1,
+                    part -> link.send(message.clear().writeByte(type).writeBytes(part)));
+            results.clear();
+        }
     }
 
     private @Nullable GatewayPeer findByNode(int node) {

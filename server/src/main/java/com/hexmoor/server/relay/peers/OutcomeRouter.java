@@ -16,11 +16,17 @@ public final class OutcomeRouter {
     private final int[] owners;
 
     private long floorPosition;
+    private boolean isConfirmed;
 
     public OutcomeRouter(Gateways gateways, long startPosition, int windowPositions) {
         this.gateways = gateways;
         owners = new int[windowPositions];
         floorPosition = startPosition;
+    }
+
+    /** Sets whether two computations have produced each later result, so that a gateway needs no second zone's. */
+    public void setConfirmed(boolean newIsConfirmed) {
+        isConfirmed = newIsConfirmed;
     }
 
     /** Tells each chunk's gateway its position. */
@@ -40,7 +46,9 @@ public final class OutcomeRouter {
 
     /** Returns the stream to which the caller adds a result for position, or null if its gateway is unknown. */
     public @Nullable ResultStream findResults(long position) {
-        return position > floorPosition ? gateways.findResults(owners[getIndex(position)] >> POSITION_BITS) : null;
+        return position > floorPosition
+                ? gateways.findResults(owners[getIndex(position)] >> POSITION_BITS, isConfirmed)
+                : null;
     }
 
     public void routeOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {

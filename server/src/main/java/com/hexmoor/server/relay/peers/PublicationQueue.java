@@ -52,15 +52,6 @@ public final class PublicationQueue {
         uncopiedCount = 0;
     }
 
-    /** Applies the publications that are at least ageNanos old, and returns when the next one will be. */
-    public long applyOlderThan(long ageNanos, long nowNanos, Consumer<Publication> consumer) {
-        while (!entries.isEmpty() && nowNanos - entries.element().receivedNanos >= ageNanos) {
-            consumer.accept(removeOldest());
-        }
-        copyNewEntries();
-        return entries.isEmpty() ? Long.MAX_VALUE : entries.element().receivedNanos + ageNanos;
-    }
-
     /** Drops the oldest publications until at most maxBytes remain. */
     public void trimTo(long maxBytes) {
         while (byteCount > maxBytes) {

@@ -1,14 +1,15 @@
 package com.hexmoor.server.relay.peers;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.HeapCredit;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.messages.SectionWriter;
 import com.hexmoor.server.messages.Slice;
-import com.hexmoor.server.relay.evaluation.ChainSet;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +60,9 @@ public final class ReplicaPeer {
     /** The executed position of the last publication that was applied. */
     public long publishedPosition;
 
-    /** Used on a root only. */
-    public final ChainSet chains = new ChainSet();
-
     public final PublicationQueue heldPublications = new PublicationQueue();
 
-    /** When this replica was last needed as a second publisher. */
+    /** When this replica was last needed as a publisher. */
     public long neededNanos;
 
     // The replica's reports.
@@ -91,6 +89,15 @@ public final class ReplicaPeer {
         this.node = node;
         this.ledger = ledger;
         this.number = number;
+    }
+
+    /** Returns whether this copy belongs to the computation of zone. A standby or a shadow belongs to none. */
+    public boolean isInZone(int zone) {
+        return node.config.role() == Role.LEDGER && node.config.zone() == zone;
+    }
+
+    public Publication.Origin getOrigin() {
+        return new Publication.Origin(node.link.getPeer(), ledger);
     }
 
     public ByteWriter addSection(int kind) {

@@ -20,8 +20,10 @@ import com.hexmoor.server.scheduling.Entry;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.Rank;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -41,7 +43,11 @@ class EvaluatorTest {
     private final ChainSet first = new ChainSet();
     private final ChainSet second = new ChainSet();
     private final Set<ChainSet> started = new HashSet<>();
-    private Evaluator evaluator = createEvaluator(true);
+    private Evaluator evaluator = createEvaluator(WINDOW);
+
+    /** The publishers that the root does not take as its zone's own. */
+    private final Map<ChainSet, Publication.Origin> origins = new HashMap<>();
+
     private long head;
 
     @Test
@@ -50,14 +56,6 @@ class EvaluatorTest {
         publishAlternatingChains();
         assertThat(getOutcomes(1, 4))
                 .containsExactly(FAILED_ON_SECOND, Outcome.COMMITTED, FAILED_ON_FIRST, FAILED_ON_SECOND);
-    }
-
-    @Test
-    void nothingIsDecidedWithEvaluationOff() {
-        evaluator = createEvaluator(false);
-        sliceTransfers(4);
-        publishAlternatingChains();
-        assertThat(getOutcomes(1, 4)).containsOnly(Outcome.UNDECIDED);
     }
 
     @Test
@@ -110,36 +108,123 @@ class EvaluatorTest {
     }
 
     @Test
-    void publishedOutcomeResolvesOnlyThePublishersLinks() {
+    void outcomeOfAnotherZonesCopyResolvesOnlyItsOwnLinks() {
+        ChainSet copy = createCopy(1, 0);
         sliceTransfers(2);
         addLink(1, 0, 100, 60, true);
         addLink(2, 0, 0, 60, false);
-        publish(first);
+        publish(copy);
         stream.addPassed(2, 1, 0);
         publish(second);
-
         stream.addOutcome(1, FAILED_ON_SECOND, 0, 0);
-        publish(new ChainSet());
+        stream.addOutcome(2, FAILED_ON_FIRST, 0, 0);
+        publish(createCopy(2, 0));
         assertThat(getOutcomes(1, 2)).containsOnly(Outcome.UNDECIDED);
 
         stream.addOutcome(1, Outcome.COMMITTED, 0, 0);
-        publish(first);
+        publish(copy);
         assertThat(getOutcomes(1, 2)).containsExactly(Outcome.UNDECIDED, FAILED_ON_FIRST);
     }
 
     @Test
-    void publishedOutcomeMustEqualTheReadsWithEvaluationOff() {
-        evaluator = createEvaluator(false);
+    void verdictNeedsTwoCopiesWhateverTheirMargins() {
         sliceTransfers(1);
-        stream.addPassed(1, 0, 0);
-        addLink(1, 1, 100, 1, true);
-        stream.addOutcome(1, FAILED_ON_SECOND, 0, 0);
-        publish(first);
-        assertThat(evaluator.sharedOutcomes.isEmpty()).isTrue();
-
-        stream.addOutcome(1, Outcome.COMMITTED, 0, 0);
+        stream.addPassed(1, 1, 0);
         publish(second);
-        assertThat(getOutcomes(1, 1)).containsExactly(Outcome.COMMITTED);
+        ChainSet diverged = createCopy(1, 0);
+        for (int count = 0; count < 2; count++) {
+            stream.addPassed(1, 0, 32);
+            publish(diverged);
+        }
+        addLink(1, 0, 50, 60, false);
+        publish(createCopy(2, 0));
+        assertThat(getOutcomes(1, 1)).containsExactly(Outcome.UNDECIDED);
+
+        addLink(1, 0, 40, 60, false);
+        publish(createCopy(3, 0));
+        assertThat(getOutcomes(1, 1)).containsExactly(FAILED_ON_FIRST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rangeOfOneCopyConfirmsOnlyTheSingleLedgerCommitOfAnother(boolean isRangeFirst) {
+        sliceTransfers(1);
+        sliceOperations(new Operation().resetTransfer(0, 0).addLeg(0, 1, -1).addLeg(0, 2, 1), 1);
+        for (boolean publishesRange : new boolean[] {isRangeFirst, !isRangeFirst}) {
+            assertThat(getOutcomes(1, 2)).containsOnly(Outcome.UNDECIDED);
+            if (publishesRange) {
+                stream.addCommittedRange(0, 1, 2);
+            } else {
+                stream.addOutcome(1, Outcome.COMMITTED, 0, 0);
+                stream.addOutcome(2, Outcome.COMMITTED, 0, 0);
+            }
+            publish(createCopy(publishesRange ? 1 : 2, 0));
+        }
+        assertThat(getOutcomes(1, 2)).containsExactly(Outcome.UNDECIDED, Outcome.COMMITTED);
+    }
+
+    @Test
+    void repeatNeedsTwoCopiesWithTheSameOriginal() {
+        sliceTransfers(3);
+        stream.addRepeat(3, 1, 0);
+        publish(createCopy(1, 0));
+        stream.addRepeat(3, 2, 0);
+        publish(createCopy(2, 0));
+        assertThat(getOutcomes(3, 3)).containsExactly(Outcome.UNDECIDED);
+
+        stream.addOutcome(3, Outcome.markDuplicate(Outcome.COMMITTED), 2, 0);
+        publish(createCopy(3, 0));
+        assertThat(getOutcomes(3, 3)).containsExactly(Outcome.REPEAT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Outcome.COMMITTED, Outcome.ID_CONFLICT})
+    void outcomeIsConfirmedOnlyByAnEqualVote(int outcome) {
+        sliceTransfers(1);
+        stream.addOutcome(1, outcome, 0, 0);
+        publish(first);
+        addVotes(0, FAILED_ON_FIRST);
+        evaluator.doWork(600_000_000);
+        assertThat(getConfirmedOutcomes(1, 1)).containsExactly(Outcome.UNDECIDED);
+
+        addVotes(1, outcome);
+        assertThat(getConfirmedOutcomes(1, 1)).containsExactly(outcome);
+    }
+
+    @Test
+    void neitherTheMemoryLimitNorATimeoutConfirmsAnOutcome() {
+        evaluator = createEvaluator(256);
+        for (int count = 0; count < 200; count++) {
+            sliceTransfers(1);
+            stream.addPassed(head, 0, 0);
+            stream.addPassed(head, 1, 0);
+            publish(first);
+        }
+        assertThat(evaluator.table.getEvictedPosition()).isBetween(100L, head - 1);
+        LongStream.rangeClosed(1, 60).forEach(seconds -> evaluator.doWork(seconds * 1_000_000_000));
+        assertThat(evaluator.table.getEvictedPosition()).isEqualTo(head);
+        assertThat(evaluator.sharedOutcomes.isEmpty()).isTrue();
+        assertThat(getConfirmedOutcomes(1, head)).containsOnly(Outcome.UNDECIDED);
+    }
+
+    @Test
+    void isolatedRootForgetsTheVerdictsOfItsOwnZone() {
+        sliceTransfers(2);
+        stream.addPassed(1, 0, 0);
+        stream.addPassed(1, 1, 0);
+        stream.addPassed(2, 0, 0);
+        publish(first);
+        evaluator.setIsolated(true);
+        stream.addOutcome(2, Outcome.COMMITTED, 0, 0);
+        publish(first);
+        assertThat(getOutcomes(1, 2)).containsOnly(Outcome.UNDECIDED);
+
+        for (int computation = 1; computation <= 2; computation++) {
+            stream.addOutcome(1, FAILED_ON_FIRST, 0, 0);
+            stream.addPassed(2, 1, 0);
+            publish(createCopy(computation, 1));
+        }
+        assertThat(getConfirmedOutcomes(1, 2)).containsExactly(FAILED_ON_FIRST, Outcome.UNDECIDED);
     }
 
     @Test
@@ -298,6 +383,8 @@ class EvaluatorTest {
         }
         evaluator.hasLeaves = true;
         publishAlternatingChains();
+        assertThat(evaluator.leafResults.isEmpty()).isTrue();
+        addVotes(0, FAILED_ON_SECOND, Outcome.COMMITTED, FAILED_ON_FIRST, FAILED_ON_SECOND);
         var bytes = new ByteWriter();
         evaluator.leafResults.drainTo(bytes);
         var forwarded = new TreeMap<Long, Integer>();
@@ -311,9 +398,9 @@ class EvaluatorTest {
                 .containsExactly(FAILED_ON_SECOND, Outcome.COMMITTED, FAILED_ON_FIRST, FAILED_ON_SECOND);
     }
 
-    /** A joining replica gets the table's outcomes. With publishesReads, the evicted operation returns with only one participant. */
+    /** A joining replica gets the table's confirmed outcomes. With publishesReads, the evicted operation returns with only one participant. */
     private void checkOutcomeAfterEviction(boolean publishesReads, Runnable publishStream) {
-        evaluator = createEvaluator(true, 256);
+        evaluator = createEvaluator(256);
         sliceTransfers(200);
         assertThat(evaluator.table.isInWindow(1)).isTrue();
         assertThat(evaluator.table.findOperation(1)).isEqualTo(RecordPool.NONE);
@@ -330,7 +417,7 @@ class EvaluatorTest {
         stream.addOutcome(head, FAILED_ON_FIRST, 0, 0);
         publishStream.run();
 
-        assertThat(getOutcomes(1, lastEvictedPosition)).containsOnly(Outcome.UNDECIDED);
+        assertThat(getConfirmedOutcomes(1, lastEvictedPosition)).containsOnly(Outcome.UNDECIDED);
         assertThat(getOutcomes(head, head)).containsExactly(FAILED_ON_FIRST);
     }
 
@@ -347,19 +434,10 @@ class EvaluatorTest {
         publish(second);
     }
 
-    private Evaluator createEvaluator(boolean evaluates) {
-        return createEvaluator(evaluates, WINDOW);
-    }
-
-    private Evaluator createEvaluator(boolean evaluates, int windowPositions) {
+    private Evaluator createEvaluator(int windowPositions) {
         var table = new OperationTable(0, new RelayLimits(windowPositions, 0, 0, MAX_OPERATION_BYTES, MAX_LINKS, 0, 0));
         return new Evaluator(
-                table,
-                new Feeds(0),
-                new OutcomeRouter(new Gateways(0), 0, windowPositions),
-                evaluates,
-                MAX_LINKS,
-                () -> 0);
+                table, new Feeds(0), new OutcomeRouter(new Gateways(0), 0, windowPositions), MAX_LINKS, () -> 0);
     }
 
     private void sliceTransfers(int count) {
@@ -396,7 +474,7 @@ class EvaluatorTest {
 
     private void publish(ChainSet chains) {
         var mode = started.add(chains) ? Publication.ChainMode.RESTART : Publication.ChainMode.CONTINUE;
-        evaluator.applyPublication(new Publication(0, head, mode, drainStream()), chains, false);
+        evaluator.applyPublication(new Publication(0, head, mode, drainStream(), origins.get(chains)), chains, false);
     }
 
     private ByteReader drainStream() {
@@ -409,5 +487,25 @@ class EvaluatorTest {
         return LongStream.rangeClosed(firstPosition, lastPosition)
                 .mapToObj(evaluator.table::findOutcome)
                 .toList();
+    }
+
+    private List<Integer> getConfirmedOutcomes(long firstPosition, long lastPosition) {
+        return LongStream.rangeClosed(firstPosition, lastPosition)
+                .mapToObj(evaluator.table::findConfirmedOutcome)
+                .toList();
+    }
+
+    private ChainSet createCopy(int computation, int ledger) {
+        var chains = new ChainSet();
+        origins.put(chains, new Publication.Origin(computation, ledger));
+        return chains;
+    }
+
+    /** Adds another root's votes on the positions from 1 on. */
+    private void addVotes(int rootIndex, int... outcomes) {
+        for (int index = 0; index < outcomes.length; index++) {
+            stream.addOutcome(index + 1, outcomes[index], 0, 0);
+        }
+        evaluator.proposals.addVotes(rootIndex, drainStream());
     }
 }

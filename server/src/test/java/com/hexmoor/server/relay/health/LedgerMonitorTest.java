@@ -56,7 +56,9 @@ class LedgerMonitorTest {
                         nowNanos);
             }
             // Four batches span 150 ms, which is more than the tolerated lag.
-            assertThat(monitor.update(window, nowNanos, (_, _) -> {}).credit().position())
+            assertThat(monitor.update(window, false, nowNanos, (_, _) -> {})
+                            .credit()
+                            .position())
                     .isGreaterThan(position - 4);
         }
     }
