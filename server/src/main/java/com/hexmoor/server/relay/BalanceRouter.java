@@ -2,8 +2,8 @@ package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.messages.LogCursor;
-import com.hexmoor.server.relay.peers.Gateways;
-import com.hexmoor.server.relay.peers.RelayLimits;
+import com.hexmoor.server.relay.gateways.Gateways;
+import com.hexmoor.server.relay.limits.RelayLimits;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayDeque;

@@ -1,7 +1,7 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.server.messages.ResultStream;
-import com.hexmoor.server.relay.peers.Gateways;
+import com.hexmoor.server.relay.gateways.Gateways;
 import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.runtime.Link;
 import java.util.List;
@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * It refuses a read whose replicas have all replied without agreement. The gateway repeats a read that gets no answer.
  */
 public final class BalanceVotes {
-    /** Two equal answers are a majority of this many. */
-    public static final int MAX_READER_COUNT = 3;
 
     private record Answer(long position, int state, long balance, long overdraftLimit) {}
 

@@ -2,10 +2,11 @@ package com.hexmoor.server.relay;
 
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.LogCursor;
-import com.hexmoor.server.relay.feed.BatchWindow;
+import com.hexmoor.server.relay.limits.LinkQueues;
+import com.hexmoor.server.relay.log.BatchWindow;
 import com.hexmoor.server.relay.peers.LedgerPeer;
-import com.hexmoor.server.relay.peers.LinkQueues;
-import com.hexmoor.server.relay.peers.StageTimes;
+import com.hexmoor.server.relay.timing.StageTimes;
+import com.hexmoor.server.relay.timing.TickPolicy;
 import com.hexmoor.server.runtime.NodeRuntime;
 
 /** Decides when each ledger node gets its output. An idle relay sends at once. */

@@ -1,8 +1,9 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.server.relay.peers.Gateways;
-import com.hexmoor.server.relay.peers.RelayLimits;
-import com.hexmoor.server.relay.peers.StageTimes;
+import com.hexmoor.server.relay.gateways.Gateways;
+import com.hexmoor.server.relay.limits.RelayLimits;
+import com.hexmoor.server.relay.timing.StageTimes;
+import com.hexmoor.server.relay.timing.TickPolicy;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;

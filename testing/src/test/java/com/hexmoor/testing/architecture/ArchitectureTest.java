@@ -145,6 +145,16 @@ class ArchitectureTest {
     }
 
     @Test
+    void relayPackagesHaveNoCycle() {
+        slices().matching("com.hexmoor.server.(**)")
+                .that(DescribedPredicate.describe(
+                        "belong to the relay", slice -> slice.getNamePart(1).startsWith("relay")))
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES);
+    }
+
+    @Test
     void theGatewayAndTheOtherRolesDoNotImportEachOther() {
         String gateway = "com.hexmoor.server.gateway..";
         String[] otherRoles = {

@@ -7,8 +7,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.messages.ResultStream;
-import com.hexmoor.server.relay.feed.Feeds;
-import com.hexmoor.server.relay.peers.OutcomeRouter;
+import com.hexmoor.server.relay.gateways.OutcomeRouter;
 import com.hexmoor.server.scheduling.Bounds;
 import com.hexmoor.server.scheduling.LegRead;
 import java.util.ArrayDeque;
@@ -68,7 +67,11 @@ public final class Evaluator extends Exchange implements Proposals.Listener {
     private ChainSet chains = new ChainSet();
 
     public Evaluator(
-            OperationTable table, Feeds feeds, OutcomeRouter router, long maxLinkCount, LongSupplier getNanoTime) {
+            OperationTable table,
+            OutcomeForwarder feeds,
+            OutcomeRouter router,
+            long maxLinkCount,
+            LongSupplier getNanoTime) {
         super(table, feeds, router);
         this.maxLinkCount = maxLinkCount;
         this.getNanoTime = getNanoTime;

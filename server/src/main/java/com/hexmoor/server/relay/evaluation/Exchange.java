@@ -5,9 +5,7 @@ import static com.hexmoor.server.relay.evaluation.RecordPool.NONE;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.ResultStream;
-import com.hexmoor.server.relay.feed.Feeds;
-import com.hexmoor.server.relay.feed.SlicedBatch;
-import com.hexmoor.server.relay.peers.OutcomeRouter;
+import com.hexmoor.server.relay.gateways.OutcomeRouter;
 import com.hexmoor.server.scheduling.LegRead;
 import org.agrona.collections.LongArrayList;
 
@@ -20,7 +18,7 @@ public abstract sealed class Exchange implements ResultStream.Handler permits Ev
 
     public final OperationTable table;
     final PendingOperations operations;
-    final Feeds feeds;
+    final OutcomeForwarder feeds;
     final OutcomeRouter router;
 
     /** The positions for which a participant has passed since the last {@link #drainMerges}. */
@@ -31,7 +29,7 @@ public abstract sealed class Exchange implements ResultStream.Handler permits Ev
 
     private long nextExpiryNanos;
 
-    Exchange(OperationTable table, Feeds feeds, OutcomeRouter router) {
+    Exchange(OperationTable table, OutcomeForwarder feeds, OutcomeRouter router) {
         this.table = table;
         operations = table.operations;
         this.feeds = feeds;

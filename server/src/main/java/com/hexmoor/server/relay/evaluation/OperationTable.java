@@ -4,7 +4,7 @@ import static com.hexmoor.server.relay.evaluation.RecordPool.NONE;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.messages.Publication;
-import com.hexmoor.server.relay.peers.RelayLimits;
+import com.hexmoor.server.relay.limits.RelayLimits;
 import com.hexmoor.server.scheduling.VerdictQuorum;
 import java.util.Arrays;
 import java.util.Objects;

@@ -5,8 +5,7 @@ import static com.hexmoor.server.relay.evaluation.RecordPool.NONE;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.messages.ResultStream;
-import com.hexmoor.server.relay.feed.Feeds;
-import com.hexmoor.server.relay.peers.OutcomeRouter;
+import com.hexmoor.server.relay.gateways.OutcomeRouter;
 
 /** A leaf's exchange. It passes its replicas' reads and chains to the root, and the root's decisions to its replicas. */
 public final class ReadMerger extends Exchange {
@@ -17,7 +16,7 @@ public final class ReadMerger extends Exchange {
 
     private final ResultStream.Handler rootHandler = new RootHandler();
 
-    public ReadMerger(OperationTable table, Feeds feeds, OutcomeRouter router) {
+    public ReadMerger(OperationTable table, OutcomeForwarder feeds, OutcomeRouter router) {
         super(table, feeds, router);
     }
 

@@ -7,8 +7,7 @@ import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.HeapCredit;
 import com.hexmoor.server.messages.IdStatus;
 import com.hexmoor.server.messages.ReplicaReport;
-import com.hexmoor.server.relay.BalanceVotes;
-import com.hexmoor.server.relay.feed.BatchWindow;
+import com.hexmoor.server.relay.log.BatchWindow;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -38,6 +37,9 @@ public final class LedgerMonitor {
 
     private static final long PUBLISHER_LINGER_NANOS = 1_000_000_000;
     private static final long MAX_READER_LAG_NANOS = 1_000_000_000;
+
+    /** Two equal answers are a majority of this many. */
+    private static final int MAX_READER_COUNT = 3;
 
     public final List<ReplicaPeer> replicas = new ArrayList<>();
 
@@ -166,7 +168,7 @@ public final class LedgerMonitor {
                 .sorted(Comparator.comparing((ReplicaPeer replica) -> !isCurrentReader(replica))
                         .thenComparing(replica -> !replica.accepted)
                         .thenComparing(replica -> !isVoter(replica)))
-                .limit(BalanceVotes.MAX_READER_COUNT)
+                .limit(MAX_READER_COUNT)
                 .forEach(readers::add);
     }
 

@@ -1,4 +1,7 @@
-/** Monitors the replicas through their reports. */
+/**
+ * Watches the copies of each ledger, and compares their hashes. A timeout here chooses which copies publish and read, never how
+ * many must agree. It runs on the node thread.
+ */
 @NullMarked
 package com.hexmoor.server.relay.health;
 

@@ -7,7 +7,7 @@ import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SectionWriter;
-import com.hexmoor.server.relay.feed.BatchWindow;
+import com.hexmoor.server.relay.log.BatchWindow;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayList;
 import java.util.List;

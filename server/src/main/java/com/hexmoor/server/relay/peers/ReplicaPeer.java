@@ -10,6 +10,7 @@ import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.messages.SectionWriter;
 import com.hexmoor.server.messages.Slice;
+import com.hexmoor.server.relay.timing.StageTimes;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,7 @@
-/** What a relay knows about each linked node. */
+/**
+ * The replicas that are attached to a relay, and their feeds. A slice precedes the results that refer to its positions. It runs on
+ * the node thread.
+ */
 @NullMarked
 package com.hexmoor.server.relay.peers;
 

@@ -12,7 +12,7 @@ import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.HeapCredit;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ReplicaReport;
-import com.hexmoor.server.relay.feed.BatchWindow;
+import com.hexmoor.server.relay.log.BatchWindow;
 import com.hexmoor.server.relay.peers.LedgerPeer;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.NodeRuntime;

@@ -1,10 +1,11 @@
-package com.hexmoor.server.relay.peers;
+package com.hexmoor.server.relay.gateways;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RelayHealth;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.relay.limits.LinkQueues;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package com.hexmoor.server.relay.feed;
+package com.hexmoor.server.relay.log;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.NodeConfig;

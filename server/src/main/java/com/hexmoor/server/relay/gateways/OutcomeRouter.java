@@ -1,4 +1,4 @@
-package com.hexmoor.server.relay.peers;
+package com.hexmoor.server.relay.gateways;
 
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.ResultStream;

@@ -1,11 +1,10 @@
-package com.hexmoor.server.relay.feed;
+package com.hexmoor.server.relay.evaluation;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.Slice;
-import com.hexmoor.server.relay.evaluation.PendingOperations;
 import java.util.BitSet;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
@@ -62,7 +61,7 @@ public final class SlicedBatch {
         operations.releaseAllRecords();
     }
 
-    void copyRun(int ledger, long timeMillis, Slice target) {
+    public void copyRun(int ledger, long timeMillis, Slice target) {
         Run run = getRun(ledger);
         target.addRun(run.firstPosition, run.lastPosition, timeMillis, run.items.getArray(), 0, run.items.getLength());
     }

@@ -1,11 +1,10 @@
-package com.hexmoor.server.relay.peers;
+package com.hexmoor.server.relay.timing;
 
 import static com.hexmoor.server.relay.evaluation.RecordPool.NONE;
 
 import com.hexmoor.server.messages.Batch;
-import com.hexmoor.server.relay.TickPolicy;
 import com.hexmoor.server.relay.evaluation.OperationTable;
-import com.hexmoor.server.relay.feed.SlicedBatch;
+import com.hexmoor.server.relay.evaluation.SlicedBatch;
 import com.hexmoor.server.runtime.Histogram;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
@@ -51,7 +50,7 @@ public final class StageTimes {
     }
 
     /** The execution stage runs from that tick to the replica's publication. A slice counts by its size. */
-    void onExecuted(long durationNanos, long operationCount) {
+    public void onExecuted(long durationNanos, long operationCount) {
         execution.recordDuration(durationNanos, operationCount);
         ticks.recordExecution(durationNanos);
     }

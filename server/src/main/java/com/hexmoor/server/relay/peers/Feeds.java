@@ -1,4 +1,4 @@
-package com.hexmoor.server.relay.feed;
+package com.hexmoor.server.relay.peers;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
@@ -8,15 +8,17 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.relay.evaluation.OperationTable;
+import com.hexmoor.server.relay.evaluation.OutcomeForwarder;
 import com.hexmoor.server.relay.evaluation.PendingOperations;
-import com.hexmoor.server.relay.peers.ReplicaPeer;
+import com.hexmoor.server.relay.evaluation.SlicedBatch;
+import com.hexmoor.server.relay.log.BatchWindow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
 /** Gives a relay's replicas their slices, and the confirmed outcomes of their operations. */
-public final class Feeds {
+public final class Feeds implements OutcomeForwarder {
     /** The operations to scan for joining replicas in one turn of the event loop. */
     private static final int BACKFILL_OPERATIONS = 16_384;
 
@@ -83,7 +85,7 @@ public final class Feeds {
         }
     }
 
-    /** Two computations must have produced outcome. */
+    @Override
     public void forwardOutcome(PendingOperations operations, int operation, int outcome) {
         long position = operations.getPosition(operation);
         for (int index = 0; index < operations.getParticipantCount(operation); index++) {
@@ -95,6 +97,7 @@ public final class Feeds {
         }
     }
 
+    @Override
     public void forwardMergedRead(PendingOperations operations, int operation, long tightestRead) {
         long position = operations.getPosition(operation);
         for (int index = 0; index < operations.getParticipantCount(operation); index++) {

@@ -1,4 +1,4 @@
-package com.hexmoor.server.relay.feed;
+package com.hexmoor.server.relay.log;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.messages.Batch;
@@ -89,8 +89,7 @@ public final class BatchWindow {
     }
 
     /** Returns the retained batch that starts at cursor. */
-    @Nullable
-    Batch findBatchAfter(LogCursor cursor) {
+    public @Nullable Batch findBatchAfter(LogCursor cursor) {
         Retained retained = batches.get(cursor.position());
         if (retained == null) {
             return null;

@@ -1,4 +1,4 @@
-package com.hexmoor.server.relay;
+package com.hexmoor.server.relay.timing;
 
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Role;
@@ -29,12 +29,12 @@ public final class TickPolicy {
     private long periodStartNanos;
     private long periodOperationCount;
 
-    TickPolicy(ClusterConfig cluster) {
+    public TickPolicy(ClusterConfig cluster) {
         messageIntervalNanos = FeedProtocol.getMessageIntervalNanos(cluster);
         setCluster(cluster);
     }
 
-    void setCluster(ClusterConfig cluster) {
+    public void setCluster(ClusterConfig cluster) {
         relayCount = cluster.findNodes(Role.RELAY).size();
     }
 
@@ -48,7 +48,7 @@ public final class TickPolicy {
         periodOperationCount += operationCount;
     }
 
-    void updateLoad(long nowNanos) {
+    public void updateLoad(long nowNanos) {
         if (nowNanos - periodStartNanos >= RATE_PERIOD_NANOS) {
             double operationsPerSecond = 1e9 * periodOperationCount / (nowNanos - periodStartNanos);
             long limitNanos = Math.min(MAX_LOAD_INTERVAL_NANOS, (long) (LOAD_NANOS_PER_RATE * operationsPerSecond));
@@ -59,27 +59,27 @@ public final class TickPolicy {
     }
 
     /** Returns the wait after messageCount messages to ledger nodes. */
-    long getFeedIntervalNanos(int messageCount) {
+    public long getFeedIntervalNanos(int messageCount) {
         return Math.max(messageCount * messageIntervalNanos, loadIntervalNanos);
     }
 
     /** Returns the wait after results to gatewayCount gateways, each of which hears from every relay. */
-    long getGatewayIntervalNanos(int gatewayCount) {
+    public long getGatewayIntervalNanos(int gatewayCount) {
         return getResultIntervalNanos(Math.max(gatewayCount, relayCount));
     }
 
     /** Returns the wait between a root and a leaf. In a round, the root sends and receives a message for each leaf. */
-    long getTreeIntervalNanos() {
+    public long getTreeIntervalNanos() {
         return getResultIntervalNanos(2 * (relayCount / ClusterConfig.ZONE_COUNT - 1));
     }
 
     /** Returns the time between a root's votes, which go to each other root. */
-    long getVoteIntervalNanos() {
+    public long getVoteIntervalNanos() {
         return getResultIntervalNanos(ClusterConfig.ZONE_COUNT - 1);
     }
 
     /** Returns the time between health reports, idleNanos after the last batch. Each gateway hears from every relay. */
-    long getHealthIntervalNanos(long idleNanos) {
+    public long getHealthIntervalNanos(long idleNanos) {
         return idleNanos >= MAX_HEALTH_INTERVAL_NANOS
                 ? MAX_HEALTH_INTERVAL_NANOS
                 : Math.clamp(

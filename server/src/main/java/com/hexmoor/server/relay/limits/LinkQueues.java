@@ -1,4 +1,4 @@
-package com.hexmoor.server.relay.peers;
+package com.hexmoor.server.relay.limits;
 
 import com.hexmoor.server.runtime.Link;
 import java.util.Collection;
