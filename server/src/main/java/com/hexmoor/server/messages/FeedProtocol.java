@@ -20,7 +20,7 @@ public final class FeedProtocol {
     /** Feed: a {@link Slice}. */
     public static final int SLICE = 1;
 
-    /** Feed: a {@link ResultStream} of other ledgers' reads and of outcomes. */
+    /** Feed: a {@link ResultStream} of confirmed outcomes. */
     public static final int RESULTS = 2;
 
     /** Feed: varint position, then pairs of varint item id and varint account. */
@@ -31,8 +31,7 @@ public final class FeedProtocol {
     /** Feed: varint subscription number, then a byte that says whether the log contradicts the cursor. */
     public static final int SUBSCRIPTION_ENDED = 5;
     /**
-     * Feed: a byte that says whether the replica is to publish to this relay, and an optional one that requests {@link
-     * #PUBLICATION_NUMBER}. Root to leaf: all restart.
+     * Feed: a byte that says whether the replica is to publish to this relay. Root to leaf: all restart.
      */
     public static final int SET_PUBLISHING = 6;
     /** Feed: varint position at which two other replicas agree on a state hash that differs from this one's. */

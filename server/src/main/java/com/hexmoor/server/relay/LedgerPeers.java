@@ -166,7 +166,7 @@ public final class LedgerPeers {
         }
         replica.resetPublication(publishing);
         feeds.updateMembership(replica);
-        replica.addSection(FeedProtocol.SET_PUBLISHING).writeBoolean(publishing).writeBoolean(true);
+        replica.addSection(FeedProtocol.SET_PUBLISHING).writeBoolean(publishing);
     }
 
     void restartPublications() {

@@ -121,7 +121,7 @@ class DivergedReplicaTest {
     void wrongOutcomeOnAnotherLedgerDestroysNoCorrectState() {
         executeOnDivergedReplica(FX_OVERDRAFT);
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
-        requireOnlyDivergedRebuilds();
+        requireSurvivorCorrected();
     }
 
     @Test
@@ -189,7 +189,7 @@ class DivergedReplicaTest {
                 .forEach(relay -> cluster.restartMachine(relay, _ -> {}));
         cluster.runFor(3);
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
-        requireOnlyDivergedRebuilds();
+        requireSurvivorCorrected();
         assertThat(healthy)
                 .allSatisfy(machine -> assertThat(cluster.findEvents(machine, "snapshot_started"))
                         .isEmpty());
@@ -218,7 +218,7 @@ class DivergedReplicaTest {
         SimulatedMachine copy = healthy.getLast();
         cluster.restartWithEmptyDisk(copy);
         cluster.waitUntilReady(copy);
-        assertThat(cluster.findEvents(copy, "snapshot_installed")).hasSize(1);
+        assertThat(getBalance(copy)).isEqualTo(BALANCE);
 
         healthy.getFirst().start(NodeFactory::createNode);
         cluster.runFor(60);
@@ -248,7 +248,7 @@ class DivergedReplicaTest {
         healthy.getLast().start(NodeFactory::createNode);
         cluster.runFor(30);
         healthy.getFirst().start(NodeFactory::createNode);
-        requireOnlyDivergedRebuilds();
+        requireSurvivorCorrected();
     }
 
     @Test
@@ -289,6 +289,8 @@ class DivergedReplicaTest {
         assertThat(readOldBalance(""))
                 .as("the balance from the archive's checkpoint")
                 .isEqualTo(BALANCE);
+        // The shadow has corrected the first alteration by now.
+        alterAccountTable();
         assertThat(readOldBalance(diverged.getConfig().id())).isEqualTo(BALANCE + ERROR_AMOUNT);
     }
 
@@ -347,6 +349,15 @@ class DivergedReplicaTest {
         assertThat(healthy).as("the correct replicas keep their state").noneMatch(this::hasRebuilt);
         // Each of the three relays may report the same hash.
         assertThat(cluster.findEvents(diverged, "replica_rebuilding")).hasSizeBetween(1, 3);
+    }
+
+    /** A survivor that has stored nothing wrong needs no rebuild, because it computes its state again when its shadow differs. */
+    private void requireSurvivorCorrected() {
+        cluster.runFor(30);
+        assertThat(healthy).as("the correct replicas keep their state").noneMatch(this::hasRebuilt);
+        assertThat(cluster.findEvents(diverged, "replica_recomputing")).isNotEmpty();
+        requireCorrectBalances();
+        cluster.auditCluster();
     }
 
     private void requireCorrectBalances() {

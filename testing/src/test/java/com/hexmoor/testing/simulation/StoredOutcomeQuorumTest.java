@@ -107,7 +107,7 @@ class StoredOutcomeQuorumTest {
     }
 
     @Test
-    void onlyVotingZoneDecidesAtOnce() {
+    void rootWithoutItsReplicaVotesAtOnce() {
         var setup = new Setup(Fault.RELAYS_DOWN, 0, 0);
         setup.cluster.replicas.get(1).crash();
         setup.cluster.runFor(2);
@@ -116,7 +116,7 @@ class StoredOutcomeQuorumTest {
     }
 
     @Test
-    void pausedSecondVoterDelaysAnOutcomeByOneTimeout() {
+    void pausedSecondVoterDelaysAnOutcomeUntilTheShadowStarts() {
         var setup = new Setup(Fault.ZONE_DOWN, 0, 0);
         setup.cluster.replicas.get(1).pause();
         setup.submitOperations(createFxTransfer(BALANCE));

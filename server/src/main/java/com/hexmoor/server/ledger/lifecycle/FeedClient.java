@@ -23,13 +23,11 @@ final class FeedClient {
 
     private static final class Subscriber {
         final RelayConnection relay;
-        final boolean checksNumbers;
         /** Whether it lacks the publication that the next one would continue. It then gets none before a restart. */
         boolean awaitsRestart = true;
 
-        Subscriber(RelayConnection relay, boolean checksNumbers) {
+        Subscriber(RelayConnection relay) {
             this.relay = relay;
-            this.checksNumbers = checksNumbers;
         }
     }
 
@@ -81,7 +79,7 @@ final class FeedClient {
         if (kind == FeedProtocol.SET_PUBLISHING) {
             subscribers.removeIf(subscriber -> subscriber.relay == relay);
             if (message.readBoolean()) {
-                subscribers.add(new Subscriber(relay, message.hasRemaining() && message.readBoolean()));
+                subscribers.add(new Subscriber(relay));
                 restartsPublication = true;
             }
         } else if (replica != null) {
@@ -234,12 +232,7 @@ final class FeedClient {
             if (subscriber.awaitsRestart) {
                 continue;
             }
-            if (subscriber.checksNumbers) {
-                subscriber
-                        .relay
-                        .addSection(FeedProtocol.PUBLICATION_NUMBER, ledger)
-                        .writeVarint(publicationNumber);
-            }
+            subscriber.relay.addSection(FeedProtocol.PUBLICATION_NUMBER, ledger).writeVarint(publicationNumber);
             Publication.encode(subscriber.relay.output, ledger, position, mode, results);
         }
     }

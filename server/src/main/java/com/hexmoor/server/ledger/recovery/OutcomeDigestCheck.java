@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.ledger.input.OutcomeVerdict;
@@ -44,7 +45,8 @@ public final class OutcomeDigestCheck implements OutcomeCheck {
     public OutcomeVerdict startCheck(long afterPosition, long endPosition, ByteReader records) {
         long digest = computeDigest(afterPosition, records);
         var verdict = new OutcomeVerdict();
-        if (digest == 0) {
+        // A shadow runs because only one sibling answers, so it waits for no second digest.
+        if (digest == 0 || NodeConfig.isShadow(runtime.getSelf().index())) {
             verdict.resolve(false);
             return verdict;
         }

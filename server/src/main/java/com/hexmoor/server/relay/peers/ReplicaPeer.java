@@ -53,7 +53,7 @@ public final class ReplicaPeer {
 
     /** Whether a publication has restarted since publishing was turned on. */
     public boolean hasRestarted;
-    /** 0 before the first, and for a replica of a release that sends no numbers. */
+    /** 0 before the first. */
     private long publicationNumber;
     /** Whether the last number did not follow its predecessor. */
     public boolean hasPublicationGap;
