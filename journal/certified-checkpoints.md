@@ -26,6 +26,11 @@ outcome, and so never completes on a stalled ledger. The new one omits undecided
 
 The source is asked too. Otherwise a copy that has not yet verified its snapshot would count beside the replica that it came from.
 
+## On real processes
+
+Eleven nodes with 4 ledgers ran `tight-makers` at 30,000/s for 60 s, twice, on a machine that other work overloaded. Both runs verified, and each USD replica that stayed up committed 11 checkpoints.
+In the second, one ledger node was killed for 10 s, and its ledgers were ready 11 to 13 s after the command to start it. No earlier build was timed beside it.
+
 ## Wrong guesses
 
 - A tied balance read first waited 5 to 10 s for a third hash. `ComparedAnswersTest` requires the right balance within 1 s, so such a tie recomputes at once.

@@ -5,21 +5,31 @@ import static com.hexmoor.testing.simulation.DivergencePropagationTest.alterBala
 import static com.hexmoor.testing.simulation.DivergencePropagationTest.getBalance;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** USD, EUR and GBP each have three replicas on nodes of their own. */
 class CertifiedCheckpointTest {
-    private final DamageCluster cluster =
-            new DamageCluster(new Topology(List.of("USD", "EUR", "GBP"), 3, 1, 0, 0), Map.of());
+    private final DamageCluster cluster = new DamageCluster(
+            new Topology(List.of("USD", "EUR", "GBP"), 3, 1, 0, 0), Map.of("history_fetch_bytes", "1000"));
     private final Workload workload = cluster.started.workload;
     private final SimulatedMachine first = cluster.replicas.getFirst();
     private final List<SimulatedMachine> siblings = cluster.replicas.subList(1, 3);
@@ -79,6 +89,54 @@ class CertifiedCheckpointTest {
 
         assertThat(first.getStatus().replicas().getFirst().waitingCount()).isPositive();
         assertThat(getCheckpointCount(first)).isGreaterThanOrEqualTo(checkpointCount + 3);
+    }
+
+    /** EUR rejects the transfer, which USD's own checks cannot show. The copy gets it in a snapshot, or in fetched history. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyDoesNotInheritItsOnlySourcesWrongFxOutcome(boolean isDiskEmpty) {
+        cluster.commitTransfers("USD", 8000);
+        SimulatedMachine copy = siblings.getLast();
+        List<SimulatedMachine> eurReplicas =
+                cluster.context.findMachines(node -> node.ledgers().contains(1));
+        long payee = AccountUniverse.FUNDED_ACCOUNTS.getLast();
+        copy.crash();
+        eurReplicas.forEach(SimulatedMachine::pause);
+        workload.submitOperations(
+                workload.getAdmin(),
+                List.of(Transfer.of(
+                        TransferId.of(9_000_001),
+                        new Leg("USD", Divergence.ACCOUNT, -5),
+                        new Leg("USD", payee, 5),
+                        new Leg("EUR", Divergence.ACCOUNT, -5),
+                        new Leg("EUR", payee, 5))));
+        cluster.runFor(3);
+        siblings.getFirst().crash();
+        commitOldestUndecided(AdoptedOutcomeTest.getEngine(first));
+        cluster.submitTransfers("GBP", 2000);
+        cluster.runFor(5);
+
+        if (isDiskEmpty) {
+            cluster.restartWithEmptyDisk(copy);
+        } else {
+            copy.start(NodeFactory::createNode);
+        }
+        cluster.runFor(10);
+        assertThat(cluster.findEvents(copy, "snapshot_installed")).hasSize(isDiskEmpty ? 1 : 0);
+        assertThat(copy.getStatus().replicas().getFirst().waitingCount()).isEqualTo(1);
+
+        eurReplicas.forEach(SimulatedMachine::resume);
+        cluster.runFor(60);
+        assertThat(Stream.of(first, copy).map(DivergencePropagationTest::getBalance))
+                .containsOnly(Divergence.OPENING_BALANCE);
+    }
+
+    private static void commitOldestUndecided(LedgerEngine engine) {
+        var results = new ResultStream();
+        results.addOutcome(engine.getOldestUndecided().position, Outcome.COMMITTED, 0, 0);
+        var message = new ByteWriter();
+        results.drainTo(message);
+        engine.applyResults(new ByteReader(message.toByteArray()));
     }
 
     private void submitExchanges(String otherCode) {
