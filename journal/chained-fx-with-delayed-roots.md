@@ -27,3 +27,6 @@ Of the 6,464 submissions of the next 4 s, 36 miss the deadline. The test therefo
 | The test's load, with the last crashes 0.2 to 2 s after the replicas' restart | 1,004 ms |
 | The test's sequence without repeated ids, and with the replicas down for 4 s instead of 1 s | 1,813 ms |
 | The test's sequence with 3,000 waiting transfers and a crashed sequencer | 9,184 ms, or 344 ms without the delay |
+
+**After [two computations for outcomes](two-computations-for-outcomes.md).** The result depends on the phase of the nodes' timers. With eight start delays, the maximum latency was
+412, 1,271, 1,580, 2,023, 2,434, 3,207, 3,523 and 4,794 ms. Two builds just before missed the deadline in 7 and in 0 of the 8. The test now tries 28 start delays.

@@ -3,13 +3,6 @@
 Models found these by reading the code, mostly in independent tests. None has a test, only those marked "seen once" were run, and a later change may have ended some.
 Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
-## Possible wrong answer from a diverged replica
-
-| Where | Lead |
-|---|---|
-| `ReadQuorum` | It compares 256 operations at a time. After its timeout, it accepts the others from one copy. |
-| `Exchange.onRepeat`, `answerRepeats` | A retry may get a withheld outcome from a zone without a vote. |
-
 ## Possible crash or hang
 
 | Where | Lead |
@@ -18,7 +11,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Strict probes | A condition or an overdraft limit can change in the 20 ms after a held frame's probe. |
 | Split relay routes | A replica that is alone on the root may have its hash compared by no relay. |
 | `restore --accept-data-loss` | It may rebuild no id partition after the first that it cannot recover. |
-| `LeafRole.setVotingLedgers` | It sends to a congested root without checking the queue's limit. |
 | Relays | Seen on one cluster: with a ledger lost, a restart of all relays stalled healthy FX transfers for 9 to 13 s. |
 | `hexmoor_replica_archive_lag_seconds` | It omits the wait of a stalled segment, which `status` includes, so that warning may have no alert. |
 | Upgrade from format version 2 | Seen once: three snapshot uploads failed on missing objects. An earlier build's sibling may delete unfinished snapshots. |

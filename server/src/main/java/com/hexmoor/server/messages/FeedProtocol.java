@@ -64,9 +64,6 @@ public final class FeedProtocol {
     /** Between roots: a {@link ResultStream} of the multi-ledger outcomes that the zone has computed. */
     public static final int VOTES = 20;
 
-    /** How long one replica's answer or check result waits for that of a live but silent sibling. */
-    public static final long SECOND_ANSWER_TIMEOUT_NANOS = 500_000_000;
-
     private static final long IDLE_INTERVAL_NANOS = 200_000_000;
 
     private FeedProtocol() {}

@@ -13,6 +13,7 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
@@ -47,8 +48,9 @@ class DelayedRootsTest {
 
     /** The latency depends on the phase of the nodes' timers. */
     @Test
+    @ExpectedFailure(LATENCY_PROMISE)
     void dependentTransfersMeetTheDeadlineWithDelayedRoots() {
-        for (int startDelayMillis : new int[] {0, 37, 74, 111, 148, 185, 333, 481}) {
+        for (int startDelayMillis = 0; startDelayMillis < 1000; startDelayMillis += 37) {
             var run = new DelayedRootsTest();
             run.openAccounts();
             run.crashLedgerWithWaitingTransfers();

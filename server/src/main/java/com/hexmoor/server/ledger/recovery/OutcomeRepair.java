@@ -2,17 +2,15 @@ package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.messages.MessageType;
-import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.scheduling.Decision;
 import java.lang.System.Logger.Level;
-import java.util.List;
+import java.util.ArrayList;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -61,7 +59,7 @@ public final class OutcomeRepair {
     private final NodeRuntime runtime;
     private final int ledger;
     private final LedgerEngine engine;
-    private final PeerLinks peers;
+    private final ReplicaClient replicas;
     private final FetchedVerdicts verdicts;
 
     private Stage stage = Stage.AWAITING_RELAY;
@@ -82,7 +80,8 @@ public final class OutcomeRepair {
         this.runtime = runtime;
         this.ledger = ledger;
         this.engine = engine;
-        this.peers = peers;
+        replicas =
+                new ReplicaClient(runtime, peers, ReplicaClient.Relays.NONE, OutcomeServer.getMaxQueuedBytes(runtime));
         verdicts = new FetchedVerdicts(
                 engine,
                 runtime.getMemoryBytes()
@@ -138,13 +137,6 @@ public final class OutcomeRepair {
                 Math.min(MAX_BACKOFF_NANOS, engine.getUndecidedCount() * MAX_BACKOFF_NANOS_PER_OPERATION);
         backoffEndNanos =
                 Math.max(backoffEndNanos, nowNanos + Math.min(BACKOFF_LATENCY_FACTOR * latencyNanos, maxBackoffNanos));
-    }
-
-    /** Returns two of replicas, in rotation, so that one failed replica costs no round. */
-    static <T> List<T> chooseReplicas(List<T> replicas, long round) {
-        return IntStream.range(0, Math.min(2, replicas.size()))
-                .mapToObj(offset -> replicas.get(Math.floorMod(2 * round + offset, replicas.size())))
-                .toList();
     }
 
     private void logDispute(long position) {
@@ -239,41 +231,25 @@ public final class OutcomeRepair {
         return (roundCount + ledger) % ALL_PARTICIPANTS_ROUNDS == 0;
     }
 
+    /** Sends FETCH_OUTCOMES for the ascending positions to every copy of targetLedger whose link is not congested. */
     private void sendRequests(int targetLedger, LongArrayList positions, long nowNanos) {
-        List<NodeConfig> sources = stage == Stage.ASKING_SIBLINGS
-                ? runtime.getCluster().findReplicas(targetLedger)
-                : runtime.getCluster().findComputations(targetLedger);
-        List<NodeConfig> otherSources = sources.stream()
-                .filter(source -> targetLedger != ledger
-                        || source.index() != runtime.getSelf().index())
-                .toList();
-        sendRequests(runtime, peers, otherSources, targetLedger, ledger, positions, nowNanos);
-    }
-
-    /** Sends FETCH_OUTCOMES for the ascending positions to replicas of targetLedger, unless their links are congested. */
-    static void sendRequests(
-            NodeRuntime runtime,
-            PeerLinks peers,
-            List<NodeConfig> replicas,
-            int targetLedger,
-            int replyLedger,
-            LongArrayList positions,
-            long sendNanos) {
+        var sources = new ArrayList<>(
+                stage == Stage.ASKING_SIBLINGS
+                        ? replicas.listReplicas(targetLedger)
+                        : replicas.listComputations(targetLedger));
+        if (targetLedger != ledger && runtime.getSelf().ledgers().contains(targetLedger)) {
+            sources.add(runtime.getSelf().index());
+        }
         int splitBytes = OutcomeServer.getSplitBytes(runtime.getMaxMessageBytes());
         var request = new ByteWriter();
         for (int index = 0; index < positions.size(); ) {
             request.clear().writeByte(MessageType.FETCH_OUTCOMES).writeVarint(targetLedger);
-            request.writeVarint(replyLedger).writeVarint(sendNanos);
+            request.writeVarint(ledger).writeVarint(nowNanos);
             for (long lastPosition = 0; index < positions.size() && request.getLength() < splitBytes; index++) {
                 request.writeVarint(positions.getLong(index) - lastPosition);
                 lastPosition = positions.getLong(index);
             }
-            for (NodeConfig replica : replicas) {
-                Link link = peers.getLink(replica.index());
-                if (link.getQueuedBytes() < OutcomeServer.getMaxQueuedBytes(runtime)) {
-                    link.send(request);
-                }
-            }
+            replicas.sendToAll(sources, request);
         }
     }
 }

@@ -1,0 +1,56 @@
+# Two computations for every outcome
+
+**Problem.** The [roots' votes](diverged-replica-answers.md) gave way to one computation after a timeout, at a memory limit, for `id_conflict`, for a fetched outcome, and under two settings.
+With every node up, one replica diverged and its siblings delayed by 600 ms, an FX overdraft committed. A zone without its replica also voted on transfers that depended on a borrowed verdict.
+
+**Decision.** [One rule](../docs/architecture.md#outcome-votes): a result comes from the node's own zone, or from two other computations. One fault then changes at most one zone's vote, so every running root votes
+on every ledger, and nothing tracks who may vote. `VotingLedgers`, `ZoneVoter`, `OutcomeQuorum`, `ReadQuorum`, the gateway's voting zones, the 100 ms delay of shared outcomes and `relay_evaluation` are gone.
+
+| Question | Option | Result |
+|---|---|---|
+| One copy sends an outcome or a range, and another sends reads | Decide each copy's operations separately | Not built |
+| | Count an outcome as its sender's verdict on every check through the failed one | Chosen. `VerdictQuorum` then serves both roots and fetching replicas. |
+| Two roots are down | Replicas and gateways fetch | A prototype took 269 ms for one transfer, and 6.6 s for a chain of 300. |
+| | A leaf takes the root's role | Not built. A zone of up to 20 ledger nodes has no leaf. |
+| | The last root compares two copies of every ledger | Chosen. It must first forget what it took from its own zone alone. The verdicts are computed twice, but their combination only once. |
+| A failed check before the outcome is known | Roots vote on it | Not built |
+| | Roots keep it for their own chains, and replicas fetch it | Chosen. It matters only while a participant is lost, and then reaches other replicas about 600 ms later. |
+| `scheduling=locks` and `bounds` | Only in benchmarks | Not built. Tests use them to make backlogs. |
+| | The roots vote under every rule | Chosen. Each link of a chain then takes three hops instead of two. |
+
+**Cost.** One simulator run each of 300 chained FX transfers, at a mean one-way delay of 2 ms. Throughput at saturation was not measured.
+
+| Nodes down | Without leaves, ms | With two leaves, ms |
+|---|---|---|
+| None | 22 | |
+| One replica | 29 | |
+| One zone | 25 | |
+| A replica in each zone | 27 | 24 |
+| Those, and one root | 27 | |
+| Two roots | 32 | 24 |
+| Two roots, and a replica of the third zone | 24 | |
+
+**Wrong guesses.**
+
+| Guess | Effect | Correction |
+|---|---|---|
+| A replica can ignore fetched repeats, because it finds them itself. | One that had lost an id waited forever, in 3 of 60 seeds with random divergence. | Two equal repeats are an outcome conflict. |
+| A last copy's shadow votes as soon as it starts. | It waited 500 ms for a paused sibling's digest, and an FX transfer took 1.1 s. | A shadow requests no digest. |
+| Admission does not depend on when results arrive. | Two gateways opened 508 accounts with room for 500, because one used several reports while the other's openings were unreported. | Each uses its part of half of the free accounts. That narrows the race, and does not end it. |
+
+**Tests.** `OutcomeAgreementTest`, six new cases of `EvaluatorTest`, and the former expected failures of `StoredOutcomeQuorumTest`, `AdoptedOutcomeTest` and `DivergedReplicaTest`.
+
+| Replaced or deleted | Replacement |
+|---|---|
+| `EvaluatorTest.nothingIsDecidedWithEvaluationOff` and `publishedOutcomeMustEqualTheReadsWithEvaluationOff`; `AdoptedOutcomeTest.outcomeThroughARelayWithoutEvaluationOutvotesNoCorrectReplica`; the `off` case of `LedgerOutageFaultTest` | None: the setting is gone. Random clusters no longer draw it, which changes each seed's later draws. |
+| `StoredOutcomeQuorumTest.fxOverdraftIsRejectedWithoutRelayEvaluation` | `fxOverdraftIsRejectedWithSchedulingByLocks` |
+| `EvaluatorTest.publishedOutcomeResolvesOnlyThePublishersLinks` | `outcomeOfAnotherZonesCopyResolvesOnlyItsOwnLinks`, and `outcomeIsConfirmedOnlyByAnEqualVote` for the zone's own replica |
+| `EvaluatorTest`'s checks that an evicted operation has no outcome | It has no confirmed outcome, which is what a joining replica gets. |
+| `OutcomeRepairTest`, on the rotation through two replicas | None: every copy is asked. |
+| `LockModel` and `DeadlineCheckTest`: two hops for a link under locks | Three hops. A chain that is 50% slower between replicas and relays still fails. |
+| `AdoptedOutcomeTest`: the lagging replica takes its source's balance | It has the correct balance. |
+| `DivergedReplicaTest`: the diverged survivor's call is acknowledged before the test continues | The survivor has executed it. `CopiedSegmentArchivingTest` likewise leaves a disputed call unfinished. |
+| Three of its cases: the survivor rebuilds | It recomputes, every balance is correct, and the audit passes. |
+| `copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica`: the copy installs a snapshot | The copy has the correct balance. |
+| `namedNodeAnswersFromItsOwnAccountsAtAnOldPosition` | It alters the balance again, because the shadow corrects the first alteration. |
+| The expected failures of `DelayedRootsTest` and `ForgottenOutcomesTest`, which passed by timing | Each tries several timings, and still fails. |
