@@ -191,7 +191,7 @@ public final class GatewayNode implements Node {
         }
         if (!sequencer.isLeaderKnown()) {
             problems.add("waiting for a sequencer leader");
-        } else if (sequencer.getTokenTable() == null) {
+        } else if (sequencer.getTokenTable() == null || !tokenLease.isValid()) {
             problems.add("waiting for the token table from the sequencer leader");
         } else if (slowness.isSlow(runtime.getNanoTime())) {
             problems.add(SlownessDetector.PROBLEM);
