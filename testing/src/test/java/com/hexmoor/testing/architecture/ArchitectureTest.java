@@ -5,6 +5,9 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyO
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
+import com.hexmoor.protocol.model.OperationMapper;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -173,6 +176,20 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage(gateway)
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyTheOperationClassesAndTheVerifierAccessAKind() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("com.hexmoor.protocol.codec", "com.hexmoor.cli.verify..")
+                .and()
+                .doNotBelongToAnyOf(OperationMapper.class)
+                .should()
+                .accessField(Operation.class, "type")
+                .orShould()
+                .dependOnClassesThat(belongToAnyOf(OperationKind.class))
                 .check(CLASSES);
     }
 

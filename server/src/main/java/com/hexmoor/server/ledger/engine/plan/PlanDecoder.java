@@ -51,8 +51,8 @@ final class PlanDecoder {
             route = packed == Decision.NOT_PACKED ? Plan.GENERAL : Plan.REMOTE;
             idRank = decoded.findParticipant(plan.ledger);
         }
-        int flags = plan.getExpiryFlag(operation, decoded.expiresAtMicros)
-                | (decoded.type == Operation.OPEN_ACCOUNT ? Plan.OPEN_FLAG : 0);
+        int flags =
+                plan.getExpiryFlag(operation, decoded.expiresAtMicros) | (decoded.opensAccount() ? Plan.OPEN_FLAG : 0);
         plan.describeOperation(operation, OperationCodec.getShape(decoded), idRank, flags, route, checkLimit);
     }
 
