@@ -23,6 +23,9 @@ uncompared, because `verify` uses it to compare the copies.
   before the operation is admitted. Any other fresh id is still looked up on one.
 - A sibling that only the relays can hear used to be ignored after 500 ms. Queries now reach it through its relay, as lookups did. A
   query that waits for its position is silent too, and would be sent to each replica twice, so a replica acknowledges it once.
+- A last copy's reads wait for its shadow. After a sibling's pause they first took up to 1,221 ms in the simulator, because the shadow
+  waited 500 ms for that sibling's digest of the outcomes. A shadow now skips that check.
+- With two zones down, no relay follows the log, so the shadow stopped and `LeaderlessReadTest` got no answer. Any reporting relay now keeps it running.
 
 **Cost.** Data that only one replica can read, as when the others need an archive that is down, is now refused with a retryable error.
 

@@ -4,7 +4,6 @@ import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.relay.gateways.Gateways;
 import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.runtime.Link;
-import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +20,14 @@ public final class BalanceVotes {
         final long gatewayItemId;
         final int ledger;
         final Quorum<Answer> answers = new Quorum<>();
-        final boolean hasOneReader;
+
         int pendingCount;
 
         Vote(Link gateway, long gatewayItemId, int ledger, int readerCount) {
             this.gateway = gateway;
             this.gatewayItemId = gatewayItemId;
             this.ledger = ledger;
-            hasOneReader = readerCount == 1;
+
             pendingCount = readerCount;
         }
     }
@@ -79,9 +78,6 @@ public final class BalanceVotes {
         }
         vote.pendingCount--;
         Answer agreedAnswer = answer.state == ResultStream.STATE_RETRY ? null : vote.answers.addVote(peer, answer);
-        if (vote.hasOneReader) {
-            agreedAnswer = vote.answers.findValueOfLastCopy(List.of(peer));
-        }
         if (agreedAnswer != null) {
             finishVote(index, vote, agreedAnswer);
         } else if (vote.pendingCount == 0) {

@@ -86,13 +86,6 @@ public final class Quorum<V> {
                 .toList();
     }
 
-    /** The only exception to the rule, until a last copy has a shadow: returns the vote of the only one of liveNodes, or null. */
-    public @Nullable V findValueOfLastCopy(List<Integer> liveNodes) {
-        return votes.size() == 1 && liveNodes.equals(List.of(votes.getFirst().computation))
-                ? votes.getFirst().value
-                : null;
-    }
-
     public boolean hasVoted(int computation) {
         return votes.stream().anyMatch(vote -> vote.computation == computation);
     }

@@ -16,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the computations of a ledger to ask, and sends to them over bounded links. It never chooses its own node.
  *
  * <p>A caller that awaits replies starts a {@link ReplicaCall}, which this class hedges and times out. A caller that repeats its
- * request in rounds uses {@link #choosePeers} or {@link #sendToAll}. Either passes the answers to a {@link Quorum}.
+ * request in rounds uses  {@link #sendToAll}. Either passes the answers to a {@link Quorum}.
  */
 public final class ReplicaClient {
     private static final long MIN_CHECK_INTERVAL_NANOS = 3_000_000;
@@ -91,13 +90,6 @@ public final class ReplicaClient {
     /** Returns {@link #listReplicas} and then the shadows, which drop messages unless they run. */
     public List<Integer> listComputations(int ledger) {
         return getRoutes(ledger).peers;
-    }
-
-    /** Returns at most peerCount of peers. Successive values of round rotate through all of them. */
-    public static List<Integer> choosePeers(List<Integer> peers, int peerCount, long round) {
-        return IntStream.range(0, Math.min(peerCount, peers.size()))
-                .mapToObj(offset -> peers.get(Math.floorMod(peerCount * round + offset, peers.size())))
-                .toList();
     }
 
     /** Returns the routes to the live computations of ledger: the preferred ones, and then the direct ones by distance. */
@@ -181,12 +173,8 @@ public final class ReplicaClient {
         return calls.isEmpty() ? Long.MAX_VALUE : nextCheckNanos;
     }
 
-    public List<Integer> findLiveNodes(int ledger) {
-        return relays.findLiveNodes(ledger);
-    }
-
     boolean isLive(int ledger, int peer) {
-        return findLiveNodes(ledger).contains(peer);
+        return relays.findLiveNodes(ledger).contains(peer);
     }
 
     /** The ids start at a random value, because a relay can forward a reply that was meant for this node's previous process. */

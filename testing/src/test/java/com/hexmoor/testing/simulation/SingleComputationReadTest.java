@@ -36,7 +36,9 @@ class SingleComputationReadTest {
         /** Its messages take longer than any hedge delay. */
         SLOW,
         /** Only its messages to the gateway do, so the relays report it as current. */
-        SLOW_TO_GATEWAY
+        SLOW_TO_GATEWAY,
+        /** It is down, so the diverged replica is the last copy. */
+        DOWN
     }
 
     /** The gateway looks up every id, and no checkpoint finds the divergence first. */
@@ -133,6 +135,7 @@ class SingleComputationReadTest {
 
     private void injectFaults(SiblingFault fault) {
         cluster.replicas.getLast().crash();
+
         int sibling = cluster.replicas.get(1).getConfig().index();
         cluster.context
                 .findMachines(node -> fault == SiblingFault.SLOW || node.role() == Role.GATEWAY)
@@ -144,6 +147,11 @@ class SingleComputationReadTest {
         AccountTable table = DivergedReplicaTest.getAccountTable(cluster.replicas.getFirst());
         table.addToBalance(table.find(ACCOUNT), 1);
         table.addToBalance(table.find(PAYER), -1);
+        // The gateway admits a transfer only before it learns of the second crash.
+        if (fault == SiblingFault.DOWN) {
+            cluster.replicas.get(1).pause();
+            cluster.context.getScheduler().schedule(SECOND / 20, cluster.replicas.get(1)::crash);
+        }
     }
 
     private Call submitOperation(LedgerOperation operation) {

@@ -122,10 +122,7 @@ final class QueryCall extends ReplicaCall {
 
     @Override
     protected void onPoll(long nowNanos) {
-        Reply lastCopyAnswer = answers.quorum.findValueOfLastCopy(client.findLiveNodes(ledger));
-        if (lastCopyAnswer != null) {
-            completeCall(lastCopyAnswer);
-        } else if (nowNanos >= caller.deadlineNanos() || caller.isCancelled().getAsBoolean()) {
+        if (nowNanos >= caller.deadlineNanos() || caller.isCancelled().getAsBoolean()) {
             failCall(
                     ErrorCode.TIMEOUT,
                     "no two replicas of ledger=%s agreed for position=%d before the timeout"

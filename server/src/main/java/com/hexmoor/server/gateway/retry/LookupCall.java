@@ -150,12 +150,7 @@ final class LookupCall extends ReplicaCall {
         lateReplyDeadlineNanos = Math.min(lateReplyDeadlineNanos, nowNanos + LATE_REPLY_TIMEOUT_NANOS);
         boolean mayGetReply = !getPendingAttempts().isEmpty() && !wasRejected && nowNanos < lateReplyDeadlineNanos;
         for (RetryLookup lookup : listAwaitedLookups()) {
-            Original lastCopyOriginal = isConfirmation()
-                    ? lookup.getOrCreateQuorum(ledger).findValueOfLastCopy(client.findLiveNodes(ledger))
-                    : null;
-            if (lastCopyOriginal != null) {
-                owner.acceptOriginal(lookup, lastCopyOriginal);
-            } else if (!mayGetReply || lookup.needsArchive() || !(isConfirmation() || isCovered(lookup))) {
+            if (!mayGetReply || lookup.needsArchive() || !(isConfirmation() || isCovered(lookup))) {
                 handleUnanswered(lookup);
             }
         }

@@ -31,6 +31,7 @@ public final class RelayConnection {
 
     private final long silenceTimeoutNanos;
     private final long maxQueuedBytes;
+    private boolean hasReported;
     private long liveSinceNanos;
     private long liveUntilNanos;
     private long uncongestedNanos;
@@ -54,11 +55,17 @@ public final class RelayConnection {
         windowStart = body.readVarint();
         evictedPosition = body.readVarint();
         silentSinceNanos = nowNanos;
+        hasReported = true;
     }
 
     /** Returns whether the relay follows the log, and its zone has a root that does. */
     boolean isLive(long nowNanos) {
         return nowNanos < liveUntilNanos && link.isOpen();
+    }
+
+    /** Returns whether the relay reports, although it may not follow the log. */
+    boolean isReporting(long nowNanos) {
+        return hasReported && link.isOpen() && nowNanos - silentSinceNanos < silenceTimeoutNanos;
     }
 
     /** Returns for how long the relay has been live, or -1. */

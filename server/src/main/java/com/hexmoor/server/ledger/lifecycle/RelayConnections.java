@@ -167,12 +167,14 @@ public final class RelayConnections {
 
     /** Returns whether some zone hears no other copy of ledger, and fewer than two zones hear one. */
     public boolean isLastCopy(int ledger, long nowNanos) {
+        // Without a sequencer leader no relay is live, but reads with a position still need a second computation.
+        boolean hasLiveRelay = chooseRelay(ledger, nowNanos) != null;
         int liveZoneCount = 0;
         int siblingZoneCount = 0;
         for (Route route : getRoutes(ledger)) {
             List<RelayConnection> liveRelays = route.attached.stream()
                     .map(this::getConnection)
-                    .filter(relay -> relay.isLive(nowNanos))
+                    .filter(relay -> hasLiveRelay ? relay.isLive(nowNanos) : relay.isReporting(nowNanos))
                     .toList();
             liveZoneCount += liveRelays.isEmpty() ? 0 : 1;
             siblingZoneCount += liveRelays.stream().allMatch(relay -> relay.lastCopyLedgers.get(ledger)) ? 0 : 1;
