@@ -55,3 +55,4 @@ The same holds for records before the checkpoint, until the segments are compare
 | `ComparedAnswersTest.balancesThatNoThirdCopyDecidesAreRefused` | `balancesThatNoThirdCopyDecidesAreComputedAgain` |
 | `CopiedSegmentArchivingTest.statusNamesTheMissingConfirmationOfACopyOfTheOnlySibling` | `replicaThatFetchedFromItsOnlySiblingConfirmsItsSegments`; `UnconfirmedReceiptsTest` checks the warning |
 | Assertions on the events `snapshot_confirmed` and `fetched_history_confirmed` | Removed with the events |
+| `RestoredBackupTest.copyIncludesIdFilesThatTheSnapshotDoesNotListAsArchived` | Same assertions. Its setup needed a checkpoint to fall before a partition's upload by chance; the archive is now full for that time. It passed with 20 shifted start times. |

@@ -186,7 +186,12 @@ class RestoredBackupTest {
     @CsvSource({"false, 100, false", "false, 100, true", "true, 100, false", "true, 1500, false", "true, 1500, true"})
     void copyIncludesIdFilesThatTheSnapshotDoesNotListAsArchived(
             boolean isEarlierBuild, int laterCount, boolean isOpenPartitionLost) {
-        commitOperations(old.context, old.started.workload, createTransfers(2400));
+        commitOperations(old.context, old.started.workload, createTransfers(1500));
+        // The snapshot at position 2048 must have an unarchived partition, whenever its checkpoint is taken.
+        oldArchive.setFull(true);
+        commitOperations(old.context, old.started.workload, createTransfers(500));
+        oldArchive.setFull(false);
+        commitOperations(old.context, old.started.workload, createTransfers(400));
         List<String> expectedKeys = oldArchive.getObjects().keySet().stream()
                 .filter(key -> key.matches("ledgers/USD/ids/.*\\.(partition|summary)"))
                 .toList();
