@@ -62,6 +62,20 @@ class OutcomeAgreementTest {
         setup.requireRejections(calls);
     }
 
+    /** Zones 1 and 2 each have a replica that reports, but is too far behind to be its root's only publisher. */
+    @Test
+    void retryGetsNoOutcomeOfOneComputationThroughALaggingZone() {
+        var setup = new Setup(0, 0);
+        setup.delayCorrectCopies(30);
+        setup.delayNodes(node -> node.id().matches("ledger-usd-2|ledger-eur-1"), 800);
+        // A relay measures a lag only while the log advances.
+        setup.cluster.submitTransfers("GBP", 4000);
+        setup.alterBalance(1);
+        Transfer overdraft = setup.createFxTransfer("USD", "EUR", BALANCE + 1);
+        setup.requireRejections(
+                List.of(setup.submitOperations(List.of(overdraft, overdraft)).getLast()));
+    }
+
     /** The relays crash with all reads, so the replicas must fetch them. */
     @Test
     void manyFetchedVerdictsEachNeedASecondComputation() {
@@ -157,10 +171,13 @@ class OutcomeAgreementTest {
             crashedMachines.forEach(SimulatedMachine::crash);
         }
 
-        /** Delays everything that the other copies of USD send. */
         void delayCorrectCopies(int delayMillis) {
-            for (SimulatedMachine copy : cluster.context.findMachines(
-                    node -> node.ledgers().contains(0) && !node.id().equals("ledger-usd-0"))) {
+            delayNodes(node -> node.ledgers().contains(0) && !node.id().equals("ledger-usd-0"), delayMillis);
+        }
+
+        /** Delays everything that the selected nodes send. */
+        void delayNodes(Predicate<NodeConfig> isSelected, int delayMillis) {
+            for (SimulatedMachine copy : cluster.context.findMachines(isSelected)) {
                 for (SimulatedMachine peer : cluster.context.findMachines(node -> !node.equals(copy.getConfig()))) {
                     cluster.context
                             .getCluster()
@@ -180,7 +197,7 @@ class OutcomeAgreementTest {
         /** Ends the faults after 5 s, and requires that every call is rejected and that all replicas equal serial execution. */
         void requireRejections(List<Call> calls) {
             cluster.runFor(5);
-            delayCorrectCopies(0);
+            delayNodes(_ -> true, 0);
             crashedMachines.forEach(machine -> machine.start(NodeFactory::createNode));
             cluster.runFor(30);
             cluster.started.requireFinished(SECOND);

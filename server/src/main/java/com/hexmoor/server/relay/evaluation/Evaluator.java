@@ -3,7 +3,6 @@ package com.hexmoor.server.relay.evaluation;
 import static com.hexmoor.server.relay.evaluation.RecordPool.NONE;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.messages.ResultStream;
@@ -56,7 +55,6 @@ public final class Evaluator extends Exchange implements Proposals.Listener {
     private final RecordPrefetcher prefetcher = new RecordPrefetcher(table, this);
     private final Bounds rescanBounds = new Bounds();
     private final ByteReader reader = new ByteReader();
-    private final ByteWriter expandedReads = new ByteWriter();
     private boolean hasIncompleteChains;
     private boolean isIsolated;
     private long nextRescanNanos;
