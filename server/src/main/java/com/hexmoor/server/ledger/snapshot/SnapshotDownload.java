@@ -48,6 +48,9 @@ public final class SnapshotDownload {
         /** Requested and not yet written. */
         long pendingBytes;
 
+        /** Replies that wait for the local disk. The source is not silent meanwhile. */
+        int queuedWriteCount;
+
         long lastProgressNanos;
 
         SourceState(Source source) {
@@ -113,17 +116,19 @@ public final class SnapshotDownload {
         for (SourceState state : sources) {
             FileCopy copy = state.source.equals(source) ? state.copies.get(entry) : null;
             if (copy != null) {
-                queue.execute(
-                        () -> copy.writeRange(fileOffset, bytes), () -> onWritten(state, copy, bytes.getRemaining()));
+                state.queuedWriteCount++;
+                queue.execute(() -> copy.writeRange(fileOffset, bytes), () -> {
+                    state.queuedWriteCount--;
+                    onWritten(state, copy, bytes.getRemaining());
+                });
             }
         }
     }
 
     void doWork(long nowNanos) {
         for (SourceState state : List.copyOf(sources)) {
-            boolean hasFailed = state.pendingBytes > 0
-                    && (!state.source.isOpen() || nowNanos - state.lastProgressNanos > REPLY_TIMEOUT_NANOS);
-            if (hasFailed) {
+            boolean isSilent = state.queuedWriteCount == 0 && nowNanos - state.lastProgressNanos > REPLY_TIMEOUT_NANOS;
+            if (state.pendingBytes > 0 && (!state.source.isOpen() || isSilent)) {
                 removeSource(state, "its source does not answer");
             }
         }
