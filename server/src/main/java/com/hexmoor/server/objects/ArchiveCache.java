@@ -17,15 +17,22 @@ public final class ArchiveCache {
     /** Each open file has its own pages, so opening an object again discards a damaged copy of it. */
     private record PageKey(ObjectFile file, long pageNumber) {}
 
+    /** Reads exactly length bytes of an object. */
+    @FunctionalInterface
+    interface RangeReader {
+        void readRange(long objectOffset, byte[] target, int offset, int length);
+    }
+
     private final Archive archive;
     private final int pageBytes;
-    private final int maxPageCount;
+    private final long maxCachedBytes;
     private final LinkedHashMap<PageKey, byte[]> pages = new LinkedHashMap<>(4, 0.75f, true);
+    private long cachedBytes;
 
     public ArchiveCache(Archive archive, int pageBytes, int maxPageCount) {
         this.archive = archive;
         this.pageBytes = pageBytes;
-        this.maxPageCount = maxPageCount;
+        maxCachedBytes = (long) pageBytes * maxPageCount;
     }
 
     /** Opens an object for one reader that reads it in order. */
@@ -47,7 +54,13 @@ public final class ArchiveCache {
     }
 
     public DiskFile open(SplitObject object) {
-        return new ObjectFile(object);
+        return new ObjectFile(object.size(), pageBytes, object::read);
+    }
+
+    /** Each range that is passed to reader consists of whole blocks of ref. */
+    DiskFile open(ObjectRef ref, RangeReader reader) {
+        int blockBytes = ObjectRef.getBlockBytes(ref.size());
+        return new ObjectFile(ref.size(), Math.max(1, pageBytes / blockBytes) * blockBytes, reader);
     }
 
     private synchronized byte @Nullable [] findPage(PageKey key) {
@@ -55,21 +68,21 @@ public final class ArchiveCache {
     }
 
     private synchronized void addPage(PageKey key, byte[] page) {
-        pages.put(key, page);
-        if (pages.size() > maxPageCount) {
-            pages.pollFirstEntry();
+        cachedBytes += pages.put(key, page) == null ? page.length : 0;
+        while (cachedBytes > maxCachedBytes && pages.size() > 1) {
+            cachedBytes -= pages.pollFirstEntry().getValue().length;
         }
     }
 
-    private final class ObjectFile implements DiskFile {
-        private final SplitObject object;
-        private final String key;
+    private final class ObjectFile implements ReadOnlyFile {
         private final long size;
+        private final int pageBytes;
+        private final RangeReader reader;
 
-        ObjectFile(SplitObject object) {
-            this.object = object;
-            key = object.key();
-            size = object.size();
+        ObjectFile(long size, int pageBytes, RangeReader reader) {
+            this.size = size;
+            this.pageBytes = pageBytes;
+            this.reader = reader;
         }
 
         @Override
@@ -92,27 +105,11 @@ public final class ArchiveCache {
             return totalCount;
         }
 
-        @Override
-        public void write(long fileOffset, byte[] source, int offset, int length) {
-            throw new UnsupportedOperationException("archive object is read-only: key=" + key);
-        }
-
-        @Override
-        public void truncate(long newSize) {
-            throw new UnsupportedOperationException("archive object is read-only: key=" + key);
-        }
-
-        @Override
-        public void sync() {}
-
-        @Override
-        public void close() {}
-
         /** Returns the pages from firstPageNumber to endOffset, with one request. */
         private byte[] fetchPages(long firstPageNumber, long endOffset) {
             long startOffset = firstPageNumber * pageBytes;
             var bytes = new byte[(int) (Math.min(size, Math.ceilDiv(endOffset, pageBytes) * pageBytes) - startOffset)];
-            object.read(startOffset, bytes, 0, bytes.length);
+            reader.readRange(startOffset, bytes, 0, bytes.length);
             for (int start = 0; start < bytes.length; start += pageBytes) {
                 int end = Math.min(bytes.length, start + pageBytes);
                 byte[] page = bytes.length <= pageBytes ? bytes : Arrays.copyOfRange(bytes, start, end);

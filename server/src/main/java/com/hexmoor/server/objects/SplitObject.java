@@ -26,6 +26,16 @@ public record SplitObject(Archive archive, String key, long size) {
         }
     }
 
+    /** Passes the whole content of each part to consumer, in order. */
+    void readPieces(Archive.PieceConsumer consumer) {
+        for (long offset = 0; offset == 0 || offset < size; offset += archive.getMaxObjectBytes()) {
+            long partOffset = offset;
+            archive.readPieces(
+                    getPartKey(offset),
+                    (start, piece, length) -> consumer.acceptPiece(partOffset + start, piece, length));
+        }
+    }
+
     private String getPartKey(long fileOffset) {
         long partNumber = fileOffset / archive.getMaxObjectBytes();
         return partNumber == 0 ? key : key + ".part-" + partNumber;

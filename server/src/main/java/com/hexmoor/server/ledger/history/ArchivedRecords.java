@@ -1,0 +1,98 @@
+package com.hexmoor.server.ledger.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.CorruptDataException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records of a tree's segments and tails, without a replica. For one thread; reads block, and throw ArchiveException. */
+public final class ArchivedRecords {
+    private final LedgerTree tree;
+    private final ObjectReader reader;
+    private @Nullable Segment segment;
+
+    public ArchivedRecords(LedgerTree tree, ObjectReader reader) {
+        this.tree = tree;
+        this.reader = reader;
+    }
+
+    /**
+     * Appends about maxBytes of the records after afterPosition to out, in the format of {@link History#fetchAfter} with id
+     * results, and returns the position that they reach. They end with through, or with a mark whose checksum is 0.
+     *
+     * @param through a cursor that is not after the tree's end
+     */
+    public long readRecords(long afterPosition, LogCursor through, int maxBytes, ByteWriter out) {
+        long reachedPosition = afterPosition;
+        if (afterPosition < through.position()) {
+            Segment source = openSegmentAt(afterPosition + 1);
+            reachedPosition = source == null
+                    ? copyTailRecords(afterPosition, through.position(), out)
+                    : copyBlocks(source, afterPosition, through.position(), maxBytes, out);
+        }
+        LogCursor mark = reachedPosition < through.position() ? new LogCursor(reachedPosition, 0) : through;
+        HistoryRecord.encodeMark(mark, out);
+        return mark.position();
+    }
+
+    private @Nullable Segment openSegmentAt(long position) {
+        if (segment == null || !segment.contains(position)) {
+            TreeEntry entry = segment != null && segment.contains(position - 1)
+                    ? tree.streamEntries(EntryKind.SEGMENT, segment.number() + 1)
+                            .findFirst()
+                            .orElse(null)
+                    : tree.findSegmentAt(position);
+            if (entry == null) {
+                return null;
+            }
+            ObjectRef ref = getObjectAt(entry, position);
+            segment = Segment.open(reader.open(ref), ref.key(), entry.ordinal());
+        }
+        return segment;
+    }
+
+    private static long copyBlocks(
+            Segment source, long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
+        var buffer = new ByteWriter();
+        source.readBlocks(source.index().findBlock(afterPosition + 1), maxBytes / 2, buffer);
+        var block = new RecordBlock(0);
+        var record = new HistoryRecord();
+        for (var in = new ByteReader().wrap(buffer.getArray(), 0, buffer.getLength()); in.hasRemaining(); ) {
+            Segment.decodeBlock(in, block);
+            for (int index = block.findIndex(afterPosition + 1), end = block.findIndex(throughPosition + 1);
+                    index < end;
+                    index++) {
+                block.loadRecord(index, record);
+                record.encodeWithIdResult(out);
+            }
+        }
+        return block.getLastPosition();
+    }
+
+    private long copyTailRecords(long afterPosition, long throughPosition, ByteWriter out) {
+        TreeEntry tail = tree.streamEntries(EntryKind.TAIL, afterPosition + 1)
+                .findFirst()
+                .orElseThrow(() -> createGapFailure(afterPosition + 1));
+        TailObjects.copyRecords(
+                reader.readAll(getObjectAt(tail, afterPosition + 1)), afterPosition, throughPosition, out);
+        return tail.lastPosition();
+    }
+
+    private ObjectRef getObjectAt(TreeEntry entry, long position) {
+        if (entry.afterPosition() >= position) {
+            throw createGapFailure(position);
+        }
+        return entry.objects().getFirst();
+    }
+
+    private CorruptDataException createGapFailure(long position) {
+        return new CorruptDataException(
+                "the tree of ledger=" + tree.getLedgerCode() + " has no object for position=" + position);
+    }
+}

@@ -1,0 +1,45 @@
+package com.hexmoor.server.ledger.history;
+
+import com.google.protobuf.ByteString;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.Reconciler;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.ObjectKeys;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.Archive;
+import java.util.List;
+
+/**
+ * A tail is an object with the decided records of a range of positions, in the format of {@link History#fetchAfter} with id
+ * results. It has no marks, so it is equal on every replica.
+ */
+public final class TailObjects {
+    private TailObjects() {}
+
+    /** Stores records, which are all of the ledger's in (afterPosition, lastPosition], without their marks. It blocks. */
+    public static TreeEntry storeTail(
+            Archive store, String ledgerCode, long afterPosition, long lastPosition, byte[] records) {
+        var content = new ByteWriter();
+        copyRecords(records, afterPosition, lastPosition, content);
+        ObjectRef ref = Reconciler.storeObject(
+                store,
+                hash -> new ObjectKeys(ledgerCode).formatTailKey(afterPosition, lastPosition, hash),
+                content.toByteArray());
+        return new TreeEntry(
+                EntryKind.TAIL, lastPosition, "", afterPosition, lastPosition, 0, ByteString.EMPTY, List.of(ref));
+    }
+
+    /** Appends those records and id results that are in (afterPosition, throughPosition]. */
+    public static void copyRecords(byte[] records, long afterPosition, long throughPosition, ByteWriter out) {
+        var record = new HistoryRecord();
+        for (int offset = 0; offset < records.length; ) {
+            offset = record.parse(records, offset);
+            if ((!record.isMark() || record.isIdResult())
+                    && record.position > afterPosition
+                    && record.position <= throughPosition) {
+                record.encode(out);
+            }
+        }
+    }
+}
