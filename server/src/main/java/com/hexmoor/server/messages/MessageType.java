@@ -23,6 +23,15 @@ public final class MessageType {
     /** Replica to sequencers: count, then for each hosted replica varint ledger and durable position; then the backfilling ledgers. */
     public static final int DURABLE_POSITIONS = 45;
 
+    /** Ledger node to sequencers: a ReportRoots. */
+    public static final int REPORT_ROOTS = 130;
+
+    /** Leader to ledger node, in reply to REPORT_ROOTS and after each change: a CommittedRoots. */
+    public static final int COMMITTED_ROOTS = 131;
+
+    /** Sequencer to sequencer: a StoreReport. */
+    public static final int STORE_REPORT = 132;
+
     /** Sequencer to sequencer: varint time of sending. */
     public static final int PING = 46;
 

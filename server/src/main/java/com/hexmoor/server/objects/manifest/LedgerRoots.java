@@ -1,0 +1,55 @@
+package com.hexmoor.server.objects.manifest;
+
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.Sha256;
+import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader has said about one ledger's tree.
+ *
+ * @param root the root in the committed manifest, or null if that has none
+ * @param storeId the store in which two zones have read what root adds, or {@link StoreId#NONE}
+ * @param candidates the latest proposal of each replica whose parent is root
+ * @param branchId the current branch of the log
+ * @param restorablePosition see {@link Manifests#getRestorablePosition}
+ */
+public record LedgerRoots(
+        @Nullable ObjectRef root,
+        long storeId,
+        List<RootReport> candidates,
+        long branchId,
+        long restorablePosition,
+        long manifestNumber,
+        Sha256 manifestHash) {
+    /** Returns the id of store. Blocks, and throws ArchiveException unless store has the committed manifest, and so may be written. */
+    public long verifyStore(Archive store) {
+        Manifest stored = ManifestStore.readManifest(store, manifestNumber);
+        long id = stored != null && Manifests.computeHash(stored).equals(manifestHash)
+                ? StoreId.read(store)
+                : StoreId.NONE;
+        if (id == StoreId.NONE) {
+            throw new ArchiveException(
+                    ArchiveException.Kind.UNAVAILABLE,
+                    ManifestStore.formatKey(manifestNumber),
+                    new IllegalStateException(
+                            "the store lacks this committed manifest: the nodes' archive_url values name"
+                                    + " different stores, or the sequencers do not publish"));
+        }
+        return id;
+    }
+
+    /** Returns whether store may hold the only copy of an object in root's tree. Blocks, and throws like {@link #verifyStore}. */
+    public boolean allowsLocalDeletion(Archive store) {
+        return verifyStore(store) == storeId;
+    }
+
+    /** Returns whether report proposes a successor of root. */
+    public boolean isParentOf(RootReport report) {
+        return Objects.equals(report.parent(), root == null ? null : root.hash());
+    }
+}
