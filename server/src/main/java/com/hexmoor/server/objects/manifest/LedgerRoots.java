@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param candidates the latest proposal of each replica whose parent is root
  * @param branchId the current branch of the log
  * @param restorablePosition see {@link Manifests#getRestorablePosition}
+ * @param restoreSourceUrls see {@link RestoreOrigins#listSourceUrls}
  */
 public record LedgerRoots(
         @Nullable ObjectRef root,
@@ -25,7 +26,8 @@ public record LedgerRoots(
         long branchId,
         long restorablePosition,
         long manifestNumber,
-        Sha256 manifestHash) {
+        Sha256 manifestHash,
+        List<String> restoreSourceUrls) {
     /** Returns the id of store. Blocks, and throws ArchiveException unless store has the committed manifest, and so may be written. */
     public long verifyStore(Archive store) {
         Manifest stored = ManifestStore.readManifest(store, manifestNumber);

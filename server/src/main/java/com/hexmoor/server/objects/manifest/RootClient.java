@@ -79,7 +79,8 @@ public final class RootClient {
                             reply.getBranchId(),
                             reply.getRestorablePosition(),
                             reply.getManifestNumber(),
-                            new Sha256(reply.getManifestHash())));
+                            new Sha256(reply.getManifestHash()),
+                            RestoreOrigins.listSourceUrls(reply.getOrigin())));
         }
     }
 

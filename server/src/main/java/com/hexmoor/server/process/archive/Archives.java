@@ -10,6 +10,8 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * URL never read or overwrite each other's objects.
  */
 public final class Archives {
+    private static final Pattern URL_WITH_CLUSTER_ID = Pattern.compile("(.+)#([0-9a-f-]{36})");
+
     private Archives() {}
 
     /** Returns the archive of cluster, or null if it has no archive_url. A relative path starts at clusterDirectory. */
@@ -92,9 +96,15 @@ public final class Archives {
                 : null;
     }
 
-    /** Returns the objects of clusterId in the store at url. A relative path starts at clusterDirectory. */
+    /**
+     * Returns the objects of clusterId in the store at url, or those of the cluster whose id is the URL's fragment. A relative
+     * path starts at clusterDirectory.
+     */
     public static Archive openStore(String url, UUID clusterId, Path clusterDirectory) {
-        return open(url, clusterDirectory, clusterId + "/");
+        Matcher parts = URL_WITH_CLUSTER_ID.matcher(url);
+        return parts.matches()
+                ? open(parts.group(1), clusterDirectory, parts.group(2) + "/")
+                : open(url, clusterDirectory, clusterId + "/");
     }
 
     public static Archive openCluster(String url, UUID clusterId) {
