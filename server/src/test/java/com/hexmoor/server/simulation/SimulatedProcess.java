@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.rpc.handshake.Membership;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -135,7 +136,16 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public Link connect(int peer) {
-        return getMembership().registerOutgoingLink(cluster.getNetwork().connect(this, peer));
+        return getMembership().openLink(peer, false, this::connectToNode);
+    }
+
+    @Override
+    public Link connectAsShadow(int peer) {
+        return getMembership().openLink(peer, true, this::connectToNode);
+    }
+
+    private Link connectToNode(int nodeIndex) {
+        return cluster.getNetwork().connect(this, nodeIndex);
     }
 
     @Override
@@ -145,7 +155,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public @Nullable Archive getArchive() {
-        String url = getCluster().settings().getString("archive_url", "");
+        String url = getCluster().settings().get(SettingKeys.ARCHIVE_URL);
         return url.isEmpty() ? null : openArchive(url);
     }
 
