@@ -7,12 +7,12 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.Placement;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.sequencer.state.SessionTable.Placement;
 import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.ScriptedNode;
 import java.util.ArrayList;
@@ -66,10 +66,17 @@ final class PublishedLog {
         assertThat(placements).isEqualTo(gateway.placements);
     }
 
+    long computeInputHash(int ledger, long position) {
+        return batches.headMap(position).values().stream()
+                .mapToLong(batch -> new Slice(batch.start()).addBatch(batch, ledger))
+                .sum();
+    }
+
     byte[] encodeSlice(int ledger, LogCursor start, LogCursor sliceEnd) {
         var slice = new Slice(start);
         batches.subMap(start.position(), sliceEnd.position()).values().forEach(batch -> slice.addBatch(batch, ledger));
         var out = new ByteWriter();
+        slice.setInputHash(computeInputHash(ledger, sliceEnd.position()));
         slice.drainTo(sliceEnd, out);
         return out.toByteArray();
     }

@@ -2,11 +2,11 @@ package com.hexmoor.server.gateway.connection;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ResultFrame;
+import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.server.cluster.tokens.Token;
-import com.hexmoor.server.gateway.admission.ReadPermits;
 import com.hexmoor.server.gateway.retry.RetryScore;
-import com.hexmoor.server.gateway.submission.QueuedFrame;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,10 +28,22 @@ public final class ClientConnection {
     final Link link;
     State state = State.AWAITING_HELLO;
 
-    /** Frames that arrived while the state was AUTHENTICATING. */
-    final List<ByteReader> heldFrames = new ArrayList<>();
+    /** The highest mark that the client has sent or been sent. It is null unless the client tracks the history. */
+    @Nullable
+    HistoryMark historyMark;
 
-    long heldBytes;
+    /** The highest position of a new operation among the unsent results. */
+    long highestUnsentPosition;
+
+    boolean awaitsHistoryCheck;
+
+    /** The answer to every call once the client has sent a mark that the log lacks. */
+    Reply.@Nullable Failure historyLoss;
+
+    /** Frames that arrived while the state was AUTHENTICATING, or during awaitsHistoryCheck. */
+    final List<ByteReader> deferredFrames = new ArrayList<>();
+
+    long deferredBytes;
 
     /** Results that wait for the next tick. */
     ResultFrame results = new ResultFrame();
@@ -51,7 +63,7 @@ public final class ClientConnection {
     public long queuedOperationCount;
     public boolean isSubmissionScheduled;
 
-    /** When admissions last used up a heap credit without overload, by {@link AdmissionControl#getServiceNanos}. */
+    /** When admissions last used up a heap credit without overload, in admission control's service time. */
     public long creditExhaustedServiceNanos;
 
     /** The total service time for which queuedFrames has waited for lookups, without the current wait. */
@@ -69,8 +81,8 @@ public final class ClientConnection {
     /** Set when the token is revoked; no later frame is handled. */
     public boolean isRevoked;
 
-    /** The permits held of each {@link ReadPermits.Kind}. */
-    public final long[] readPermits = new long[ReadPermits.Kind.values().length];
+    /** The permits held of each {@link PermitKind}. */
+    public final long[] readPermits = new long[PermitKind.values().length];
 
     private @Nullable Token token;
     private @Nullable PrincipalUsage usage;
@@ -84,7 +96,7 @@ public final class ClientConnection {
     }
 
     boolean awaitsAnswers() {
-        return operationsInFlight > 0 || readPermits[ReadPermits.Kind.BALANCE_ITEMS.getIndex()] > 0;
+        return operationsInFlight > 0 || readPermits[PermitKind.BALANCE_ITEMS.getIndex()] > 0;
     }
 
     void markAuthenticated(Token validToken, PrincipalUsage principalUsage) {

@@ -99,6 +99,15 @@ public final class History {
         return store.sealed.lastPosition();
     }
 
+    public long getSealedCount() {
+        return store.sealed.segmentCount();
+    }
+
+    /** Returns whether every segment is sealed that was full, durable and decided at the last {@link #doWork}. */
+    public boolean isSealingComplete() {
+        return sealer.isComplete(tail.decidedPosition);
+    }
+
     /** Returns the end of the segments that two replicas have confirmed in the archive. */
     public long getArchivedPosition() {
         return store.archived.lastPosition();
@@ -271,20 +280,6 @@ public final class History {
                     out.truncate(initialLength);
                     onRead.accept(out);
                 });
-    }
-
-    /**
-     * Passes to onChecked whether this history contradicts a sibling's tip. Local records that are unavailable do not. It runs
-     * onUnavailable instead if the archive fails, because the next read might succeed.
-     */
-    public void checkTip(HistoryTip tip, Consumer<Boolean> onChecked, Runnable onUnavailable) {
-        if (tip.equals(HistoryTip.NONE)) {
-            onChecked.accept(false);
-        } else if (tip.endPosition() < getLocalPosition()) {
-            scan(archiveQueue, tip::isContradictedBy, onChecked, _ -> onUnavailable.run());
-        } else {
-            scan(readQueue, tip::isContradictedBy, onChecked, _ -> onChecked.accept(false));
-        }
     }
 
     /**
