@@ -13,7 +13,6 @@ import com.hexmoor.server.rpc.chunks.ChunkCache;
 import com.hexmoor.server.rpc.chunks.ChunkCopy;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
-import com.hexmoor.server.sequencer.archive.RollbackCheck;
 import com.hexmoor.server.sequencer.batching.Proposer;
 import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.state.SequencerState;
@@ -71,7 +70,7 @@ final class GatewayService {
     private final Raft raft;
     private final SequencerState committedState;
     private final ChunkCache chunkCache;
-    private final RollbackCheck rollbackCheck;
+    private final BooleanSupplier mayLogBeLost;
     private final BooleanSupplier mayLackRevocation;
     private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
 
@@ -91,10 +90,10 @@ final class GatewayService {
             Raft raft,
             SequencerState committedState,
             ChunkCache chunkCache,
-            RollbackCheck rollbackCheck,
+            BooleanSupplier mayLogBeLost,
             BooleanSupplier mayLackRevocation) {
         this.mayLackRevocation = mayLackRevocation;
-        this.rollbackCheck = rollbackCheck;
+        this.mayLogBeLost = mayLogBeLost;
         this.chunkCache = chunkCache;
         this.raft = raft;
         this.committedState = committedState;
@@ -273,7 +272,7 @@ final class GatewayService {
     }
 
     private void executeCommands(Gateway gateway, Proposer currentProposer) {
-        while (!gateway.commands.isEmpty() && !rollbackCheck.mayLogBeLost()) {
+        while (!gateway.commands.isEmpty() && !mayLogBeLost.getAsBoolean()) {
             HeldCommand held = gateway.commands.getFirst();
             if (!currentProposer.canAppendCommand(held.command, held.clockRound)) {
                 isTokenCommandWaiting |= held.command.entryType() == SequencerState.TOKEN_ENTRY;

@@ -14,9 +14,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
-import com.hexmoor.server.sequencer.archive.LineageReport;
-import com.hexmoor.server.sequencer.archive.RollbackCheck;
-import com.hexmoor.server.sequencer.archive.StateArchiver;
+import com.hexmoor.server.sequencer.archive.CatalogService;
 import com.hexmoor.server.sequencer.batching.Proposer;
 import com.hexmoor.server.sequencer.log.DiskSpace;
 import com.hexmoor.server.sequencer.log.LogEntry;
@@ -54,8 +52,7 @@ public final class SequencerNode implements Node {
     private final LogCutoffs cutoffs;
     private final LogRetention retention;
     private final RoundTripMonitor roundTrips;
-    private final RollbackCheck rollbackCheck;
-    private final StateArchiver archiver;
+    private final CatalogService catalog;
     private final long maxUnwrittenBytes;
     /** The send time of each unanswered FETCH_LOG_END. */
     private final Map<Link, Long> logEndRequests = new LinkedHashMap<>();
@@ -86,15 +83,15 @@ public final class SequencerNode implements Node {
         compactSender = new CompactSender(runtime, chunkCache);
         assembler = new MessageAssembler(runtime, chunkCache, this::routeMessage);
         raft = new Raft(runtime, log, this::applyEntry, this::sendAppend);
-        rollbackCheck = new RollbackCheck(runtime, log);
-        gateways = new GatewayService(raft, committedState, chunkCache, rollbackCheck, this::mayLackRevocation);
+        catalog = new CatalogService(runtime, log, committedState);
+        gateways = new GatewayService(raft, committedState, chunkCache, catalog::mayLogBeLost, this::mayLackRevocation);
         batchFeed = new BatchFeed(runtime, raft, log, hasher, committedState, compactSender);
         cutoffs = new LogCutoffs(
                 new CommittedBatches(raft, log, committedState, runtime.createBackgroundQueue("cutoff-read")));
         slices = new SliceService(runtime, raft, log, hasher, committedState);
-        retention = new LogRetention(runtime, raft, log);
+        retention = new LogRetention(runtime, raft, log, committedState);
         roundTrips = new RoundTripMonitor(runtime);
-        archiver = new StateArchiver(runtime, rollbackCheck);
+
         runtime.registerMetric("hexmoor_sequencer_position", "The committed position.", committedState::getPosition);
     }
 
@@ -128,7 +125,8 @@ public final class SequencerNode implements Node {
                 case MessageType.QUERY -> cutoffs.onQuery(link, message);
                 case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
                 case MessageType.FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
-                case MessageType.LOG_END -> rollbackCheck.onLogEnd(message);
+                case MessageType.STORE_REPORT -> catalog.onStoreReport(link, message, raft.isTrusted());
+                case MessageType.REPORT_ROOTS -> catalog.onReportRoots(link, message);
                 case MessageType.FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);
                 case MessageType.CLOCK -> raft.onClock(link, message.readLong());
                 case MessageType.PING -> roundTrips.onPing(link, message);
@@ -145,6 +143,7 @@ public final class SequencerNode implements Node {
         }
         gateways.onClosed(link);
         batchFeed.onClosed(link);
+        catalog.onClosed(link);
         logEndRequests.remove(link);
     }
 
@@ -155,16 +154,15 @@ public final class SequencerNode implements Node {
         }
 
         // The first leader of a restored cluster needs its tokens.
-        if (log.getLastIndex() > 0 || archiver.loadInitialState() != null) {
+        if (log.getLastIndex() > 0 || catalog.loadInitialState() != null) {
             raft.updateState();
         }
         updateProposer();
         hasBeenCurrent = hasBeenCurrent || raft.isCurrent();
-        long restartTerm = (proposer == null ? committedState : proposer.getState()).getRestartTerm();
-        if (rollbackCheck.updateRestartTerm(restartTerm)) {
+        if (catalog.updateRestartTerm()) {
             retention.resetReportedZones();
         }
-        archiver.startCheckRead();
+        catalog.sendStoreReport(nowNanos);
         if (roundTrips.checkLeader(raft.hasHealthyQuorum(), committedState.getPosition(), nowNanos)) {
             raft.transferLeadership();
         }
@@ -175,19 +173,11 @@ public final class SequencerNode implements Node {
                 proposer.applyAdminTokenHash();
                 retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
             }
-            archiver.uploadState(committedState, appliedIndex, nowNanos);
-            if (isLogVerified()) {
-                rollbackCheck.markPassed();
-                if (retention.areFixedSettingsConfirmed()) {
-                    proposer.recordFixedSettings();
-                }
+            if (retention.areFixedSettingsConfirmed() && isLogVerified()) {
+                proposer.recordFixedSettings();
             }
-        } else if (proposer == null && raft.isTrusted()) {
-            archiver.uploadIfStale(committedState, appliedIndex, nowNanos);
         }
-        if (raft.isTrusted()) {
-            rollbackCheck.queryPeers(nowNanos);
-        }
+        catalog.doWork(!raft.isTransferring() && isLogVerified(), nowNanos);
         retention.checkSegments(nowNanos);
         deadlineNanos =
                 Math.min(deadlineNanos, raft.sendOutput(nowNanos, proposer != null && proposer.getPendingBytes() > 0));
@@ -207,7 +197,7 @@ public final class SequencerNode implements Node {
 
     @Override
     public boolean isTokenRevoked(String hash) {
-        return Stream.concat(Stream.of(committedState.getTokens()), rollbackCheck.streamArchivedTokens())
+        return Stream.concat(Stream.of(committedState.getTokens()), catalog.streamArchivedTokens())
                 .map(tokens -> tokens.findByHash(hash))
                 .anyMatch(token -> token != null && token.revoked());
     }
@@ -220,9 +210,7 @@ public final class SequencerNode implements Node {
         var problems = new ArrayList<String>();
         raft.addProblems(problems);
         retention.addProblems(problems, runtime.getNanoTime());
-        if (raft.isLeader() || log.getLastIndex() == 0) {
-            archiver.addProblems(problems, proposer != null);
-        }
+        catalog.addProblems(problems, log.getLastIndex() == 0);
         if (isLogBehindReplica()) {
             problems.add("A replica has executed through position " + retention.getHighestReportedPosition()
                     + ", but the log ends at " + log.getLastPosition()
@@ -241,7 +229,7 @@ public final class SequencerNode implements Node {
                 committedState.getPosition(),
                 List.of(),
                 problems,
-                archiver.listWarnings(raft.isLeader()),
+                catalog.listWarnings(),
                 null);
     }
 
@@ -259,15 +247,11 @@ public final class SequencerNode implements Node {
 
     private void answerLogEndRequests() {
         if (!logEndRequests.isEmpty() && raft.isTrusted()) {
-            var report = proposer == null
-                    ? new LineageReport(appliedTerm, committedState.getLineage())
-                    : new LineageReport(proposer.getTerm(), proposer.getState().getLineage());
-            logEndRequests.forEach(
-                    (link, sendNanos) -> link.send(report.encode(rollbackCheck.encodeResult(new ByteWriter()
-                            .writeByte(MessageType.LOG_END)
-                            .writeVarint(sendNanos)
-                            .writeVarint(log.getLastPosition())
-                            .writeLong(committedState.getLogId())))));
+            logEndRequests.forEach((link, sendNanos) -> link.send(new ByteWriter()
+                    .writeByte(MessageType.LOG_END)
+                    .writeVarint(sendNanos)
+                    .writeVarint(log.getLastPosition())
+                    .writeLong(committedState.getLogId())));
             logEndRequests.clear();
         }
     }
@@ -287,7 +271,7 @@ public final class SequencerNode implements Node {
     }
 
     private boolean mayLogBeLost() {
-        return isLogBehindReplica() || (proposer != null && rollbackCheck.mayLogBeLost());
+        return isLogBehindReplica() || catalog.mayLogBeLost();
     }
 
     /**
@@ -296,11 +280,10 @@ public final class SequencerNode implements Node {
      */
     private boolean mayLackRevocation() {
         return !raft.hasRecentRoundTrip()
-                || rollbackCheck.mayLackRevocation(committedState)
+                || catalog.mayLackRevocation()
                 || !retention.hasInformativeReport()
                 || isNewLogUnconfirmed()
-                || Math.max(retention.getHighestReportedPosition(), rollbackCheck.getArchivedPosition())
-                        > log.getLastPosition();
+                || retention.getHighestReportedPosition() > log.getLastPosition();
     }
 
     /** A replica may be ahead of this node's commit index, because a follower can commit first. */
@@ -348,20 +331,19 @@ public final class SequencerNode implements Node {
     private void updateProposer() {
         if (proposer != null && (!raft.isLeader() || proposer.getTerm() != raft.getTerm())) {
             proposer = null;
-            rollbackCheck.setLogEndState(null);
+            catalog.setProposer(null);
             gateways.setAdmitting(false);
             gateways.setProposer(null);
         }
         if (proposer == null && raft.isLeader()) {
             SequencerState state =
-                    log.getLastIndex() > 0 ? committedState : Objects.requireNonNull(archiver.loadInitialState());
-            rollbackCheck.onElected();
+                    log.getLastIndex() > 0 ? committedState : Objects.requireNonNull(catalog.loadInitialState());
+
             // The setting trusted_sequencers makes the votes of restarted sequencers trusted, whatever their disks
             // hold.
             boolean isRestart = !(hasBeenCurrent && raft.wasElectedByTrustedMajority());
             proposer = new Proposer(runtime, raft, log, hasher, state, isRestart);
-            archiver.onElected(proposer.hasStartedBranch());
-            rollbackCheck.setLogEndState(proposer.getState());
+            catalog.setProposer(proposer);
             gateways.setProposer(proposer);
         }
     }

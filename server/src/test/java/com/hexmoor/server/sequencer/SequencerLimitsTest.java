@@ -18,10 +18,10 @@ import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Placement;
-import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Node;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
-import com.hexmoor.server.sequencer.archive.RestoredState;
 import com.hexmoor.server.sequencer.state.SessionTable;
 import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.ScriptedNode;
@@ -136,9 +136,9 @@ class SequencerLimitsTest {
         String earlierHash = "e1".repeat(32);
         evictConfiguredToken(group, earlierHash);
         group.scheduler.runFor(30 * SECOND);
-        ArchivedState archived = ArchivedState.read(group.cluster.getArchive());
+        Manifest archived = ManifestStore.findHead(group.cluster.getArchive()).manifest();
 
-        restoreSequencers(group, archived.tokens(), archived.adminTokenHashes());
+        restoreSequencers(group, Manifests.decodeTokens(archived), archived.getAdminTokenHashesList());
         restartWithAdminHash(group, earlierHash);
 
         assertThat(group.gateways.getFirst().client.getTokenTable().findValidToken(earlierHash))
@@ -266,11 +266,13 @@ class SequencerLimitsTest {
                         config.withSettings(config.settings().withOverrides(Map.of("restored_position", "2"))));
             }
         }
-        Archive archive = group.cluster.getArchive();
-        for (String directory : List.of("cluster/states/", "cluster/")) {
-            archive.list(directory, "", Integer.MAX_VALUE).forEach(name -> archive.delete(directory + name));
-        }
-        RestoredState.writeTokens(archive, tokens, adminTokenHashes, 0);
+        group.cluster.getArchive().getObjects().clear();
+        ManifestStore.publish(
+                group.cluster.getArchive(),
+                Manifests.createBuilder(group.cluster.getConfig(), tokens, adminTokenHashes)
+                        .setNumber(Manifests.FIRST_NUMBER)
+                        .setPosition(2)
+                        .build());
         IntStream.range(0, 3).forEach(group::start);
         group.scheduler.runFor(5 * SECOND);
         group.reportDurable(SequencerGroup.USD, 2, 3);

@@ -47,7 +47,7 @@ public record LedgerRoots(
 
     /** Returns whether store may hold the only copy of an object in root's tree. Blocks, and throws like {@link #verifyStore}. */
     public boolean allowsLocalDeletion(Archive store) {
-        return verifyStore(store) == storeId;
+        return verifyStore(store) == storeId && store.getStoreState() == Archive.StoreState.PERMANENT;
     }
 
     /** Returns whether report proposes a successor of root. */

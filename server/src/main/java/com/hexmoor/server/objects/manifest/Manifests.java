@@ -10,6 +10,7 @@ import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.objects.Sha256;
 import com.hexmoor.server.objects.proto.LedgerRoot;
 import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.objects.proto.ManifestSummary;
 import java.util.List;
 
 /** Derives values from a {@link Manifest}. */
@@ -31,6 +32,19 @@ public final class Manifests {
 
     public static Sha256 computeHash(Manifest manifest) {
         return Sha256.compute(manifest.toByteArray());
+    }
+
+    public static ManifestSummary createSummary(Manifest manifest) {
+        return ManifestSummary.newBuilder()
+                .setLogId(manifest.getLogId())
+                .setBranchId(manifest.getBranchId())
+                .setNumber(manifest.getNumber())
+                .setHash(computeHash(manifest).bytes())
+                .setPosition(manifest.getPosition())
+                .setTokenVersion(decodeTokens(manifest).getVersion())
+                .setLoggedLayoutVersion(manifest.getLoggedLayoutVersion())
+                .setSuccessorClusterId(manifest.getSuccessorClusterId())
+                .build();
     }
 
     public static TokenTable decodeTokens(Manifest manifest) {

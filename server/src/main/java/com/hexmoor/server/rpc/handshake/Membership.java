@@ -6,10 +6,8 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.MessageType;
-import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.ForwardedLink;
@@ -19,7 +17,6 @@ import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.ShadowLink;
-import com.hexmoor.server.sequencer.archive.LeaderStoreCheck;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -101,7 +98,7 @@ public final class Membership implements Node {
     private final Map<Integer, Boolean> hasArchiveByPeer = new ConcurrentHashMap<>();
     private @Nullable BackgroundQueue storeQueue;
     private @Nullable Node node;
-    private @Nullable LeaderStoreCheck storeCheck;
+
     private Layout layout;
 
     /** Whether layout is the initial one, or is known to be committed. Only such a layout is stored. */
@@ -147,11 +144,6 @@ public final class Membership implements Node {
 
     public void setNode(Node newNode) {
         node = newNode;
-        Archive archive = runtime.getArchive();
-        Role role = getSelf().role();
-        if (archive != null && (role.hostsReplicas() || role == Role.SEQUENCER)) {
-            storeCheck = new LeaderStoreCheck(runtime, archive, newNode);
-        }
     }
 
     public Node getNode() {
@@ -242,8 +234,7 @@ public final class Membership implements Node {
         if (isReleaseDue) {
             releaseHeldMessages();
         }
-        long deadlineNanos = getNode().doWork(nowNanos);
-        return storeCheck == null ? deadlineNanos : Math.min(deadlineNanos, storeCheck.doWork(nowNanos));
+        return getNode().doWork(nowNanos);
     }
 
     @Override
@@ -254,9 +245,8 @@ public final class Membership implements Node {
                 .values()
                 .removeIf(refusal -> runtime.getNanoTime() - refusal.latestNanos > REFUSAL_INTERVAL_NANOS);
         boolean isDisputed = isLayoutDisputed();
-        // A leader reports the cause of its own failed uploads.
-        String storeProblem = storeCheck == null || status.leader() ? null : storeCheck.getProblem();
-        if (refusalsByPeer.isEmpty() && !isDisputed && !lacksArchive && storeProblem == null) {
+
+        if (refusalsByPeer.isEmpty() && !isDisputed && !lacksArchive) {
             return status;
         }
         var problems = new ArrayList<String>();
@@ -270,9 +260,7 @@ public final class Membership implements Node {
             problems.add("it has no archive_url although other nodes have one, so it takes no part in the backup");
         }
         problems.addAll(status.problems());
-        if (storeProblem != null) {
-            problems.add(storeProblem);
-        }
+
         return new NodeStatus(
                 status.ready() && !isDisputed,
                 status.leader(),

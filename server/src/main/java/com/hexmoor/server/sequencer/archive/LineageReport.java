@@ -8,7 +8,7 @@ import com.hexmoor.server.sequencer.state.LogLineage;
 public record LineageReport(long term, LogLineage lineage) {
     /** Reads the rest of a message whose log id has been read. An earlier build reports the empty lineage. */
     public static LineageReport decode(ByteReader message) {
-        RollbackCheck.skipResult(message);
+
         return new LineageReport(message.hasRemaining() ? message.readVarint() : 0, LogLineage.decode(message));
     }
 

@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer.archive;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
@@ -8,6 +9,7 @@ import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.ledger.history.ArchivedHistory;
 import com.hexmoor.server.objects.ChecksummedObjects;
+import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.sequencer.state.LogLineage;
@@ -70,6 +72,13 @@ public final class RestoredState {
                 .orElseThrow(() ->
                         new CorruptDataException("archive object " + COPY_KEYS.getFirst() + " is missing or damaged"));
         return SequencerState.createRestored(
-                position, in.readVarint(), ledgerCount, TokenTable.decode(in), SequencerState.decodeHashes(in));
+                position,
+                ledgerCount,
+                Manifest.newBuilder()
+                        .setTimeMillis(in.readVarint())
+                        .setTokens(ByteString.copyFrom(
+                                TokenTable.decode(in).encode(new ByteWriter()).toByteArray()))
+                        .addAllAdminTokenHashes(SequencerState.decodeHashes(in))
+                        .build());
     }
 }

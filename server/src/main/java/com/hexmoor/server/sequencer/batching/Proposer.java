@@ -27,6 +27,7 @@ import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.state.BatchEntry;
 import com.hexmoor.server.sequencer.state.LedgerHashes;
+import com.hexmoor.server.sequencer.state.LogCatalog;
 import com.hexmoor.server.sequencer.state.LogHasher;
 import com.hexmoor.server.sequencer.state.LogLineage;
 import com.hexmoor.server.sequencer.state.LogSummary;
@@ -114,6 +115,9 @@ public final class Proposer {
                 raft.wasElectedByTrustedMajority() ? state.getRestartTerm() : term,
                 createLineage(isNewLog),
                 state.getFixedSettings());
+        if (state.getLogId() != 0 && (isRestart || state.getCatalog().getBranchId() == 0)) {
+            appendCatalog(state.getCatalog().addBranch(runtime.getRandom().nextLong(1, Long.MAX_VALUE)));
+        }
         if (isNewLog || state.getTokens().getVersion() == 0) {
             applyAdminTokenHash();
         }
@@ -122,7 +126,7 @@ public final class Proposer {
 
     /**
      * Creates the token of admin_token_hash, unless it has ever existed. A log with token changes must first have passed the
-     * {@link RollbackCheck}, because the table's new version could hide the loss of one.
+     * rollback check, because the table's new version could hide the loss of one.
      */
     public void applyAdminTokenHash() {
         if (isAdminTokenApplied) {
@@ -140,10 +144,6 @@ public final class Proposer {
         if (!isRecorded) {
             appendNoOp(state.getLogId(), state.getRestartTerm(), state.getLineage(), state.getFixedSettings());
         }
-    }
-
-    public boolean hasStartedBranch() {
-        return hasStartedBranch;
     }
 
     public long getTerm() {
@@ -241,6 +241,10 @@ public final class Proposer {
                     state.getLineage(),
                     FixedSettings.of(runtime.getCluster().settings()));
         }
+    }
+
+    public void appendCatalog(LogCatalog catalog) {
+        appendEntry(SequencerState.CATALOG_ENTRY, state.getPosition(), catalog.encode(LogEntry.createBuffer(4096)));
     }
 
     /** Retires the source of move, unless a change of the layout is still uncommitted. */

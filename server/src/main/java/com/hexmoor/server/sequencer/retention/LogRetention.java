@@ -4,12 +4,15 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.log.Segment;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.state.LogSummary;
+import com.hexmoor.server.sequencer.state.SequencerState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,7 +21,7 @@ import java.util.stream.IntStream;
 
 /**
  * Decides which segments stay. One stays while any ledger in it is not durable past it on a majority of its replicas.
- * Up to a byte limit, it also stays for the remaining replica and the standby. Each sequencer decides by itself.
+ * Up to a byte limit, it also stays for the remaining replica and the standby, and until the archive has it. Each sequencer decides by itself.
  */
 public final class LogRetention {
     private static final long CHECK_INTERVAL_NANOS = 200_000_000;
@@ -32,6 +35,7 @@ public final class LogRetention {
     private final NodeRuntime runtime;
     private final Raft raft;
     private final SegmentLog log;
+    private final SequencerState committedState;
     private final List<LedgerProgress> ledgers = new ArrayList<>();
     private final long maxLaggingBytes;
     private final long maxIndexBytes;
@@ -47,7 +51,8 @@ public final class LogRetention {
     private final BitSet reportedSlots = new BitSet();
     private List<Raft.IndexRange> neededGaps = List.of();
 
-    public LogRetention(NodeRuntime runtime, Raft raft, SegmentLog log) {
+    public LogRetention(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
+        this.committedState = committedState;
         this.raft = raft;
         this.log = log;
         this.runtime = runtime;
@@ -214,9 +219,10 @@ public final class LogRetention {
             int[] laggingLedgers = findLedgers(segment.getStartPosition(), end)
                     .filter(ledger -> ledgers.get(ledger).getSlowestPosition() < end.getLastPosition(ledger))
                     .toArray();
-            laggingBytes += laggingLedgers.length == 0 ? 0 : Math.max(segment.getByteCount(), log.getSegmentBytes());
-            laggingIndexBytes += laggingLedgers.length == 0 ? 0 : segment.getIndexBytes();
-            if (laggingLedgers.length == 0
+            boolean isRedundant = laggingLedgers.length == 0 && !awaitsArchive(segment, end);
+            laggingBytes += isRedundant ? 0 : Math.max(segment.getByteCount(), log.getSegmentBytes());
+            laggingIndexBytes += isRedundant ? 0 : segment.getIndexBytes();
+            if (isRedundant
                     || laggingBytes > maxLaggingBytes
                     || laggingIndexBytes > maxIndexBytes / 2
                     || log.isNearReserve()) {
@@ -231,6 +237,16 @@ public final class LogRetention {
         refusedLedgers = neededIndexBytes > maxIndexBytes || log.isNearReserve()
                 ? selectRefusedLedgers(pinnedSegments)
                 : new BitSet();
+    }
+
+    /** Returns whether a ledger that lost every copy would need segment after its archived records. */
+    private boolean awaitsArchive(Segment segment, LogSummary end) {
+        Manifest manifest = committedState.getCatalog().getManifest();
+        return runtime.getArchive() != null
+                && findLedgers(segment.getStartPosition(), end)
+                        .anyMatch(ledger ->
+                                Manifests.getLedgerRoot(manifest, ledger).getCompletePosition()
+                                        < end.getLastPosition(ledger));
     }
 
     /** pinnedSegments has the ledgers that pin each segment. Those that stay admitted share a quarter of their count. */

@@ -12,8 +12,9 @@ import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogBranches;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Placement;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.sequencer.log.LogEntry;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,8 +32,14 @@ public final class SequencerState {
     /** A signed varint time, which no later batch precedes. */
     public static final int TIME_ENTRY = AdminCommand.TIME_ENTRY;
 
+    /** A {@link LogCatalog}, which replaces the previous one. */
+    public static final int CATALOG_ENTRY = 8;
+
     /** Tells a snapshot's optional log id from its optional layout, which starts with a positive version. */
     private static final int LOG_ID_TAG = 0;
+
+    /** Likewise for the optional catalog, which follows the log id. */
+    private static final int CATALOG_TAG = 0;
 
     /** Takes the place of a no-op's fixed settings, which start with a positive size, until they are recorded. */
     private static final int NO_SETTINGS_TAG = 0;
@@ -51,24 +58,24 @@ public final class SequencerState {
     private long logId;
     private long lastIndex;
     private long restartTerm;
+    private LogCatalog catalog = LogCatalog.EMPTY;
     private LogLineage lineage = LogLineage.EMPTY;
-
-    /** By ledger, the time of the last batch that names it; 0 or absent if that is unknown. */
-    private long[] lastBatchTimes = {};
 
     private @Nullable FixedSettings fixedSettings;
     private List<String> adminTokenHashes = List.of();
 
-    /** Returns the state before the first entry of a log that continues after position. */
-    public static SequencerState createRestored(
-            long position, long timeMillis, int ledgerCount, TokenTable tokens, List<String> adminTokenHashes) {
+    /** Returns the state before the first entry of a log that continues after position. It adopts manifest unless a log owns that. */
+    public static SequencerState createRestored(long position, int ledgerCount, Manifest manifest) {
         var state = new SequencerState();
         var ledgers = new BitSet();
         ledgers.set(0, ledgerCount);
         state.summary.addBatch(new LogCursor(position, 0), ledgers);
-        state.tokens = tokens;
-        state.adminTokenHashes = adminTokenHashes;
-        state.timeMillis = timeMillis;
+        state.tokens = Manifests.decodeTokens(manifest);
+        state.adminTokenHashes = manifest.getAdminTokenHashesList();
+        state.timeMillis = manifest.getTimeMillis();
+        if (manifest.getLogId() == 0) {
+            state.catalog = LogCatalog.createRestored(manifest);
+        }
         return state;
     }
 
@@ -82,7 +89,7 @@ public final class SequencerState {
         return layout == null ? 0 : layout.version();
     }
 
-    /** Returns {@link ArchivedState#logId()}, or 0 until a leader with an archive has opened a term. */
+    /** Returns the random number that tells this log from another of the same cluster id, or 0 until a leader with an archive has opened a term. */
     public long getLogId() {
         return logId;
     }
@@ -94,6 +101,10 @@ public final class SequencerState {
 
     public LogBranches getLogBranches() {
         return lineage.toLogBranches(getLogId());
+    }
+
+    public LogCatalog getCatalog() {
+        return catalog;
     }
 
     public LogLineage getLineage() {
@@ -147,6 +158,7 @@ public final class SequencerState {
             case TOKEN_ENTRY ->
                 tokens = TokenCommand.decode(entry.readPayload()).applyTo(tokens);
             case LAYOUT_ENTRY -> layout = Layout.decode(entry.readPayload());
+            case CATALOG_ENTRY -> catalog = LogCatalog.decode(entry.readPayload());
             case TIME_ENTRY -> timeMillis = entry.readPayload().readSignedVarint();
             default -> throw new MalformedDataException("unknown log entry type=" + entry.getType());
         }
@@ -158,14 +170,14 @@ public final class SequencerState {
         summary.encode(out);
         sessions.encode(out.writeVarint(timeMillis));
         tokens.encode(out);
-        if (logId != 0) {
-            out.writeByte(LOG_ID_TAG).writeLong(logId);
+        if (logId != 0 || catalog.hasManifest()) {
+            catalog.encode(out.writeByte(LOG_ID_TAG).writeLong(logId).writeByte(CATALOG_TAG));
         }
         return layout == null ? out : layout.encode(out);
     }
 
     /**
-     * Writes the payload of a no-op: long log id, varint restart term, the count and varint time of each ledger's last batch,
+     * Writes the payload of a no-op: long log id, varint restart term, a count of varints that are ignored,
      * the fixed settings or NO_SETTINGS_TAG, hashes, the new {@link #getAdminTokenHashes}, and the lineage. The snapshot has only
      * the first, because the previous release cannot read a longer one.
      */
@@ -176,8 +188,7 @@ public final class SequencerState {
             LogLineage newLineage,
             @Nullable FixedSettings settings,
             List<String> hashes) {
-        out.writeLong(newLogId).writeVarint(newRestartTerm).writeVarint(lastBatchTimes.length);
-        Arrays.stream(lastBatchTimes).forEach(out::writeVarint);
+        out.writeLong(newLogId).writeVarint(newRestartTerm).writeVarint(0);
         encodeHashes(hashes, settings == null ? out.writeByte(NO_SETTINGS_TAG) : settings.encode(out));
         return newLineage.encode(out);
     }
@@ -198,7 +209,7 @@ public final class SequencerState {
     public SequencerState createCopy() {
         var copy = new SequencerState();
         copy.restoreSnapshot(new ByteReader(encodeSnapshot(new ByteWriter()).toByteArray()));
-        copy.lastBatchTimes = lastBatchTimes.clone();
+
         copy.fixedSettings = fixedSettings;
         copy.adminTokenHashes = adminTokenHashes;
         copy.restartTerm = restartTerm;
@@ -211,8 +222,9 @@ public final class SequencerState {
         logId = in.hasRemaining() ? in.readLong() : logId;
         if (in.hasRemaining()) {
             restartTerm = in.readVarint();
-            lastBatchTimes = new long[in.readCount()];
-            Arrays.setAll(lastBatchTimes, _ -> in.readVarint());
+            for (int remaining = in.readCount(); remaining > 0; remaining--) {
+                in.readVarint();
+            }
         }
         if (in.hasRemaining() && !skipTag(in, NO_SETTINGS_TAG)) {
             fixedSettings = FixedSettings.decode(in);
@@ -229,7 +241,7 @@ public final class SequencerState {
     }
 
     private void restoreSnapshot(ByteReader in) {
-        lastBatchTimes = new long[0];
+
         // The skipped entries may have started a branch, and a leader of an earlier build does not repeat the lineage.
         lineage = LogLineage.EMPTY;
         summary = LogSummary.decode(in);
@@ -237,6 +249,7 @@ public final class SequencerState {
         sessions = SessionTable.decode(in);
         tokens = TokenTable.decode(in);
         logId = skipTag(in, LOG_ID_TAG) ? in.readLong() : 0;
+        catalog = skipTag(in, CATALOG_TAG) ? LogCatalog.decode(in) : LogCatalog.EMPTY;
         layout = in.hasRemaining() ? Layout.decode(in) : null;
     }
 
@@ -258,12 +271,5 @@ public final class SequencerState {
         summary.addBatch(batch.end(), entry.ledgers());
         timeMillis = batch.timeMillis();
         lineage = lineage.addBatch(batch.start().position(), timeMillis);
-        BitSet ledgers = entry.ledgers();
-        if (ledgers.length() > lastBatchTimes.length) {
-            lastBatchTimes = Arrays.copyOf(lastBatchTimes, ledgers.length());
-        }
-        for (int ledger = ledgers.nextSetBit(0); ledger >= 0; ledger = ledgers.nextSetBit(ledger + 1)) {
-            lastBatchTimes[ledger] = timeMillis;
-        }
     }
 }

@@ -1,0 +1,34 @@
+package com.hexmoor.server.sequencer.archive;
+
+import com.hexmoor.server.objects.tree.ProposedRoots;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
+
+/**
+ * The progress of a search for the highest position in any ledger's roots. Replicas propose roots without a leader, so these can
+ * show a rollback that no manifest shows.
+ *
+ * @param lastDirectory the last ledger's directory that position covers
+ */
+record RootScan(String lastDirectory, long position, boolean isComplete) {
+    static final RootScan START = new RootScan("", 0, false);
+
+    private static final String LEDGERS_DIRECTORY = "ledgers/";
+
+    /** Continues until the scan is complete or a request fails. It blocks. */
+    RootScan scanStore(Archive store) {
+        RootScan scan = this;
+        try {
+            for (String directory : store.listConfirmed(LEDGERS_DIRECTORY)) {
+                if (directory.endsWith("/") && directory.compareTo(lastDirectory) > 0) {
+                    long endPosition =
+                            ProposedRoots.findHighestEnd(store, directory.substring(0, directory.length() - 1));
+                    scan = new RootScan(directory, Math.max(scan.position, endPosition), false);
+                }
+            }
+            return new RootScan(scan.lastDirectory, scan.position, true);
+        } catch (ArchiveException unavailable) {
+            return scan;
+        }
+    }
+}
