@@ -6,6 +6,8 @@
  * covers loss, delay and partitions. Terms, logs and votes are durable at once, since a node sends nothing before
  * its fsync. A restart may replace the disk with an older one; one node at a time may be in that condition.
  *
+ * Two disks may also be emptied together, unless the third node leads: check-quorum deposes it before they are replaced.
+ *
  * A follower also commits by itself, from an append that may arrive after its sender has restarted or lost its disk.
  *
  * Each of these switches removes a part of the restart rule, and must lose a committed entry:
@@ -13,6 +15,7 @@
  *   WITHOUT_CATCH_UP      it is trusted as soon as its term is confirmed
  *   WITHOUT_CONFIRMATION  one peer's term is enough
  *   WITHOUT_ABSTENTION    it may vote in the confirmed term
+ *   WITHOUT_LOST_DISK_RULE  all three votes elect a leader even if two come from emptied disks
  */
 
 #ifndef MAX_TERM
@@ -38,10 +41,17 @@ byte delayedEntries;
 byte delayedTerm;
 
 byte rolledBackNode = NONE;
+byte emptiedNodes;
 byte committed;        /* every entry that was ever committed */
 byte committedTerm;    /* the highest term in which that happened */
 
 #define HAS_MAJORITY(nodes) (((nodes) & ((nodes) - 1)) != 0)
+
+#ifdef WITHOUT_LOST_DISK_RULE
+#define HAS_LOST_MAJORITY false
+#else
+#define HAS_LOST_MAJORITY HAS_MAJORITY(emptiedNodes)
+#endif
 
 /* A term has one leader. ONLY_DATA_LOSS skips this, so that a counterexample continues to a lost entry. */
 inline checkNotLeader(node, leaderTerm) {
@@ -76,6 +86,7 @@ inline adoptTerm(node, newTerm) {
 
 inline grantTrust(node) {
     isTrusted[node] = true;
+    emptiedNodes = emptiedNodes & ~BIT(node);
     rolledBackNode = (rolledBackNode == node -> NONE : rolledBackNode)
 }
 
@@ -94,6 +105,13 @@ inline restart(node) {
     confirmedBy[node] = BIT(node);
     hasVoted[node] = false
 #endif
+}
+
+inline emptyDisk(node) {
+    restart(node);
+    entries[node] = 0;
+    term[node] = 0;
+    emptiedNodes = emptiedNodes | BIT(node)
 }
 
 inline countVote(candidate, voter) {
@@ -153,7 +171,7 @@ proctype sequencer(byte self) {
         countVote(self, self) }
 
     /* Wins it. */
-    :: d_step { HAS_MAJORITY(trustedVotes[self]) || votes[self] == ALL ->
+    :: d_step { HAS_MAJORITY(trustedVotes[self]) || (votes[self] == ALL && !HAS_LOST_MAJORITY) ->
         assert(term[self] < committedTerm || (committed & ~entries[self]) == 0);  /* no committed entry is lost */
         checkNotLeader((self + 1) % 3, term[self]);
         checkNotLeader((self + 2) % 3, term[self]);
@@ -179,6 +197,13 @@ proctype sequencer(byte self) {
         dropDelayedAppend(true) }
 
     :: d_step { restart(self) }
+
+    /* Survives the loss of both peers' disks. Another removal must lose an entry without this step. */
+#if !defined(ONLY_DATA_LOSS) || defined(WITHOUT_LOST_DISK_RULE)
+    :: d_step { rolledBackNode == NONE && !isLeader[self] && votes[self] == 0 && delayedEntries == 0 ->
+        emptyDisk((self + 1) % 3);
+        emptyDisk((self + 2) % 3) }
+#endif
 
     /* Restarts with any earlier term and any prefix of its log. */
     :: atomic { rolledBackNode == NONE || rolledBackNode == self ->
