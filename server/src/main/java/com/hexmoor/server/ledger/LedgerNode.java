@@ -25,7 +25,6 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.ShadowLink;
-import com.hexmoor.server.sequencer.archive.LineageReport;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -108,15 +107,11 @@ public final class LedgerNode implements HostingNode {
             return;
         }
         switch (type) {
+            case MessageType.COMMITTED_ROOTS -> services.roots().onCommittedRoots(message);
             case MessageType.LOG_END -> {
                 answeringSequencers.set(link.getPeer());
                 long requestNanos = message.readVarint();
                 long endPosition = message.readVarint();
-                if (services.archive() != null) {
-                    long logId = message.readLong();
-                    services.archive().updateLineage(link.getPeer(), LineageReport.decode(message));
-                    services.archive().setLogId(logId);
-                }
                 hosts.forEach(host -> host.onLogEnd(link.getPeer(), requestNanos, endPosition));
             }
             default -> { // The sender's configuration may be older, and still place the ledger here.
@@ -159,7 +154,7 @@ public final class LedgerNode implements HostingNode {
 
     @Override
     public long doWork(long nowNanos) {
-        long deadline = relays.doWork(nowNanos);
+        long deadline = Math.min(relays.doWork(nowNanos), services.roots().doWork(nowNanos));
         openReplicasIfHeapIsFree();
         if (nowNanos >= nextHousekeepingNanos) {
             nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
@@ -312,10 +307,7 @@ public final class LedgerNode implements HostingNode {
     }
 
     private void requestLogEndIfNeeded() {
-        // The archive's fence needs the log's lineage, which changes whenever the sequencers restart together.
-        if (services.archive() != null
-                || !isLayoutConfirmed()
-                || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
+        if (!isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
             sendToSequencers(
                     new ByteWriter().writeByte(MessageType.FETCH_LOG_END).writeVarint(runtime.getNanoTime()));
         }

@@ -39,9 +39,25 @@ public final class ObjectReader {
         });
     }
 
+    /** Passes a whole object to consumer, in order. */
+    public void readPieces(ObjectRef ref, Archive.PieceConsumer consumer) {
+        try (DiskFile object = open(ref)) {
+            var piece = new byte[(int) Math.min(ref.size(), Archive.MAX_PIECE_BYTES)];
+            for (long offset = 0; offset < ref.size(); offset += piece.length) {
+                consumer.acceptPiece(offset, piece, object.read(offset, piece, 0, piece.length));
+            }
+        }
+    }
+
     /** Opens an object for one reader that reads it in order. Only reads send requests. */
     public DiskFile open(ObjectRef ref) {
         return open(ref, ArchiveCache.createSequential(stores.get().getFirst()));
+    }
+
+    /** Like {@link #open(ObjectRef)} for objects that are read one after the other, and so share a cache. */
+    public List<DiskFile> openAll(List<ObjectRef> refs) {
+        ArchiveCache cache = ArchiveCache.createSequential(stores.get().getFirst());
+        return refs.stream().map(ref -> open(ref, cache)).toList();
     }
 
     /** Opens an object whose verified blocks are kept in cache. */

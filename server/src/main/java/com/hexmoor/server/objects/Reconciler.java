@@ -45,6 +45,15 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
         }
     }
 
+    /** Returns whether content matches ref, and in that case makes target hold it. */
+    public static boolean storeIfEqual(Archive target, ObjectRef ref, DiskFile content) {
+        boolean isEqual = ObjectRef.compute(ref.key(), content).equals(ref);
+        if (isEqual) {
+            storeObject(target, ref, content);
+        }
+        return isEqual;
+    }
+
     /** Returns those of refs that are lost. */
     public List<ObjectRef> reconcileObjects(Collection<ObjectRef> refs) {
         return refs.stream().filter(ref -> reconcileObject(ref) == Result.LOST).toList();

@@ -2,6 +2,7 @@ package com.hexmoor.server.objects;
 
 import com.google.protobuf.ByteString;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -25,6 +26,11 @@ public record Sha256(ByteString bytes) {
         MessageDigest digest = createDigest();
         digest.update(content, offset, length);
         return finishDigest(digest);
+    }
+
+    /** Reads all of file. */
+    public static Sha256 compute(DiskFile file) {
+        return ObjectRef.compute("", file).hash();
     }
 
     public static MessageDigest createDigest() {

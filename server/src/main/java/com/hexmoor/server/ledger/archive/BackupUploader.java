@@ -1,6 +1,5 @@
 package com.hexmoor.server.ledger.archive;
 
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.files.StorageQueue;
@@ -9,65 +8,57 @@ import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
 import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.history.ArchiveContext;
 import com.hexmoor.server.ledger.snapshot.OpenSnapshot;
-import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.manifest.LedgerRoots;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.lang.System.Logger.Level;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's part in the common checkpoints. At each common position one replica, in rotation, writes its accounts to
- * a file, and uploads that once another has confirmed their hash. At every fourth it also uploads a snapshot.
+ * A replica's part in the common checkpoints. At each common position one replica, in rotation, uploads its accounts, and at every
+ * fourth a snapshot too. It then offers their entries to its proposals. The others keep their account hash, to verify that entry.
  */
-public final class BackupUploader {
+final class BackupUploader {
     private static final int CHECKPOINTS_PER_SNAPSHOT = 4;
-    private static final int KEPT_SNAPSHOT_COUNT = 2;
-
-    // Of the checkpoints before the newest 64, every eighth stays.
-    private static final int RECENT_CHECKPOINT_COUNT = 64;
-    private static final int OLD_CHECKPOINT_STRIDE = 8;
 
     private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
 
     private final NodeRuntime runtime;
-    private final Archive archive;
-    private final int ledger;
-    private final String ledgerCode;
+    private final ArchiveContext context;
     private final LedgerEngine engine;
     private final String directory;
     private final Supplier<@Nullable OpenSnapshot> openSnapshot;
-    private final CommonCheckpoints checkpoints;
     private final long intervalPositions;
     private final ArchiveCalls calls;
+    private final PendingBackups pending;
 
     private boolean isCurrent;
     private @Nullable Upload upload;
-    private boolean isConfirming;
+    private boolean isHashing;
 
     /** openSnapshot returns null while the replica has no checkpoint, or is writing one. */
-    public BackupUploader(
-            NodeRuntime runtime,
-            Archive archive,
+    BackupUploader(
+            ArchiveContext context,
+            PendingBackups pending,
             BackgroundQueue uploadQueue,
-            int ledger,
             LedgerEngine engine,
             String directory,
             Supplier<@Nullable OpenSnapshot> openSnapshot) {
-        this.runtime = runtime;
-        this.archive = archive;
-        this.ledger = ledger;
+        this.context = context;
+        this.pending = pending;
         this.engine = engine;
         this.directory = directory;
         this.openSnapshot = openSnapshot;
-        ledgerCode = runtime.getCluster().ledgers().get(ledger);
-        checkpoints = new CommonCheckpoints(archive, ledgerCode);
+        runtime = context.runtime;
         intervalPositions =
                 CommonCheckpoints.getIntervalPositions(runtime.getCluster().settings());
         calls = new ArchiveCalls(new StorageQueue(runtime, uploadQueue));
@@ -75,12 +66,12 @@ public final class BackupUploader {
     }
 
     /** A replica takes part only while isCurrent, so that it does not repeat the positions that it catches up on. */
-    public long doWork(long nowNanos, boolean isCurrent) {
+    long doWork(long nowNanos, boolean isCurrent, @Nullable LedgerRoots roots) {
         this.isCurrent = isCurrent;
-        return upload == null ? Long.MAX_VALUE : upload.advance(nowNanos);
+        return upload == null ? Long.MAX_VALUE : upload.advance(nowNanos, roots);
     }
 
-    public void close() {
+    void close() {
         calls.queue.close();
         if (upload != null) {
             upload.store.close();
@@ -91,84 +82,30 @@ public final class BackupUploader {
         if (!isCurrent) {
             return;
         }
-        List<NodeConfig> replicas = runtime.getCluster().findReplicas(ledger);
+        List<NodeConfig> replicas = runtime.getCluster().findReplicas(context.ledger);
         long number = position / intervalPositions;
         // The second term also rotates the snapshots.
         int rank = (int) ((number % CHECKPOINTS_PER_SNAPSHOT + number / CHECKPOINTS_PER_SNAPSHOT) % replicas.size());
         if (replicas.get(rank).index() != runtime.getSelf().index()) {
-            confirmHash(position);
+            hashAccounts(position);
         } else if (upload == null || upload.isWaiting()) {
             upload = new Upload(position);
         }
     }
 
-    private void confirmHash(long position) {
-        if (!isConfirming) {
-            isConfirming = true;
-            engine.captureAccountHash(hash -> callArchive(
-                    () -> {
-                        checkpoints.confirmHash(position, hash);
-                        return true;
-                    },
-                    _ -> isConfirming = false));
+    private void hashAccounts(long position) {
+        if (!isHashing) {
+            isHashing = true;
+            BigInteger issued = engine.getIssued();
+            engine.captureAccountHash(hash -> {
+                isHashing = false;
+                pending.addCheckpointMetadata(position, CommonCheckpoints.encodeMetadata(hash, issued));
+            });
         }
-    }
-
-    /** Runs task in the background, and passes its result to onCompleted; a failure counts as false. */
-    private void callArchive(BooleanSupplier task, Consumer<Boolean> onCompleted) {
-        calls.compute(task::getAsBoolean, result -> {
-            if (result.isEmpty()) {
-                runtime.log(
-                        Level.WARNING,
-                        "backup_failed",
-                        "ledger",
-                        ledgerCode,
-                        "cause",
-                        String.valueOf(calls.getLastFailure()));
-            }
-            onCompleted.accept(result.orElse(false));
-        });
     }
 
     private void deleteFiles() {
         runtime.getDisk().list(directory).forEach(name -> runtime.getDisk().delete(directory + "/" + name));
-    }
-
-    private boolean uploadSnapshot(OpenSnapshot snapshot, int uploadId) {
-        // Otherwise each failed attempt would add its files to an archive that may be full.
-        // A sibling's incomplete snapshot stays, because a large one takes longer than the interval between two.
-        List<NodeConfig> siblings = runtime.getCluster().findReplicas(ledger).stream()
-                .filter(node -> node.index() != runtime.getSelf().index())
-                .toList();
-        ArchivedSnapshot.listSnapshots(archive, ledgerCode).stream()
-                .filter(archived -> !archived.isComplete()
-                        && siblings.stream().noneMatch(node -> archived.isUploadedBy(node.index())))
-                .forEach(ArchivedSnapshot::delete);
-        long restorablePosition = ClusterBackup.estimatePosition(archive);
-        ArchivedSnapshot.create(
-                        archive,
-                        ledgerCode,
-                        snapshot.manifest().endPosition(),
-                        uploadId,
-                        runtime.getSelf().index())
-                .upload(snapshot);
-        deleteOldSnapshots(restorablePosition);
-        return true;
-    }
-
-    /** A stopped ledger holds the restorable position back, and a restore needs a snapshot before that. */
-    private void deleteOldSnapshots(long restorablePosition) {
-        int keptCount = 0;
-        boolean hasRestorableSnapshot = false;
-        for (ArchivedSnapshot archived : ArchivedSnapshot.listSnapshots(archive, ledgerCode)) {
-            boolean isRestorable = archived.getEndPosition() < restorablePosition;
-            if (keptCount >= KEPT_SNAPSHOT_COUNT && (hasRestorableSnapshot || !isRestorable)) {
-                archived.delete();
-            } else if (archived.isComplete()) {
-                keptCount++;
-                hasRestorableSnapshot |= isRestorable;
-            }
-        }
     }
 
     private enum Step {
@@ -179,6 +116,7 @@ public final class BackupUploader {
 
     private final class Upload {
         private final long position;
+        private final BigInteger issued = engine.getIssued();
         private final CheckpointStore store;
         private final CheckpointStore.Writer writer;
         private Step step = Step.CAPTURING;
@@ -192,72 +130,91 @@ public final class BackupUploader {
             deleteFiles();
             store = new CheckpointStore(runtime, directory);
             writer = store.startCheckpoint(true);
-            byte[] metadata = checkpoints.createMetadata(position, engine.getIssued(), engine.readHistoryTip());
             AccountVisitor encoder = writer.createVisitor();
             engine.captureAccounts(
                     (number, balance, overdraftLimit, state) -> {
                         accountHash += AccountTable.hashValues(number, balance, overdraftLimit, state);
                         encoder.visitAccount(number, balance, overdraftLimit, state);
                     },
-                    _ -> writer.commit(metadata, () -> step = Step.UPLOADING_CHECKPOINT));
+                    _ -> writer.commit(new byte[0], () -> step = Step.UPLOADING_CHECKPOINT));
         }
 
         boolean isWaiting() {
             return step != Step.CAPTURING && !isCallingArchive;
         }
 
-        long advance(long nowNanos) {
+        long advance(long nowNanos, @Nullable LedgerRoots roots) {
             if (isCallingArchive || nowNanos < nextAttemptNanos) {
                 return isCallingArchive ? Long.MAX_VALUE : nextAttemptNanos;
             }
-            switch (step) {
-                case CAPTURING -> writer.flush();
-                case UPLOADING_CHECKPOINT -> startAttempt(this::uploadCheckpoint);
-                case UPLOADING_SNAPSHOT -> {
-                    OpenSnapshot snapshot = openSnapshot.get();
-                    if (snapshot != null) {
-                        int uploadId = (int) runtime.getRandom().nextLong();
-                        startAttempt(() -> uploadSnapshot(snapshot, uploadId));
-                        calls.queue.releaseAfterTasks(snapshot::close);
-                    }
+            if (step == Step.CAPTURING) {
+                writer.flush();
+            } else if (roots != null && step == Step.UPLOADING_CHECKPOINT) {
+                startAttempt(roots, this::storeCheckpoint);
+            } else if (roots != null) {
+                OpenSnapshot snapshot = openSnapshot.get();
+                if (snapshot != null) {
+                    startAttempt(
+                            roots,
+                            () -> ArchivedSnapshot.storeSnapshot(
+                                    context.objects.getStore(), context.objects.getKeys(), snapshot));
+                    calls.queue.releaseAfterTasks(snapshot::close);
                 }
             }
             return Long.MAX_VALUE;
         }
 
-        private void startAttempt(BooleanSupplier task) {
+        private void startAttempt(LedgerRoots roots, Supplier<TreeEntry> storeEntry) {
             isCallingArchive = true;
-            callArchive(task, isUploaded -> {
+            Supplier<TreeEntry> task = () -> {
+                roots.verifyStore(context.objects.getStore());
+                return storeEntry.get();
+            };
+            calls.compute(task, result -> {
                 isCallingArchive = false;
-                if (!isUploaded) {
-                    nextAttemptNanos = runtime.getNanoTime() + retryIntervalNanos;
-                    retryIntervalNanos *= 2;
-                } else if (step == Step.UPLOADING_CHECKPOINT
-                        && position / intervalPositions % CHECKPOINTS_PER_SNAPSHOT == 0) {
-                    step = Step.UPLOADING_SNAPSHOT;
-                } else {
-                    upload = null;
-                }
+                result.ifPresentOrElse(this::finishStep, this::scheduleRetry);
             });
         }
 
-        private boolean uploadCheckpoint() {
-            long oldNumber = position / intervalPositions - RECENT_CHECKPOINT_COUNT;
-            if (oldNumber > 0 && oldNumber % OLD_CHECKPOINT_STRIDE != 0) {
-                checkpoints.delete(oldNumber * intervalPositions);
+        private void finishStep(TreeEntry entry) {
+            pending.addEntry(entry);
+            if (step == Step.UPLOADING_CHECKPOINT && position / intervalPositions % CHECKPOINTS_PER_SNAPSHOT == 0) {
+                step = Step.UPLOADING_SNAPSHOT;
+            } else {
+                upload = null;
             }
+        }
+
+        private void scheduleRetry() {
+            runtime.log(
+                    Level.WARNING,
+                    "backup_failed",
+                    "ledger",
+                    context.ledgerCode,
+                    "cause",
+                    String.valueOf(calls.getLastFailure()));
+            nextAttemptNanos = runtime.getNanoTime() + retryIntervalNanos;
+            retryIntervalNanos *= 2;
+        }
+
+        private TreeEntry storeCheckpoint() {
             var files = new ArrayList<SnapshotFile>();
             calls.queue.changeDirectory(() -> files.addAll(store.openSnapshotFiles()));
-            for (SnapshotFile written : files) {
-                try (DiskFile file = written.file()) {
-                    CheckpointStore.readFile(file, written.name(), 1, (_, _, _, _) -> {});
-                    if (!checkpoints.upload(position, accountHash, file)) {
-                        return false;
-                    }
-                }
+            if (files.isEmpty()) {
+                throw new CorruptDataException("the checkpoint at position=" + position + " has no file");
+            }
+            TreeEntry entry;
+            try (DiskFile file = files.getFirst().file()) {
+                CheckpointStore.readFile(file, files.getFirst().name(), 1, (_, _, _, _) -> {});
+                entry = CommonCheckpoints.storeCheckpoint(
+                        context.objects.getStore(),
+                        context.objects.getKeys(),
+                        position,
+                        CommonCheckpoints.encodeMetadata(accountHash, issued),
+                        file);
             }
             calls.queue.changeDirectory(BackupUploader.this::deleteFiles);
-            return true;
+            return entry;
         }
     }
 }

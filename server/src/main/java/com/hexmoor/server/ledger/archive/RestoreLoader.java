@@ -1,5 +1,15 @@
 package com.hexmoor.server.ledger.archive;
 
+import com.hexmoor.server.ledger.history.ArchivedRecords;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.objects.tree.EntryKind;
+import java.util.HashMap;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
+import java.util.function.Supplier;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.StorageQueue;
@@ -21,11 +31,21 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Brings a replica of a restored cluster to the restored position from its {@link RestoreImage}, unless a sibling can. */
+/** Brings a replica of a restored cluster to the restored position from its committed tree, unless a sibling can. */
 public final class RestoreLoader {
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
+private static final int PIECE_BYTES = 1 << 20;
 
-    private final RestoreImage image;
+/** What the replica needs next. */
+private sealed interface Step {}
+
+private record SnapshotStep(ArchivedSnapshot snapshot) implements Step {}
+
+/** Records in the format of execution, and their id results by position. */
+private record RecordStep(ByteReader records, Map<Long, Optional<Original>> idResults) implements Step {}
+
+    private final ObjectReader reader;
+private final Supplier<@Nullable ObjectRef> committedRoot;
     private final long restoredPosition;
     private final LedgerEngine engine;
     private final Inbox inbox;
@@ -35,15 +55,14 @@ public final class RestoreLoader {
     /** Takes the results of id checks, which would otherwise need the old archive. */
     private final Consumer<Map<Long, Optional<Original>>> onIdResults;
 
-    private @Nullable SnapshotManifest manifest;
+    private @Nullable ArchivedSnapshot pendingSnapshot;
     private boolean isReading;
     private long lastDecidedPosition = -1;
     private long nextRetryNanos;
 
     public RestoreLoader(
             NodeRuntime runtime,
-            Archive archive,
-            int ledger,
+            ObjectReader reader, Supplier<@Nullable ObjectRef> committedRoot,
             long restoredPosition,
             LedgerEngine engine,
             Inbox inbox,
@@ -53,7 +72,8 @@ public final class RestoreLoader {
         this.engine = engine;
         this.inbox = inbox;
         this.catchUp = catchUp;
-        image = new RestoreImage(archive, runtime.getCluster().ledgers().get(ledger));
+        this.reader = reader;
+this.committedRoot = committedRoot;
         this.restoredPosition = restoredPosition;
         calls = new ArchiveCalls(new StorageQueue(runtime, "restore"));
     }
@@ -78,23 +98,17 @@ public final class RestoreLoader {
         }
         lastDecidedPosition = decidedPosition;
         nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
-        if (manifest == null || engine.getCursor().position() >= manifest.decidedPosition()) {
-            if (manifest == null) {
-                readManifest();
-            }
-            isReading = true;
-            calls.compute(() -> image.readPiece(decidedPosition), result -> {
-                isReading = false;
-                result.ifPresent(piece -> {
-                    onIdResults.accept(piece.idResults());
-                    applyOutcomes(piece.records());
-                    if (!isReplaying) {
-                        inbox.addHistory(decidedPosition, piece.records());
-                    }
-                });
-            });
-        } else if (catchUp.isActive()) {
-            var source = new ArchiveSource();
+ObjectRef root = committedRoot.get();
+if (pendingSnapshot == null && root != null) {
+long executedPosition = engine.getCursor().position();
+isReading = true;
+calls.compute(() -> readStep(root, decidedPosition, executedPosition), result -> {
+isReading = false;
+result.ifPresent(step -> applyStep(step, decidedPosition, isReplaying));
+});
+} else if (pendingSnapshot != null && catchUp.isActive()) {
+var source = new ArchiveSource(pendingSnapshot);
+pendingSnapshot = null;
             source.download = snapshots.startDownload(manifest, source, catchUp);
             return nowNanos;
         }
@@ -109,16 +123,47 @@ public final class RestoreLoader {
         return engine.getDecidedPosition() >= restoredPosition;
     }
 
-    private void readManifest() {
-        calls.compute(
-                () -> Optional.ofNullable(image.getSnapshot().readManifest()),
-                result -> result.flatMap(found -> found).ifPresent(found -> {
-                    manifest = found;
-                    nextRetryNanos = 0;
-                }));
-    }
+    /** Blocks. The root changes once a sibling has loaded its state, so each step starts from the current one. */
+private Step readStep(ObjectRef root, long decidedPosition, long executedPosition) {
+LedgerTree tree = LedgerTree.load(root, reader::readAll);
+TreeEntry entry = tree.findLast(EntryKind.SNAPSHOT);
+ArchivedSnapshot snapshot = entry == null ? null : new ArchivedSnapshot(entry, reader);
+if (snapshot != null && executedPosition < snapshot.getManifest().decidedPosition()) {
+return new SnapshotStep(snapshot);
+}
+var stored = new ByteWriter();
+new ArchivedRecords(tree, reader).readRecords(decidedPosition, new LogCursor(restoredPosition, 0), PIECE_BYTES, stored);
+var records = new ByteWriter(stored.getLength());
+var idResults = new HashMap<Long, Optional<Original>>();
+var record = new HistoryRecord();
+for (int offset = 0; offset < stored.getLength(); ) {
+offset = record.parse(stored.getArray(), offset);
+if (record.isIdResult()) {
+idResults.put(record.position, record.getIdResult());
+} else {
+record.encode(records);
+}
+}
+return new RecordStep(new ByteReader(records.toByteArray()), idResults);
+}
 
-    /** Decides the operations that were undecided in the snapshot. */
+private void applyStep(Step step, long afterPosition, boolean isReplaying) {
+switch (step) {
+case SnapshotStep(ArchivedSnapshot snapshot) -> {
+pendingSnapshot = snapshot;
+nextRetryNanos = 0;
+}
+case RecordStep(ByteReader records, Map<Long, Optional<Original>> idResults) -> {
+onIdResults.accept(idResults);
+applyOutcomes(records);
+if (!isReplaying) {
+inbox.addHistory(afterPosition, records);
+}
+}
+}
+}
+
+/** Decides the operations that were undecided in the snapshot. */
     private void applyOutcomes(ByteReader records) {
         var results = new ResultStream();
         var record = new HistoryRecord();
@@ -139,7 +184,16 @@ public final class RestoreLoader {
         @Nullable
         SnapshotDownload download;
 
-        private boolean hasFailed;
+        private final ArchivedSnapshot snapshot;
+private boolean hasFailed;
+
+// Only the queue's tasks use these.
+private @Nullable FileEntry openEntry;
+private @Nullable DiskFile openFile;
+
+ArchiveSource(ArchivedSnapshot snapshot) {
+this.snapshot = snapshot;
+}
 
         @Override
         public boolean hasFile(FileEntry entry) {
@@ -156,7 +210,11 @@ public final class RestoreLoader {
             calls.compute(
                     () -> {
                         var bytes = new byte[byteCount];
-                        image.getSnapshot().getObject(entry).read(fileOffset, bytes, 0, byteCount);
+                        if (!entry.equals(openEntry)) {
+openFile = snapshot.openFile(entry);
+openEntry = entry;
+}
+Objects.requireNonNull(openFile).read(fileOffset, bytes, 0, byteCount);
                         return new ByteReader(bytes);
                     },
                     result -> {

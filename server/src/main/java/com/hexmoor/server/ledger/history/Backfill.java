@@ -1,10 +1,9 @@
 package com.hexmoor.server.ledger.history;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.history.SealedFileFetcher.Result;
 import com.hexmoor.server.ledger.history.SealedFileServer.FileKind;
 import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
-import com.hexmoor.server.objects.ChecksummedObjects;
+import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
@@ -196,8 +195,8 @@ final class Backfill {
         var request = new SealedFileFetcher.Request(
                 FileKind.ARCHIVED_SEGMENT,
                 HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX),
-                getSegmentKey(number),
-                (copy, isFromArchive) -> SegmentRepair.installCopy(store, copy, isFromArchive, isExpected));
+                () -> store.getEntry(number).objects().getFirst(),
+                copy -> SegmentRepair.installCopy(store, copy, isExpected));
         fetcher.startFetch(request, (result, isObjectDamaged) -> {
             switch (result) {
                 case FROM_ARCHIVE, FROM_SIBLING -> {
@@ -217,10 +216,13 @@ final class Backfill {
     /** A failure is not retried: marks are optional, and the scrub and the deletion also repair an object. */
     private void completeSegment(long number, boolean isFromArchive, boolean isObjectDamaged) {
         Function<HistoryScanner, Boolean> task = _ -> {
+            if (isObjectDamaged) {
+                verifyArchivedCopy(number);
+            }
             if (isFromArchive || isObjectDamaged) {
                 downloadMarks(number);
             }
-            return isObjectDamaged && verifyArchivedCopy(number);
+            return true;
         };
         context.compute(queue, task, _ -> adoptLocalSegments(), this::adoptLocalSegments);
     }
@@ -231,10 +233,7 @@ final class Backfill {
         long number = start.segmentCount() - 1;
         Function<HistoryScanner, SegmentPrefix> task = _ -> {
             SegmentPrefix shorter = skipLocalSegments(start, 1);
-            if (!context.archive.objects.verifyPermanentCopy(() -> verifyArchivedCopy(number))) {
-                throw new HistoryUnavailableException(
-                        "the archive's copy of segment=" + number + " differs from the local file");
-            }
+            verifyArchivedCopy(number);
             store.removeFiles(number);
             return shorter;
         };
@@ -243,13 +242,14 @@ final class Backfill {
 
     /** The siblings have deleted the segment since the snapshot, so there is no copy to preserve. */
     private void skipSegment(long number, boolean isObjectDamaged) {
-        if (isObjectDamaged) {
-            context.reportDamagedObject(getSegmentKey(number));
-        }
         // The byte count matters only while segments are kept. No footer may be left to confirm a hint.
         context.compute(
                 queue,
                 _ -> {
+                    if (isObjectDamaged) {
+                        store.unreportedLostKeys.add(
+                                store.getEntry(number).objects().getFirst().key());
+                    }
                     SegmentRange hint = store.catalog.findHint(number);
                     SegmentRange range = hint == null ? store.catalog.readRange(number) : hint;
                     return new SegmentPrefix(number, range.afterPosition(), 0);
@@ -279,13 +279,13 @@ final class Backfill {
         return prefix;
     }
 
-    private boolean verifyArchivedCopy(long number) {
+    /** Removes a local file that cannot repair the object, so that the next attempt fetches another. */
+    private void verifyArchivedCopy(long number) {
         try (SharedFile local = openSegment(number)) {
-            HistoryFormat.verifyBlocks(local.file, local.path);
-            return context.receipts.verify(getSegmentKey(number), local.file);
-        } catch (CorruptDataException absentOrDamaged) {
+            context.segments.requireOnlyCopy(number, local.file);
+        } catch (CorruptDataException | HistoryUnavailableException absentOrDamaged) {
             store.removeFiles(number);
-            return false;
+            throw absentOrDamaged;
         }
     }
 
@@ -299,18 +299,14 @@ final class Backfill {
     }
 
     private void downloadMarks(long number) {
-        ByteReader marks = ChecksummedObjects.read(
-                context.archive.objects, context.archive.getKey(number, HistoryFormat.MARKS_SUFFIX));
-        if (marks != null) {
+        ObjectRef ref = store.findObject(number, HistoryFormat.MARKS_SUFFIX);
+        if (ref != null) {
+            byte[] marks = context.objects.getReader().readAll(ref);
             try (SharedFile local =
                     store.directory.create(HistoryFormat.getFileName(number, HistoryFormat.MARKS_SUFFIX))) {
-                local.file.write(0, marks.getArray(), 0, marks.getArray().length);
+                local.file.write(0, marks, 0, marks.length);
             }
         }
-    }
-
-    private String getSegmentKey(long number) {
-        return context.archive.getKey(number, HistoryFormat.SEGMENT_SUFFIX);
     }
 
     private void findMissingIdFiles(List<String> rootNames) {
@@ -331,7 +327,10 @@ final class Backfill {
         String name = missingIdNames.getFirst();
         String key = idFiles.getArchiveKey(name);
         var request = new SealedFileFetcher.Request(
-                FileKind.ID_FILE, name, key, (copy, _) -> idFiles.installCopy(name, copy.file, copy.path));
+                FileKind.ID_FILE,
+                name,
+                () -> idFiles.getObject(name),
+                copy -> idFiles.installCopy(name, copy.file, copy.path));
         fetcher.startFetch(request, (result, isObjectDamaged) -> {
             switch (result) {
                 case FROM_ARCHIVE, FROM_SIBLING -> completeIdFile(name, isObjectDamaged);

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
@@ -66,7 +67,7 @@ public final class History {
             String directory,
             long checkpointPosition,
             long memoryBytes,
-            @Nullable ArchivedHistory archive) {
+            @Nullable LedgerObjects archive) {
         long configuredPageBytes = runtime.getCluster().settings().getLong("history_page_bytes", memoryBytes / 4096);
         int pageBytes = Math.clamp(configuredPageBytes, 4 << 10, 256 << 10);
         store = new SegmentStore(new HistoryDirectory(runtime.getDisk(), directory), archive, pageBytes);
@@ -94,6 +95,10 @@ public final class History {
         return tail.getMark().position();
     }
 
+    public LogCursor getEndMark() {
+        return tail.getMark();
+    }
+
     /** Returns the end of the segments that no longer change. Later records are always in memory or on local disk. */
     public long getSealedPosition() {
         return store.sealed.lastPosition();
@@ -108,7 +113,7 @@ public final class History {
         return sealer.isComplete(tail.decidedPosition);
     }
 
-    /** Returns the end of the segments that two replicas have confirmed in the archive. */
+    /** Returns the end of the segments that equal those of a committed tree. */
     public long getArchivedPosition() {
         return store.archived.lastPosition();
     }
@@ -151,13 +156,6 @@ public final class History {
         store.archived = archived;
         retainedPrefixes.add(archived);
         tail.markDirty();
-    }
-
-    /** Makes every local segment wait for a new confirmation. */
-    void resetArchived() {
-        retainedPrefixes.clear();
-        deletable = store.deleted;
-        setArchived(store.deleted);
     }
 
     public long getLocalByteCount() {

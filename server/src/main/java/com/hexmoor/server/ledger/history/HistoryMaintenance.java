@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
+import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -11,7 +12,7 @@ import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The background jobs of one replica's history: scrub, comparison and repair, and with an archive, upload, deletion and backfill. */
+/** The background jobs of one replica's history: scrub, comparison and repair, and with an archive, deletion and backfill. */
 public final class HistoryMaintenance {
     /** Writes the statement summary of a sealed segment, on a background thread. */
     @FunctionalInterface
@@ -19,8 +20,7 @@ public final class HistoryMaintenance {
         void buildSummary(HistoryScanner scanner, SegmentRange range, HistorySummaryFile file);
     }
 
-    private record ArchiveJobs(
-            SegmentUploader segments, TailUploader tail, SegmentDeleter deleter, ArchiveScrubber scrubber) {}
+    private record ArchiveJobs(ArchiveContext context, ArchivedPrefixUpdater updater, SegmentDeleter deleter) {}
 
     private final NodeRuntime runtime;
     private final String ledgerCode;
@@ -35,7 +35,6 @@ public final class HistoryMaintenance {
     private final SegmentComparer comparer;
     private final @Nullable ArchiveJobs archiveJobs;
     private final @Nullable Backfill backfill;
-    private final @Nullable PreviousStoreCopier copier;
 
     /** idFiles is null without an archive. */
     public HistoryMaintenance(
@@ -58,19 +57,19 @@ public final class HistoryMaintenance {
         comparer = new SegmentComparer(runtime, ledgerCode, history, copies, exchange);
         repair = new SegmentRepair(runtime, ledgerCode, history.store, fetcher, copies);
         volume.histories.add(history);
-        ArchivedHistory archive = history.store.archive;
+        LedgerObjects archive = history.store.archive;
         if (archive == null) {
             archiveJobs = null;
             backfill = null;
-            copier = null;
         } else {
-            var context = new ArchiveContext(runtime, ledger, history, archive);
-            archiveJobs = startArchiveJobs(context, ledger, summaryBuilder);
+            var context = new ArchiveContext(
+                    runtime,
+                    ledger,
+                    history,
+                    archive,
+                    new SegmentObjects(history.store, ledger, archive, summaryBuilder, copies));
+            archiveJobs = startArchiveJobs(context);
             backfill = idFiles == null ? null : new Backfill(context, volume, archiveJobs.deleter, fetcher, idFiles);
-            copier = idFiles == null ? null : new PreviousStoreCopier(context, idFiles, volume.scrubQueue);
-        }
-        if (idFiles != null) {
-            idFiles.setPendingCopyFilter(key -> history.store.isCopyPending.test(key));
         }
         if (backfill != null) {
             registerMetric(
@@ -90,16 +89,14 @@ public final class HistoryMaintenance {
         long deadline = Math.min(scrubber.doWork(nowNanos, decidedPosition), comparer.doWork(nowNanos));
         deadline = Math.min(deadline, repair.doWork(nowNanos));
         if (archiveJobs != null) {
-            deadline = Math.min(deadline, archiveJobs.segments.doWork(nowNanos));
-            deadline = Math.min(deadline, archiveJobs.tail.doWork(nowNanos, decidedPosition));
+            deadline = Math.min(deadline, archiveJobs.updater.doWork(nowNanos));
             deadline = Math.min(deadline, archiveJobs.deleter.doWork(nowNanos));
-            deadline = Math.min(deadline, archiveJobs.scrubber.doWork(nowNanos));
+            while (!history.store.unreportedLostKeys.isEmpty()) {
+                archiveJobs.context.reportDamagedObject(history.store.unreportedLostKeys.remove());
+            }
         }
         if (backfill != null) {
             deadline = Math.min(deadline, backfill.doWork(nowNanos));
-        }
-        if (copier != null) {
-            deadline = Math.min(deadline, copier.doWork(nowNanos));
         }
         return Math.min(deadline, fetcher.doWork(nowNanos));
     }
@@ -131,10 +128,7 @@ public final class HistoryMaintenance {
 
     /** Adds the problems that do not keep the replica from serving. */
     public void addProblems(List<String> problems, long nowNanos) {
-        Stream.of(
-                        history.tail.syncTimer.getProblem(nowNanos),
-                        copier == null ? null : copier.getProblem(),
-                        comparer.getProblem())
+        Stream.of(history.tail.syncTimer.getProblem(nowNanos), comparer.getProblem())
                 .filter(Objects::nonNull)
                 .forEach(problem -> problems.add(ledgerCode + " " + problem));
     }
@@ -169,21 +163,13 @@ public final class HistoryMaintenance {
                 : backfill.createPreparationTask(siblingRange, historyDirectory, idDirectory);
     }
 
-    public long getArchiveLagNanos() {
-        return archiveJobs == null
-                ? 0
-                : Math.max(
-                        archiveJobs.tail.getLagNanos(runtime.getNanoTime()),
-                        archiveJobs.segments.getStallNanos(runtime.getNanoTime()));
-    }
-
-    /** See {@link SegmentUploader#getConfirmationWaitNanos}. */
-    public long getConfirmationWaitNanos() {
-        return archiveJobs == null ? 0 : archiveJobs.segments.getConfirmationWaitNanos();
+    /** Returns null without an archive. */
+    public @Nullable ArchiveContext getArchiveContext() {
+        return archiveJobs == null ? null : archiveJobs.context;
     }
 
     public long getDamagedObjectCount() {
-        return archiveJobs == null ? 0 : archiveJobs.scrubber.getDamagedCount();
+        return archiveJobs == null ? 0 : archiveJobs.context.damagedObjectCount;
     }
 
     public void onFetchSegment(Link link, ByteReader message) {
@@ -216,22 +202,12 @@ public final class HistoryMaintenance {
         }
     }
 
-    private ArchiveJobs startArchiveJobs(ArchiveContext context, int ledger, SummaryBuilder summaryBuilder) {
-        var segments = new SegmentUploader(context, summaryBuilder, volume.getSegmentQueue(ledger), copies);
+    private ArchiveJobs startArchiveJobs(ArchiveContext context) {
         var jobs = new ArchiveJobs(
-                segments,
-                new TailUploader(context, segments, volume.getTailQueue(ledger), volume.getTailBuffer(ledger)),
-                new SegmentDeleter(context, volume, volume.deleteQueue),
-                new ArchiveScrubber(context, volume.scrubQueue));
+                context,
+                new ArchivedPrefixUpdater(context, runtime.createBackgroundQueue("history-hash")),
+                new SegmentDeleter(context, volume, volume.deleteQueue));
         volume.deleters.add(jobs.deleter);
-        registerMetric(
-                "archive_lag_seconds",
-                "An upper bound on the age of the oldest record that the archive lacks.",
-                () -> jobs.tail.getLagNanos(runtime.getNanoTime()) / 1e9);
-        registerMetric(
-                "archive_confirmation_wait_seconds",
-                "The time for which uploaded segments have waited for a second replica's confirmation.",
-                () -> jobs.segments.getConfirmationWaitNanos() / 1e9);
         registerMetric(
                 "archived_position",
                 "The end of the segments that are confirmed in the archive.",
@@ -243,7 +219,7 @@ public final class HistoryMaintenance {
         registerMetric(
                 "archive_damaged_objects_total",
                 "Damaged or missing segments that the scrub found in the archive and could not replace.",
-                jobs.scrubber::getDamagedCount);
+                () -> context.damagedObjectCount);
         return jobs;
     }
 

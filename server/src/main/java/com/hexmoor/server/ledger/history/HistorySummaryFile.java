@@ -3,9 +3,13 @@ package com.hexmoor.server.ledger.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.ChecksummedBlock;
-import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.ObjectSource;
+import com.hexmoor.server.objects.Reconciler;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +40,11 @@ public final class HistorySummaryFile implements AutoCloseable {
         return number < store.deleted.segmentCount();
     }
 
-    /** Stores the complete file in the archive, if there is one. */
+    /** Repairs the archive's summary from the complete file, if the tree has one. */
     public void upload() {
-        ArchivedHistory archive = store.archive;
-        if (archive != null) {
-            archive.objects.replace(
-                    archive.getKey(number, HistoryFormat.SUMMARY_SUFFIX), ArchiveContent.of(shared.file));
+        ObjectRef ref = store.findObject(number, HistoryFormat.SUMMARY_SUFFIX);
+        if (store.archive != null && ref != null) {
+            new Reconciler(store.archive.getStore(), List.of(ObjectSource.ofFile(shared.file))).reconcileObject(ref);
         }
     }
 
@@ -60,7 +63,8 @@ public final class HistorySummaryFile implements AutoCloseable {
             return Arrays.equals(block.getArray(), offset, offset + length, identity.getArray(), 0, IDENTITY_BYTES)
                     ? block
                     : null;
-        } catch (CorruptDataException exception) {
+        } catch (CorruptDataException | ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
             return null;
         }
     }

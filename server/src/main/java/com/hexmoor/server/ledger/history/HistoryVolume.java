@@ -1,6 +1,5 @@
 package com.hexmoor.server.ledger.history;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.files.DiskReserve;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -22,13 +21,13 @@ public final class HistoryVolume {
     /** Deletion starts well before the replicas stop counting toward their majorities. */
     private static final int MIN_FREE_RESERVES = 4;
 
-    /** Two of each, so that the busiest ledger does not delay all others. */
-    private static final int QUEUE_COUNT = 2;
+    /** Several, so that the busiest ledger does not delay all others. */
+    private static final int QUEUE_COUNT = 4;
 
     /** Bounds the load that a node's backfills put on its disk, the archive and the siblings. */
     private static final int MAX_BACKFILL_STEPS = 3;
 
-    final BackgroundQueue scrubQueue;
+    public final BackgroundQueue scrubQueue;
     final BackgroundQueue deleteQueue;
     final List<History> histories = new ArrayList<>();
     final List<SegmentDeleter> deleters = new ArrayList<>();
@@ -38,9 +37,6 @@ public final class HistoryVolume {
 
     private final NodeRuntime runtime;
     private final List<BackgroundQueue> segmentQueues;
-    private final List<BackgroundQueue> tailQueues;
-    private final List<ByteWriter> tailBuffers =
-            Stream.generate(ByteWriter::new).limit(QUEUE_COUNT).toList();
     private final long reserveBytes;
 
     /** Negative if the setting is absent. */
@@ -57,7 +53,6 @@ public final class HistoryVolume {
     public HistoryVolume(NodeRuntime runtime) {
         this.runtime = runtime;
         segmentQueues = createQueues("archive-segment");
-        tailQueues = createQueues("archive-tail");
         scrubQueue = runtime.createBackgroundQueue("archive-scrub");
         deleteQueue = runtime.createBackgroundQueue("archive-delete");
         reserveBytes = DiskReserve.getBytes(runtime);
@@ -70,17 +65,8 @@ public final class HistoryVolume {
                 this::estimateDaysLeft);
     }
 
-    BackgroundQueue getSegmentQueue(int ledger) {
+    public BackgroundQueue getSegmentQueue(int ledger) {
         return segmentQueues.get(ledger % QUEUE_COUNT);
-    }
-
-    BackgroundQueue getTailQueue(int ledger) {
-        return tailQueues.get(ledger % QUEUE_COUNT);
-    }
-
-    /** Only the tasks of the ledger's tail queue may use it. */
-    ByteWriter getTailBuffer(int ledger) {
-        return tailBuffers.get(ledger % QUEUE_COUNT);
     }
 
     /** The node's housekeeping calls the histories often enough, so it returns no deadline. */

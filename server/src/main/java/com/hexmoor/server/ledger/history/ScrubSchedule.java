@@ -5,7 +5,7 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.runtime.NodeRuntime;
 
 /** Spaces the steps of one replica's scrub by its share of the node's rate, and pauses between passes. */
-final class ScrubSchedule {
+public final class ScrubSchedule {
     private static final long MAX_FIRST_PAUSE_NANOS = 600_000_000_000L;
     private static final long RETRY_INTERVAL_NANOS = 5_000_000_000L;
 
@@ -16,7 +16,7 @@ final class ScrubSchedule {
     /** Long.MAX_VALUE while a step runs, or if scrubbing is off. */
     private long nextStepNanos;
 
-    ScrubSchedule(NodeRuntime runtime) {
+    public ScrubSchedule(NodeRuntime runtime) {
         this.runtime = runtime;
         Settings settings = runtime.getCluster().settings();
         long nodeBytesPerSecond = settings.get(SettingKeys.HISTORY_SCRUB_BYTES_PER_SECOND);
@@ -27,21 +27,21 @@ final class ScrubSchedule {
                 : runtime.getNanoTime() + Math.min(pauseNanos, MAX_FIRST_PAUSE_NANOS);
     }
 
-    long getDeadlineNanos() {
+    public long getDeadlineNanos() {
         return nextStepNanos;
     }
 
-    boolean startStepIfDue(long nowNanos) {
+    public boolean startStepIfDue(long nowNanos) {
         boolean isDue = nowNanos >= nextStepNanos;
         nextStepNanos = isDue ? Long.MAX_VALUE : nextStepNanos;
         return isDue;
     }
 
-    void finishStep(long byteCount, boolean endsPass) {
+    public void finishStep(long byteCount, boolean endsPass) {
         nextStepNanos = runtime.getNanoTime() + (long) (byteCount * nanosPerByte) + (endsPass ? pauseNanos : 0);
     }
 
-    void retryStep() {
+    public void retryStep() {
         nextStepNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
     }
 }

@@ -6,7 +6,9 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.history.SealedFileServer.FileKind;
 import com.hexmoor.server.ledger.history.SealedFileServer.Status;
 import com.hexmoor.server.messages.MessageType;
-import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
@@ -39,13 +41,13 @@ final class SealedFileFetcher {
         UNAVAILABLE
     }
 
-    /** @param archiveKey null without an archive */
-    record Request(FileKind kind, String name, @Nullable String archiveKey, Installer installer) {}
+    /** @param findObject runs in the background, and returns null if the file is not archived */
+    record Request(FileKind kind, String name, Supplier<@Nullable ObjectRef> findObject, Installer installer) {}
 
     @FunctionalInterface
     interface Installer {
         /** Runs in the background on a complete copy, and returns false if that is not the expected file. */
-        boolean installCopy(SharedFile copy, boolean isFromArchive);
+        boolean installCopy(SharedFile copy);
     }
 
     @FunctionalInterface
@@ -57,7 +59,7 @@ final class SealedFileFetcher {
     private final NodeRuntime runtime;
     private final int ledger;
     private final HistoryDirectory directory;
-    private final @Nullable Archive archive;
+    private final @Nullable LedgerObjects archive;
     private final HistoryTasks tasks;
     private final HistoryVolume volume;
     private final PeerLinks peers;
@@ -72,7 +74,7 @@ final class SealedFileFetcher {
         this.volume = volume;
         this.peers = peers;
         directory = history.store.directory;
-        archive = history.store.archive == null ? null : history.store.archive.objects;
+        archive = history.store.archive;
         tasks = history.tasks;
         queue = runtime.createBackgroundQueue("history-fetch");
     }
@@ -152,10 +154,9 @@ final class SealedFileFetcher {
         }
 
         void tryArchive() {
-            Archive archive = SealedFileFetcher.this.archive;
-            String key = request.archiveKey;
+            LedgerObjects archive = SealedFileFetcher.this.archive;
             long startNanos = runtime.getNanoTime();
-            if (archive == null || key == null || startNanos < volume.nextDownloadNanos) {
+            if (archive == null || startNanos < volume.nextDownloadNanos) {
                 tryNextSibling();
                 return;
             }
@@ -163,7 +164,7 @@ final class SealedFileFetcher {
                 isObjectDamaged = !isInstalled;
                 finishCopy(isInstalled, Result.FROM_ARCHIVE);
             };
-            tasks.compute(queue, () -> downloadCopy(archive, key), onDownloaded, _ -> {
+            tasks.compute(queue, () -> downloadCopy(archive.getReader()), onDownloaded, _ -> {
                 long nowNanos = runtime.getNanoTime();
                 volume.nextDownloadNanos = nowNanos + ARCHIVE_BACKOFF_FACTOR * (nowNanos - startNanos);
                 tryNextSibling();
@@ -193,7 +194,7 @@ final class SealedFileFetcher {
             boolean isLast = fileOffset >= fileSize;
             Supplier<Boolean> task = () -> {
                 writePiece(pieceOffset, piece, piece.length);
-                return isLast && installCopy(false);
+                return isLast && installCopy();
             };
             tasks.compute(
                     queue,
@@ -220,21 +221,25 @@ final class SealedFileFetcher {
             listener.onFetched(result, isObjectDamaged);
         }
 
-        private boolean downloadCopy(Archive archive, String key) {
+        private boolean downloadCopy(ObjectReader reader) {
+            ObjectRef ref = request.findObject.get();
+            if (ref == null) {
+                return false;
+            }
             try {
-                archive.readPieces(key, SealedFileFetcher.this::writePiece);
+                reader.readPieces(ref, SealedFileFetcher.this::writePiece);
             } catch (ArchiveException failure) {
                 if (failure.getKind() == ArchiveException.Kind.MISSING) {
                     return false;
                 }
                 throw failure;
             }
-            return installCopy(true);
+            return installCopy();
         }
 
-        private boolean installCopy(boolean isFromArchive) {
+        private boolean installCopy() {
             try (SharedFile copy = directory.openOrCreate(COPY_NAME)) {
-                boolean isInstalled = request.installer.installCopy(copy, isFromArchive);
+                boolean isInstalled = request.installer.installCopy(copy);
                 copy.file.evict(0, copy.file.getSize());
                 directory.delete(COPY_NAME);
                 return isInstalled;

@@ -1,7 +1,8 @@
 package com.hexmoor.server.ledger.history;
 
-import com.hexmoor.server.objects.ArchiveReceipts;
-import com.hexmoor.server.objects.ArchiveReceipts.Hash;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.Sha256;
+import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.lang.System.Logger.Level;
@@ -33,7 +34,7 @@ final class SegmentComparer {
     private final SegmentStore store;
     private final CopiedSegments copies;
     private final SegmentVoteExchange exchange;
-    private final BackgroundQueue receiptQueue;
+    private final BackgroundQueue treeQueue;
     private final ScrubSchedule schedule;
     private final int stepSegmentCount;
 
@@ -41,7 +42,7 @@ final class SegmentComparer {
     private final NavigableSet<Long> tiedNumbers = new TreeSet<>();
 
     private boolean isBusy;
-    private boolean isReadingReceipts;
+    private boolean isReadingTree;
     private long lastSuspectNumber = -1;
     private long retryIntervalNanos = MIN_RETRY_INTERVAL_NANOS;
     private long nextRetryNanos;
@@ -69,7 +70,7 @@ final class SegmentComparer {
         this.copies = copies;
         this.exchange = exchange;
         store = history.store;
-        receiptQueue = runtime.createBackgroundQueue("history-receipts");
+        treeQueue = runtime.createBackgroundQueue("history-tree");
         schedule = new ScrubSchedule(runtime);
         stepSegmentCount = Math.clamp(MAX_STEP_BYTES / history.tail.segmentBytes, 1, MAX_STEP_SEGMENTS);
     }
@@ -135,7 +136,7 @@ final class SegmentComparer {
         isBusy = true;
         exchange.collectPrefixVotes(store.sealed.lastPosition(), endPosition, tallies -> {
             for (SegmentTally tally : tallies) {
-                Hash agreedHash = tally.findAgreedHash(null, false);
+                Sha256 agreedHash = tally.findAgreedHash(null, false);
                 if (agreedHash != null && agreedHash.equals(tally.own().hash())) {
                     copies.removeUnsealedSegments(endPosition);
                 }
@@ -189,11 +190,11 @@ final class SegmentComparer {
         exchange.collectVotes(numbers, tallies -> {
             // A copy that cannot be read now is compared after its repair.
             numbers.stream().filter(copies::contains).forEach(store.suspectNumbers::add);
-            ArchivedHistory archive = store.archive;
-            Map<Boolean, List<SegmentTally>> talliesByNeed = tallies.stream()
-                    .collect(Collectors.partitioningBy(tally -> archive != null && tally.needsReceipt()));
+            LedgerObjects archive = store.archive;
+            Map<Boolean, List<SegmentTally>> talliesByNeed =
+                    tallies.stream().collect(Collectors.partitioningBy(tally -> archive != null && tally.needsTree()));
             if (archive != null) {
-                applyWithReceipts(archive, talliesByNeed.getOrDefault(true, List.of()));
+                applyWithTree(talliesByNeed.getOrDefault(true, List.of()));
             }
             applyTallies(talliesByNeed.getOrDefault(false, List.of()), Map.of());
             isBusy = false;
@@ -202,35 +203,35 @@ final class SegmentComparer {
     }
 
     /** The next step does not wait for the archive. A contradicted segment counts as tied meanwhile. */
-    private void applyWithReceipts(ArchivedHistory archive, List<SegmentTally> tallies) {
+    private void applyWithTree(List<SegmentTally> tallies) {
         tallies.stream().filter(SegmentTally::isContradicted).forEach(this::recordTie);
-        if (tallies.isEmpty() || isReadingReceipts) {
+        if (tallies.isEmpty() || isReadingTree) {
             return;
         }
-        isReadingReceipts = true;
-        Consumer<Map<Long, Hash>> onRead = receiptHashes -> {
-            isReadingReceipts = false;
-            applyTallies(tallies, receiptHashes);
+        isReadingTree = true;
+        Consumer<Map<Long, Sha256>> onRead = committedHashes -> {
+            isReadingTree = false;
+            applyTallies(tallies, committedHashes);
         };
-        history.tasks.compute(
-                receiptQueue, () -> readReceiptHashes(archive, tallies), onRead, _ -> onRead.accept(Map.of()));
+        history.tasks.compute(treeQueue, () -> readCommittedHashes(tallies), onRead, _ -> onRead.accept(Map.of()));
     }
 
-    private static Map<Long, Hash> readReceiptHashes(ArchivedHistory archive, List<SegmentTally> tallies) {
-        var hashesByNumber = new HashMap<Long, Hash>();
+    private Map<Long, Sha256> readCommittedHashes(List<SegmentTally> tallies) {
+        var hashesByNumber = new HashMap<Long, Sha256>();
         for (SegmentTally tally : tallies) {
             long number = tally.own().number();
-            Hash hash = ArchiveReceipts.findConfirmedHash(archive.objects, archive.getSegmentKey(number));
-            if (hash != null) {
-                hashesByNumber.put(number, hash);
+            ObjectRef ref = store.findObject(number, HistoryFormat.SEGMENT_SUFFIX);
+            if (ref != null) {
+                hashesByNumber.put(number, ref.hash());
             }
         }
         return hashesByNumber;
     }
 
-    private void applyTallies(List<SegmentTally> tallies, Map<Long, Hash> receiptHashes) {
+    private void applyTallies(List<SegmentTally> tallies, Map<Long, Sha256> committedHashes) {
         int suspectCount = store.suspectNumbers.size();
-        tallies.forEach(tally -> applyTally(tally, receiptHashes.get(tally.own().number())));
+        tallies.forEach(
+                tally -> applyTally(tally, committedHashes.get(tally.own().number())));
         store.suspectNumbers.headSet(store.deleted.segmentCount()).clear();
         tiedNumbers.retainAll(store.suspectNumbers);
         if (store.suspectNumbers.size() < suspectCount) {
@@ -246,9 +247,9 @@ final class SegmentComparer {
         }
     }
 
-    private void applyTally(SegmentTally tally, @Nullable Hash receiptHash) {
+    private void applyTally(SegmentTally tally, @Nullable Sha256 committedHash) {
         long number = tally.own().number();
-        Hash agreedHash = tally.findAgreedHash(receiptHash, number < store.archived.segmentCount());
+        Sha256 agreedHash = tally.findAgreedHash(committedHash, number < store.archived.segmentCount());
         if (agreedHash == null) {
             if (tally.isContradicted()) {
                 recordTie(tally);

@@ -96,18 +96,15 @@ final class SegmentDeleter {
 
     private SegmentPrefix verifyNextSegment(SegmentPrefix deleted) {
         long number = deleted.segmentCount();
-        if (!context.archive.objects.verifyPermanentCopy(() -> context.verifyArchivedCopy(number))) {
-            throw new HistoryUnavailableException(
-                    "the archive's copy of segment=" + number + " differs from the local file");
-        }
-        context.uploadMarks(number);
-        return store.readSegment(number, deleted::addSegment);
+        return store.readSegment(number, segment -> {
+            context.segments.requireOnlyCopy(number, segment.shared().file);
+            return deleted.addSegment(segment);
+        });
     }
 
     private void commitDeletion(SegmentPrefix deleted) {
-        if (deleted.segmentCount() > context.history.getDeletable().segmentCount()
-                || deleted.segmentCount() != store.deleted.segmentCount() + 1) {
-            // The archive has lost a receipt since the verification started, or a backfill has added older segments.
+        if (deleted.segmentCount() != store.deleted.segmentCount() + 1) {
+            // A backfill has added older segments since the verification started.
             finishAttempt(false);
             return;
         }

@@ -2,7 +2,9 @@ package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.server.ledger.history.SealedFileFetcher.Result;
 import com.hexmoor.server.ledger.history.SealedFileServer.FileKind;
-import com.hexmoor.server.objects.ArchiveReceipts;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.Sha256;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.lang.System.Logger.Level;
@@ -22,7 +24,6 @@ final class SegmentRepair {
     private final CopiedSegments copies;
     private long lastNumber = -1;
     private long nextAttemptNanos;
-    private long repairedCount;
 
     SegmentRepair(
             NodeRuntime runtime,
@@ -38,7 +39,7 @@ final class SegmentRepair {
     }
 
     long getRepairedCount() {
-        return repairedCount;
+        return store.repairCount.get();
     }
 
     long doWork(long nowNanos) {
@@ -59,8 +60,7 @@ final class SegmentRepair {
     }
 
     /** Makes copy the file of its segment, and returns false instead if it is damaged or not the expected one. It blocks. */
-    static boolean installCopy(
-            SegmentStore store, SharedFile copy, boolean isFromArchive, Predicate<SegmentRange> isExpected) {
+    static boolean installCopy(SegmentStore store, SharedFile copy, Predicate<SegmentRange> isExpected) {
         SegmentFooter footer;
         try {
             footer = Segment.verifyCopy(copy.file, copy.path);
@@ -68,7 +68,7 @@ final class SegmentRepair {
             return false;
         }
         if (!footer.isDecided()
-                || (isFromArchive && mayBeOfAnotherLog(store, footer.range()))
+                || contradictsTree(store, footer.range().number(), copy)
                 || !isExpected.test(footer.range())) {
             return false;
         }
@@ -78,13 +78,14 @@ final class SegmentRepair {
         return true;
     }
 
-    /**
-     * The store of an abandoned log has the same log id and keys, and its segments can end at the same positions. So only a
-     * sibling's copy may correct a catalog entry with that end.
-     */
-    private static boolean mayBeOfAnotherLog(SegmentStore store, SegmentRange copied) {
-        SegmentRange entry = store.catalog.findRange(copied.number());
-        return entry != null && entry.lastPosition() == copied.lastPosition() && !entry.equals(copied);
+    /** A sibling's copy needs no archive, so a tree whose nodes are unavailable contradicts nothing. */
+    private static boolean contradictsTree(SegmentStore store, long number, SharedFile copy) {
+        try {
+            ObjectRef ref = store.findObject(number, HistoryFormat.SEGMENT_SUFFIX);
+            return ref != null && !ObjectRef.compute(ref.key(), copy.file).equals(ref);
+        } catch (ArchiveException unavailable) {
+            return false;
+        }
     }
 
     private void startAttempt(long number) {
@@ -93,11 +94,11 @@ final class SegmentRepair {
         var request = new SealedFileFetcher.Request(
                 FileKind.SEALED_SEGMENT,
                 HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX),
-                store.archive == null ? null : store.archive.getKey(number, HistoryFormat.SEGMENT_SUFFIX),
-                (copy, isFromArchive) -> replaceSegment(number, copy, isFromArchive));
+                () -> store.findObject(number, HistoryFormat.SEGMENT_SUFFIX),
+                copy -> replaceSegment(number, copy));
         fetcher.startFetch(request, (result, _) -> {
             if (result == Result.FROM_ARCHIVE || result == Result.FROM_SIBLING) {
-                repairedCount++;
+                store.repairCount.incrementAndGet();
                 store.damagedNumbers.remove(number);
                 store.suspectNumbers.add(number);
                 runtime.log(Level.WARNING, "segment_repaired", "ledger", ledgerCode, "segment", number);
@@ -107,9 +108,9 @@ final class SegmentRepair {
         });
     }
 
-    private boolean replaceSegment(long number, SharedFile copy, boolean isFromArchive) {
-        ArchiveReceipts.Hash agreedHash = store.agreedHashes.get(number);
-        if (agreedHash != null && !agreedHash.equals(ArchiveReceipts.hashFile(copy.path, copy.file))) {
+    private boolean replaceSegment(long number, SharedFile copy) {
+        Sha256 agreedHash = store.agreedHashes.get(number);
+        if (agreedHash != null && !agreedHash.equals(Sha256.compute(copy.file))) {
             return false;
         }
         // The summary may have been built from wrong records.

@@ -4,9 +4,12 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.objects.ArchiveCache;
-import com.hexmoor.server.objects.ArchiveReceipts;
-import com.hexmoor.server.objects.ChecksummedObjects;
-import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.Sha256;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.objects.tree.TreeKey;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
@@ -19,9 +22,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * indexes. Thread-safe.
  *
  * <p>The last segment is <em>active</em>, and earlier ones are <em>full</em>. In order, they become <em>sealed</em> once
- * they are durable with every outcome, <em>archived</em> once two replicas agree on the archive's copy, and then
+ * they are durable with every outcome, <em>archived</em> once they equal those of a committed tree, and then
  * <em>deleted</em> from disk. A sealed segment that cannot be read gives {@link HistoryUnavailableException}, because
  * another copy can replace it; any other gives {@link CorruptDataException}.
  */
@@ -45,14 +47,12 @@ final class SegmentStore {
 
     final HistoryDirectory directory;
     final SegmentCatalog catalog;
-    final @Nullable ArchivedHistory archive;
-
-    /** Whether the object with a key may still arrive from a previous store. */
-    volatile Predicate<String> isCopyPending = _ -> false;
+    final @Nullable LedgerObjects archive;
 
     /** The keys that {@link #findLostSegmentEnd} has found lost, until the node thread reports them. */
     final Queue<String> unreportedLostKeys = new ConcurrentLinkedQueue<>();
 
+    final AtomicLong repairCount = new AtomicLong();
     final int archiveReadAheadBytes;
 
     /** The marks of the active segment, and later ones. */
@@ -65,7 +65,7 @@ final class SegmentStore {
     final ConcurrentSkipListSet<Long> suspectNumbers = new ConcurrentSkipListSet<>();
 
     /** For each segment whose local file was outvoted, the hash that its replacement must have. */
-    final Map<Long, ArchiveReceipts.Hash> agreedHashes = new ConcurrentHashMap<>();
+    final Map<Long, Sha256> agreedHashes = new ConcurrentHashMap<>();
 
     // Only the node thread writes these. Each is a prefix of the one before.
     volatile SegmentPrefix sealed = SegmentPrefix.EMPTY;
@@ -93,7 +93,7 @@ final class SegmentStore {
     private boolean isClosed;
 
     /** pageBytes scales the caches with the heap. */
-    SegmentStore(HistoryDirectory directory, @Nullable ArchivedHistory archive, int pageBytes) {
+    SegmentStore(HistoryDirectory directory, @Nullable LedgerObjects archive, int pageBytes) {
         this.directory = directory;
         this.archive = archive;
         int archivePageBytes = Math.min(MAX_ARCHIVE_PAGE_BYTES, pageBytes / 2);
@@ -101,10 +101,27 @@ final class SegmentStore {
         archiveCache = archive == null
                 ? null
                 : new ArchiveCache(
-                        archive.objects, archivePageBytes, ARCHIVE_CACHE_PAGES * pageBytes / archivePageBytes);
+                        archive.getStore(), archivePageBytes, ARCHIVE_CACHE_PAGES * pageBytes / archivePageBytes);
         maxCachedCount = Math.max(4, pageBytes >> 12);
-        catalog = new SegmentCatalog(
-                directory, number -> readSegment(number, Segment::readFooter).range());
+        catalog = new SegmentCatalog(directory, this::readRange);
+    }
+
+    /** Returns the current tree's entry for an archived segment. It blocks, and throws ArchiveException. */
+    TreeEntry getEntry(long number) {
+        return Objects.requireNonNull(archive).getEntry(new TreeKey(EntryKind.SEGMENT, number, ""));
+    }
+
+    /** Returns the object of a segment if the current tree has it, and otherwise null. It throws like {@link #getEntry}. */
+    @Nullable
+    ObjectRef findObject(long number, String suffix) {
+        TreeEntry entry = archive == null ? null : archive.getTree().findEntry(EntryKind.SEGMENT, number);
+        return entry == null ? null : entry.findObject(suffix);
+    }
+
+    private SegmentRange readRange(long number) {
+        return archive != null && number < deleted.segmentCount()
+                ? classifyFailures(number, () -> SegmentObjects.getRange(getEntry(number)))
+                : readSegment(number, Segment::readFooter).range();
     }
 
     void encodePrefixes(ByteWriter out) {
@@ -196,46 +213,20 @@ final class SegmentStore {
 
     /**
      * Returns the last position of the segment that held position if that segment is lost, and otherwise 0. It is lost if its
-     * file is deleted, a permanent store lacks the object or has a damaged one, and no other store is expected to supply it.
+     * file is deleted, and no store has an intact copy.
      */
     long findLostSegmentEnd(long position) {
-        long deletedCount = deleted.segmentCount();
-        // The footer of a lost segment cannot confirm its hint.
-        LongFunction<SegmentRange> readRange =
-                number -> Objects.requireNonNullElseGet(catalog.findHint(number), () -> catalog.readRange(number));
-        long number = SegmentRange.findFirst(0, deletedCount, readRange, range -> range.lastPosition() >= position);
-        if (archive == null || number == deletedCount) {
+        if (archive == null || position > deleted.lastPosition()) {
             return 0;
         }
-        Archive objects = archive.objects;
-        String key = archive.getSegmentKey(number);
-        boolean isLost = !isCopyPending.test(key)
-                && !objects.isInherited(key)
-                && objects.verifyPermanentCopy(
-                        () -> objects.getSize(key) == Archive.ABSENT || isDamaged(objects, key, number));
-        if (isLost) {
-            unreportedLostKeys.add(key);
+        TreeEntry entry = archive.getTree().findSegmentAt(position);
+        if (entry == null
+                || entry.afterPosition() >= position
+                || !archive.isLost(entry.objects().getFirst())) {
+            return 0;
         }
-        return isLost ? readRange.apply(number).lastPosition() : 0;
-    }
-
-    /** Reads the whole object, and again if the response is damaged. An object that contradicts its receipt or the catalog counts as damaged. */
-    private boolean isDamaged(Archive objects, String key, long number) {
-        try {
-            return ChecksummedObjects.retryIfDamaged(() -> {
-                ArchivedHistory.verifySegment(objects, key);
-                ArchivedHistory.verifySegmentIdentity(objects, key);
-                verifyFooter(number);
-                return false;
-            });
-        } catch (CorruptDataException damage) {
-            return true;
-        }
-    }
-
-    /** Throws CorruptDataException if the segment's footer is damaged or contradicts the catalog. It blocks. */
-    void verifyFooter(long number) {
-        ChecksummedObjects.retryIfDamaged(() -> openVerifiedFile(number)).close();
+        unreportedLostKeys.add(entry.objects().getFirst().key());
+        return entry.lastPosition();
     }
 
     /** Calls reader with a reference to the segment, which is valid during the call. */
@@ -273,7 +264,7 @@ final class SegmentStore {
     }
 
     /** Makes a sealed segment count as damaged until its file has agreedHash. */
-    void rejectSegment(long number, ArchiveReceipts.Hash agreedHash) {
+    void rejectSegment(long number, Sha256 agreedHash) {
         agreedHashes.put(number, agreedHash);
         evictSegment(number);
         damagedNumbers.add(number);
@@ -316,8 +307,11 @@ final class SegmentStore {
             throw new CorruptDataException(
                     "history file=" + name + " is only in the archive, but archive_url is not set");
         }
-        String key = archive.getKey(number, suffix);
-        return new SharedFile(archiveCache.open(key), key);
+        ObjectRef ref = getEntry(number).findObject(suffix);
+        if (ref == null) {
+            throw new ArchiveException(ArchiveException.Kind.MISSING, name, null);
+        }
+        return new SharedFile(archive.getReader().open(ref, archiveCache), ref.key());
     }
 
     /**

@@ -1,6 +1,6 @@
 package com.hexmoor.server.ledger.history;
 
-import com.hexmoor.server.objects.ArchiveReceipts.Hash;
+import com.hexmoor.server.objects.Sha256;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -16,26 +16,26 @@ record SegmentTally(SegmentVote own, List<SegmentVote> others, boolean hasEveryR
     }
 
     /** Equal files are compared without the archive, which may be slow. */
-    boolean needsReceipt() {
+    boolean needsTree() {
         return others.stream().anyMatch(vote -> vote.hash() == null || own.contradicts(vote));
     }
 
     /**
      * Returns the hash that every replica has and no standby contradicts, or that has at least two independent votes and more than any other, or null.
      *
-     * @param receiptHash of the archive's confirmed receipt, if known
-     * @param isArchived whether this replica's file once had receiptHash, which is then one more vote
+     * @param committedHash of the committed tree, if known
+     * @param isArchived whether this replica's file once had committedHash, which is then one more vote
      */
     @Nullable
-    Hash findAgreedHash(@Nullable Hash receiptHash, boolean isArchived) {
-        if (hasEveryReplica && !needsReceipt()) {
+    Sha256 findAgreedHash(@Nullable Sha256 committedHash, boolean isArchived) {
+        if (hasEveryReplica && !needsTree()) {
             return own.hash();
         }
-        var countsByHash = new HashMap<Hash, Integer>();
-        addVotes(countsByHash, receiptHash, isArchived ? 2 : 1);
+        var countsByHash = new HashMap<Sha256, Integer>();
+        addVotes(countsByHash, committedHash, isArchived ? 2 : 1);
         addVotes(countsByHash, own.hash(), own.isCopied() ? 0 : 1);
         others.forEach(vote ->
-                addVotes(countsByHash, vote.hash() == null ? receiptHash : vote.hash(), vote.isCopied() ? 0 : 1));
+                addVotes(countsByHash, vote.hash() == null ? committedHash : vote.hash(), vote.isCopied() ? 0 : 1));
         return countsByHash.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .filter(leader -> leader.getValue() >= MIN_VOTE_COUNT
@@ -44,7 +44,7 @@ record SegmentTally(SegmentVote own, List<SegmentVote> others, boolean hasEveryR
                 .orElse(null);
     }
 
-    private static void addVotes(Map<Hash, Integer> countsByHash, @Nullable Hash hash, int voteCount) {
+    private static void addVotes(Map<Sha256, Integer> countsByHash, @Nullable Sha256 hash, int voteCount) {
         if (hash != null) {
             countsByHash.merge(hash, voteCount, Integer::sum);
         }

@@ -1,9 +1,10 @@
 package com.hexmoor.server.ledger.history;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.objects.ArchiveReceipts;
-import com.hexmoor.server.objects.ArchiveReceipts.Hash;
+import com.hexmoor.server.objects.Sha256;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,17 +14,17 @@ import org.jspecify.annotations.Nullable;
  * What one replica has as a sealed segment, or as a prefix of the requester's active segment.
  *
  * @param number the segment's, or for a prefix, {@link #PREFIX_NUMBER_BASE} plus its end position
- * @param hash null if the replica has deleted the file, and so relies on the archive's receipt
+ * @param hash null if the replica has deleted the file, and so relies on the committed tree
  * @param isCopied whether the file may repeat a sibling's error; see {@link CopiedSegments#hasVote}
  */
-record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
+record SegmentVote(long number, @Nullable Sha256 hash, boolean isCopied) {
     /** Exceeds every segment's number, so a build that compares only sealed segments omits the vote. */
     static final long PREFIX_NUMBER_BASE = 1L << 62;
 
     /** Hashes every stored field of the records in (afterPosition, endPosition], which must be decided. It blocks. */
     static SegmentVote readPrefixVote(
             HistoryScanner scanner, CopiedSegments copies, long afterPosition, long endPosition) {
-        var hasher = new ArchiveReceipts.Hasher();
+        MessageDigest digest = Sha256.createDigest();
         var out = new ByteWriter();
         HistoryRecord record = scanner.record;
         boolean isFound = scanner.seekPosition(afterPosition + 1);
@@ -33,10 +34,10 @@ record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
             out.writeLong(record.previousTerms)
                     .writeLong(record.originalPosition)
                     .writeLong(record.originalTimeMillis);
-            hasher.acceptPiece(0, out.getArray(), out.getLength());
+            digest.update(out.getArray(), 0, out.getLength());
         }
         boolean hasVote = copies.hasVotesFrom(scanner.store.findSegment(afterPosition + 1));
-        return new SegmentVote(PREFIX_NUMBER_BASE + endPosition, hasher.getHash(), !hasVote);
+        return new SegmentVote(PREFIX_NUMBER_BASE + endPosition, Sha256.finishDigest(digest), !hasVote);
     }
 
     /** Reads the files, and omits the segments that are unsealed or damaged. It blocks. */
@@ -58,7 +59,7 @@ record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
         try {
             return store.readSegment(number, segment -> {
                 segment.verifyBlocks();
-                Hash hash = ArchiveReceipts.hashFile(segment.shared().path, segment.shared().file);
+                Sha256 hash = Sha256.compute(segment.shared().file);
                 return new SegmentVote(number, hash, !copies.hasVote(number));
             });
         } catch (HistoryUnavailableException damaged) {
@@ -79,7 +80,7 @@ record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
         for (SegmentVote vote : votes) {
             out.writeVarint(vote.number).writeBoolean(vote.isCopied).writeBoolean(vote.hash != null);
             if (vote.hash != null) {
-                vote.hash.encode(out);
+                out.writeSizedBytes(vote.hash.bytes().toByteArray());
             }
         }
         return out;
@@ -90,7 +91,8 @@ record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
         while (in.hasRemaining()) {
             long number = in.readVarint();
             boolean isCopied = in.readBoolean();
-            votes.add(new SegmentVote(number, in.readBoolean() ? Hash.decode(in) : null, isCopied));
+            votes.add(new SegmentVote(
+                    number, in.readBoolean() ? new Sha256(ByteString.copyFrom(in.readSizedBytes())) : null, isCopied));
         }
         return votes;
     }

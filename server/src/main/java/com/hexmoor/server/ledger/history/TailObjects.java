@@ -2,12 +2,14 @@ package com.hexmoor.server.ledger.history;
 
 import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.objects.ByteArrayFile;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Reconciler;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.ObjectKeys;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.DiskFile;
 import java.util.List;
 
 /**
@@ -28,6 +30,36 @@ public final class TailObjects {
                 content.toByteArray());
         return new TreeEntry(
                 EntryKind.TAIL, lastPosition, "", afterPosition, lastPosition, 0, ByteString.EMPTY, List.of(ref));
+    }
+
+    /**
+     * Appends the tail that follows afterPosition to out, and returns the position that it reaches. That is throughPosition, or that
+     * of the first record after minPosition with which out has maxBytes. The records must be decided.
+     */
+    public static long encodeTail(
+            HistoryScanner scanner,
+            long afterPosition,
+            long minPosition,
+            long throughPosition,
+            int maxBytes,
+            ByteWriter out) {
+        HistoryRecord record = scanner.record;
+        for (boolean hasRecord = scanner.seekPosition(afterPosition + 1);
+                hasRecord && record.position <= throughPosition;
+                hasRecord = scanner.next()) {
+            record.encodeWithIdResult(out);
+            if (out.getLength() >= maxBytes && record.position > minPosition) {
+                return record.position;
+            }
+        }
+        return throughPosition;
+    }
+
+    /** Returns this replica's content for the range of tail, which must be decided. */
+    public static DiskFile encodeTail(HistoryScanner scanner, TreeEntry tail) {
+        var out = new ByteWriter();
+        encodeTail(scanner, tail.afterPosition(), 0, tail.lastPosition(), Integer.MAX_VALUE, out);
+        return new ByteArrayFile(out.toByteArray());
     }
 
     /** Appends those records and id results that are in (afterPosition, throughPosition]. */

@@ -1,12 +1,14 @@
 package com.hexmoor.server.ledger.ids;
 
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A replica's archived id partitions and summaries, by file name, as a backfill needs them. */
+/** A replica's archived id partitions and summaries, by file name, as uploads and backfills need them. */
 public interface ArchivedIdFiles {
     /** Returns the local files that a snapshot omits and that end at or before throughPosition. For the node thread. */
     List<String> listLocalFiles(long throughPosition);
@@ -14,8 +16,18 @@ public interface ArchivedIdFiles {
     /** Keeps the local files that end after position, even if their history is not local. For the node thread. */
     void retainAfter(long position);
 
-    /** Sets the test for keys whose objects may still arrive from a previous store. Any thread may run it. */
-    void setPendingCopyFilter(Predicate<String> isCopyPending);
+    /** Returns the oldest files that no committed tree is known to have. Any thread may call it. */
+    List<String> listUnconfirmedFiles();
+
+    /** Stores a local file unless tree has it, and returns its entry if it did. It blocks, and throws ArchiveException. */
+    @Nullable
+    TreeEntry storeFileIfAbsent(String name, LedgerTree tree);
+
+    /** Returns whether the object of entry has the key and the hash that its name states. */
+    boolean isConsistent(TreeEntry entry);
+
+    /** Returns the object of an archived file. It blocks, and throws ArchiveException. */
+    ObjectRef getObject(String name);
 
     /** Passes to onListed the files that no sealed summary names. For the node thread. */
     void listRootFiles(Consumer<List<String>> onListed);
@@ -25,12 +37,6 @@ public interface ArchivedIdFiles {
      * blocks.
      */
     List<String> findMissingFiles(List<String> rootNames, long afterPosition);
-
-    /**
-     * Passes the key of every missing file under rootNames to isArchived, and returns those that it rejects or that are damaged
-     * summaries. It reads the accepted summaries from the archive, and uses no listing. It blocks, and throws ArchiveException.
-     */
-    List<String> listLostKeys(List<String> rootNames, Predicate<String> isArchived);
 
     /** Returns whether the replica expects the file in the archive, and has no local copy. It blocks. */
     boolean isMissing(String name);

@@ -156,7 +156,7 @@ final class ColdSearch {
             confirmMisses(archive.openObject(name), name.text(), layout, checks);
             return true;
         } catch (ArchiveException | CorruptDataException exception) {
-            archive.reportReadFailure(name, exception);
+            archive.reportFailure(exception);
             return false;
         }
     }
@@ -190,7 +190,7 @@ final class ColdSearch {
         try {
             return decodeSummary(name.text(), archive.readAll(name));
         } catch (ArchiveException | CorruptDataException exception) {
-            archive.reportReadFailure(name, exception);
+            archive.reportFailure(exception);
             return null;
         }
     }

@@ -1,12 +1,12 @@
 package com.hexmoor.server.ledger.ids;
 
-import com.hexmoor.server.objects.ChecksummedObjects;
-import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +35,28 @@ final class IdBackfill implements ArchivedIdFiles {
     }
 
     @Override
-    public void setPendingCopyFilter(Predicate<String> isCopyPending) {
-        archive.isCopyPending = isCopyPending;
+    public List<String> listUnconfirmedFiles() {
+        return sealedFiles.listUnconfirmedFiles().stream().map(SealedName::text).toList();
+    }
+
+    @Override
+    public @Nullable TreeEntry storeFileIfAbsent(String name, LedgerTree tree) {
+        var sealedName = new SealedName(name);
+        return tree.findEntry(IdArchive.getTreeKey(sealedName)) == null ? archive.storeFile(sealedName) : null;
+    }
+
+    @Override
+    public boolean isConsistent(TreeEntry entry) {
+        var name = new SealedName(entry.name());
+        ObjectRef ref = entry.objects().getFirst();
+        return SealedName.isValid(entry.name())
+                && name.matchesHash(ref.hash())
+                && ref.key().equals(archive.getKey(name));
+    }
+
+    @Override
+    public ObjectRef getObject(String name) {
+        return archive.getObject(new SealedName(name));
     }
 
     @Override
@@ -67,31 +87,6 @@ final class IdBackfill implements ArchivedIdFiles {
             }
         }
         return missingNames;
-    }
-
-    @Override
-    public List<String> listLostKeys(List<String> rootNames, Predicate<String> isArchived) {
-        List<String> lostKeys = new ArrayList<>();
-        for (String text : findMissingFiles(rootNames, 0)) {
-            SealedName name = new SealedName(text);
-            String key = archive.getKey(name);
-            if (!isArchived.test(key)) {
-                lostKeys.add(key);
-            } else if (!name.isPartition()) {
-                List<String> childNames = readArchivedChildren(name);
-                lostKeys.addAll(childNames == null ? List.of(key) : listLostKeys(childNames, isArchived));
-            }
-        }
-        return lostKeys;
-    }
-
-    /** Returns null if the object of summary is damaged. */
-    private @Nullable List<String> readArchivedChildren(SealedName summary) {
-        try {
-            return ChecksummedObjects.retryIfDamaged(() -> listChildren(archive.readAll(summary), summary.text()));
-        } catch (CorruptDataException damage) {
-            return null;
-        }
     }
 
     @Override
@@ -129,7 +124,7 @@ final class IdBackfill implements ArchivedIdFiles {
 
     @Override
     public void repairObject(String name) {
-        archive.scrubObject(new SealedName(name));
+        archive.repairObject(new SealedName(name));
     }
 
     @Override
@@ -138,11 +133,7 @@ final class IdBackfill implements ArchivedIdFiles {
     }
 
     private static List<String> listChildren(IdFile summary) {
-        return listChildren(summary.readAll(), summary.name);
-    }
-
-    private static List<String> listChildren(byte[] summary, String name) {
-        return IdSummary.decode(summary, name).children().stream()
+        return IdSummary.decode(summary.readAll(), summary.name).children().stream()
                 .map(child -> child.name().text())
                 .toList();
     }

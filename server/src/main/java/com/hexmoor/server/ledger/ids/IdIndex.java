@@ -4,7 +4,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.messages.IdStatus;
-import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -78,7 +78,7 @@ public final class IdIndex {
     private final ColdChecks checks;
     private final @Nullable IdArchiveProbe probe;
     private final ArchivedIntervals archivedIntervals;
-    private final IdArchiveScrubber scrubber;
+    private final IdFileScrubber scrubber;
     private IdView view;
     /** Null unless runs of format version 2 are being verified. */
     private @Nullable Version2RunVerifier verifier;
@@ -103,7 +103,7 @@ public final class IdIndex {
             byte @Nullable [] manifest,
             long memoryBytes,
             IdRecords records) {
-        this(runtime, ledger, path, manifest, memoryBytes, records, new IdCheckQueues(runtime), runtime.getArchive());
+        this(runtime, ledger, path, manifest, memoryBytes, records, new IdCheckQueues(runtime), null);
     }
 
     /**
@@ -118,7 +118,7 @@ public final class IdIndex {
             long memoryBytes,
             IdRecords records,
             IdCheckQueues checkQueues,
-            @Nullable Archive store) {
+            @Nullable LedgerObjects objects) {
         this.runtime = runtime;
         this.records = records;
         limits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
@@ -133,7 +133,7 @@ public final class IdIndex {
         jobs = new IdRunJobs(directory, limits);
         tiers = new IdTiers(
                 directory, jobs, new HotDomains(runtime, directory, limits), limits, filter.getMaxBitCount());
-        archive = store == null ? null : new IdArchive(runtime, store, ledger, directory);
+        archive = objects == null ? null : new IdArchive(runtime, objects, directory);
         sealedFiles = new SealedFiles(runtime, directory, archive);
         partitions = new IdPartitions(ledger, directory, jobs, tiers, limits, sealedFiles::addFile);
         buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
@@ -158,7 +158,7 @@ public final class IdIndex {
             throw exception;
         }
         view = new IdView(tiers, partitions);
-        scrubber = new IdArchiveScrubber(runtime, directory, archive, sealedFiles, partitions.getSealedPosition());
+        scrubber = new IdFileScrubber(runtime, directory, sealedFiles, partitions.getSealedPosition());
         List<IdRun> unverifiedRuns = tiers.listUnverifiedRuns();
         manifestNeedsVerification = !unverifiedRuns.isEmpty();
         if (manifestNeedsVerification) {
@@ -514,7 +514,7 @@ public final class IdIndex {
         long deadlineNanos = Math.min(
                 rebuilder.doWork(nowNanos, getHotCount()),
                 jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
-        deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos, view));
+        deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos));
         if (verifier != null) {
             deadlineNanos = Math.min(deadlineNanos, verifier.doWork(nowNanos));
         }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,8 @@ final class SealedFiles {
     private static final int MIN_CACHED_READ_COUNT = 32;
 
     /**
-     * Every file through startedPosition is archived, except the unconfirmed ones. Those include any partition that no
-     * other replica has built alike, which stays local and must not hold up later files.
+     * Every file through startedPosition is archived, except the unconfirmed ones. Those wait for a committed tree, which
+     * may include later files first.
      */
     record Progress(long startedPosition, List<SealedName> unconfirmed) {
         boolean isArchived(SealedName name) {
@@ -37,11 +38,10 @@ final class SealedFiles {
     private final IdDirectory directory;
     private final @Nullable IdArchive archive;
     private final StorageQueue queue;
-    private final @Nullable IdArchiveRefill refill;
     /** The files after the started position. */
     private final TreeSet<SealedName> waiting = new TreeSet<>();
-    /** The rounds that each unconfirmed file has waited. */
-    private final TreeMap<SealedName, Integer> roundCounts = new TreeMap<>();
+
+    private final TreeSet<SealedName> unconfirmed = new TreeSet<>();
 
     private final TreeSet<SealedName> archivedLocal = new TreeSet<>();
     /** Halved at intervals. */
@@ -61,11 +61,10 @@ final class SealedFiles {
         this.directory = directory;
         this.archive = archive;
         queue = new StorageQueue(runtime, "id-archive");
-        refill = archive == null ? null : new IdArchiveRefill(runtime, archive, queue);
     }
 
     void restoreProgress(Progress stored) {
-        stored.unconfirmed.forEach(name -> roundCounts.put(name, 0));
+        unconfirmed.addAll(stored.unconfirmed);
         publishProgress(stored.startedPosition);
     }
 
@@ -108,7 +107,7 @@ final class SealedFiles {
     /** Returns the files that the last confirmed manifest does not expect in the archive. */
     List<String> listSnapshotNames() {
         var names = new TreeSet<>(waiting);
-        names.addAll(roundCounts.keySet());
+        names.addAll(unconfirmed);
         names.addAll(archivedLocal);
         return names.stream()
                 .filter(name -> name.getLastPosition() <= durableSealedPosition && !durableProgress.isArchived(name))
@@ -130,9 +129,27 @@ final class SealedFiles {
         retainedPosition = position;
     }
 
-    /** Omits the uploaded partitions that no sibling has confirmed, since it may never build an equal one. */
+    /** Returns the oldest files that no committed tree is known to have. Any thread may call it. */
+    List<SealedName> listUnconfirmedFiles() {
+        return progress.unconfirmed;
+    }
+
+    /** Returns the files that are only local and end first after position, or else first of all: a partition and its summaries. */
+    List<SealedName> listNextUnarchivedFiles(long position) {
+        List<SealedName> names =
+                Stream.concat(unconfirmed.stream(), waiting.stream()).toList();
+        long lastPosition = Stream.concat(
+                        names.stream().filter(name -> name.getLastPosition() > position), names.stream())
+                .mapToLong(SealedName::getLastPosition)
+                .findFirst()
+                .orElse(0);
+        return names.stream()
+                .filter(name -> name.getLastPosition() == lastPosition)
+                .toList();
+    }
+
     int getUnarchivedCount() {
-        return waiting.size() + roundCounts.size() - (archive == null ? 0 : archive.getPendingCount());
+        return waiting.size() + unconfirmed.size();
     }
 
     void countReads(SealedName name, int readCount) {
@@ -147,7 +164,7 @@ final class SealedFiles {
 
     long getNextRoundNanos() {
         boolean hasWork =
-                !waiting.isEmpty() || !roundCounts.isEmpty() || !archivedLocal.isEmpty() || !readCounts.isEmpty();
+                !waiting.isEmpty() || !unconfirmed.isEmpty() || !archivedLocal.isEmpty() || !readCounts.isEmpty();
         return archive != null && hasWork && !isRoundRunning ? nextRoundNanos : Long.MAX_VALUE;
     }
 
@@ -162,9 +179,6 @@ final class SealedFiles {
                 readCounts.values().removeIf(count -> count == 0);
             }
             startRound(archive, Math.min(localHistoryPosition, retainedPosition));
-            if (refill != null) {
-                refill.doWork(nowNanos, archivedLocal);
-            }
         }
     }
 
@@ -179,7 +193,7 @@ final class SealedFiles {
                 .limit(MAX_CACHED_FILES)
                 .map(Map.Entry::getKey)
                 .toList();
-        Map<SealedName, Integer> uploads = selectUploads();
+        List<SealedName> uploads = selectUploads();
         List<SealedName> downloads = selectFiles(cached, name -> !archivedLocal.contains(name));
         List<SealedName> deletions = selectFiles(
                 archivedLocal.stream()
@@ -193,44 +207,35 @@ final class SealedFiles {
         // The task leaves in each collection the files for which it succeeded.
         queue.execute(
                 () -> {
-                    uploads.entrySet().removeIf(upload -> !store.confirmUpload(upload.getKey(), upload.getValue()));
+                    uploads.removeIf(name -> !store.isCommitted(name));
                     deletions.removeIf(name -> !store.deleteLocalCopy(name));
                     downloads.removeIf(name -> !store.download(name));
                 },
                 () -> {
                     isRoundRunning = false;
-                    roundCounts.keySet().removeAll(uploads.keySet());
+                    uploads.forEach(unconfirmed::remove);
                     publishProgress(progress.startedPosition);
-                    archivedLocal.addAll(uploads.keySet());
+                    archivedLocal.addAll(uploads);
                     archivedLocal.addAll(downloads);
                     deletions.forEach(archivedLocal::remove);
                 });
     }
 
-    /** Returns the unconfirmed files to try in this round, with the rounds that each has waited. */
-    private Map<SealedName, Integer> selectUploads() {
+    /** Makes waiting files unconfirmed, which offers them to the next proposal, and returns all unconfirmed ones. */
+    private List<SealedName> selectUploads() {
         long startedPosition = progress.startedPosition;
         while (!waiting.isEmpty()
-                && (roundCounts.size() < MAX_UNCONFIRMED_FILES
+                && (unconfirmed.size() < MAX_UNCONFIRMED_FILES
                         || waiting.first().getLastPosition() == startedPosition)) {
             startedPosition = waiting.first().getLastPosition();
-            roundCounts.put(waiting.removeFirst(), 0);
+            unconfirmed.add(waiting.removeFirst());
         }
         publishProgress(startedPosition);
-        // Files that are never confirmed must not crowd out the others, so a long list is tried in turns.
-        int turnCount = Math.ceilDiv(roundCounts.size(), MAX_ROUND_FILES);
-        var uploads = new TreeMap<SealedName, Integer>();
-        roundCounts.forEach((name, roundCount) -> {
-            if (Math.floorMod(name.text().hashCode() + roundCount, turnCount) == 0) {
-                uploads.put(name, roundCount);
-            }
-        });
-        roundCounts.replaceAll((_, roundCount) -> roundCount + 1);
-        return uploads;
+        return new ArrayList<>(unconfirmed);
     }
 
     private void publishProgress(long startedPosition) {
-        progress = new Progress(startedPosition, List.copyOf(roundCounts.keySet()));
+        progress = new Progress(startedPosition, List.copyOf(unconfirmed));
     }
 
     private static List<SealedName> selectFiles(List<SealedName> names, Predicate<SealedName> isSelected) {

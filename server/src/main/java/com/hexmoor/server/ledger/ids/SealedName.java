@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.objects.Sha256;
 import com.hexmoor.server.runtime.Archive;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -51,6 +52,10 @@ record SealedName(String text) implements Comparable<SealedName> {
 
     boolean isPartition() {
         return text.endsWith(PARTITION);
+    }
+
+    boolean matchesHash(Sha256 hash) {
+        return text.regionMatches(HASH_INDEX, hash.toString(), 0, 2 * HASH_BYTES);
     }
 
     /** Reads the first size bytes in order, and returns whether they have this name's hash. */

@@ -1,18 +1,16 @@
 package com.hexmoor.server.ledger.lifecycle;
 
-import com.hexmoor.server.ledger.archive.FencedArchive;
 import com.hexmoor.server.ledger.history.HistoryVolume;
 import com.hexmoor.server.ledger.ids.IdCheckQueues;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.query.QueryQueues;
 import com.hexmoor.server.ledger.recovery.TransferQueue;
-import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.manifest.RootClient;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What all replicas of a node share.
@@ -30,21 +28,21 @@ public record NodeServices(
         QueryQueues queryQueues,
         IdCheckQueues idCheckQueues,
         HistoryVolume historyVolume,
-        @Nullable FencedArchive archive,
+        RootClient roots,
         BackgroundQueue fileQueue,
         BackgroundQueue backupQueue,
         List<BackgroundQueue> loadQueues) {
     public static NodeServices create(NodeRuntime runtime) {
-        Archive archive = runtime.getArchive();
+        var peers = new PeerLinks(runtime);
         return new NodeServices(
                 new HeapBudget(runtime),
-                new PeerLinks(runtime),
+                peers,
                 new PeerLinks(runtime),
                 new TransferQueue(runtime),
                 new QueryQueues(runtime),
                 new IdCheckQueues(runtime),
                 new HistoryVolume(runtime),
-                archive == null ? null : new FencedArchive(archive),
+                new RootClient(runtime, peers),
                 runtime.createBackgroundQueue("generations"),
                 runtime.createBackgroundQueue("backup"),
                 Stream.generate(() -> runtime.createBackgroundQueue("checkpoint-load"))

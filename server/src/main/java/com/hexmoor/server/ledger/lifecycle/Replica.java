@@ -1,14 +1,15 @@
 package com.hexmoor.server.ledger.lifecycle;
 
+import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
-import com.hexmoor.server.ledger.archive.BackupUploader;
+import com.hexmoor.server.ledger.archive.ReplicaArchiver;
 import com.hexmoor.server.ledger.archive.RestoreLoader;
 import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.engine.plan.HistoryIdRecords;
 import com.hexmoor.server.ledger.engine.state.Accounts;
-import com.hexmoor.server.ledger.history.ArchivedHistory;
+import com.hexmoor.server.ledger.history.ArchiveContext;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryMaintenance;
 import com.hexmoor.server.ledger.ids.IdIndex;
@@ -29,6 +30,10 @@ import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.snapshot.SnapshotServer;
 import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.objects.manifest.LedgerRoots;
+import com.hexmoor.server.objects.manifest.RootClient;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.LocalTree;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
@@ -66,7 +71,9 @@ public final class Replica implements ReplicaView {
     private final HistoryServer historyServer;
     public final InputRunner input;
     /** Null without an archive. */
-    private final @Nullable BackupUploader backups;
+    final @Nullable ReplicaArchiver archiver;
+
+    private final RootClient roots;
     /** Null unless the cluster was restored. */
     final @Nullable RestoreLoader restore;
 
@@ -95,16 +102,20 @@ public final class Replica implements ReplicaView {
         Checkpointer.Metadata metadata = loaded.metadata();
         long checkpointPosition = metadata == null ? 0 : metadata.historyPosition();
 
-        Archive archive = services.archive();
+        Archive archive = runtime.getArchive();
+        roots = services.roots();
+        LedgerObjects objects = archive == null
+                ? null
+                : new LedgerObjects(
+                        archive,
+                        runtime.getCluster().ledgers().get(ledger),
+                        new LocalTree(runtime.getDisk(), directory.getDirectory(ReplicaPart.HISTORY)));
         history = new History(
                 runtime,
                 directory.getDirectory(ReplicaPart.HISTORY),
                 checkpointPosition,
                 memory.getTotalBytes(),
-                archive == null
-                        ? null
-                        : new ArchivedHistory(
-                                archive, runtime.getCluster().ledgers().get(ledger)));
+                objects);
         history.requireLedger(ledger);
         // An open file would keep its disk space after the rebuild has deleted it.
         try {
@@ -116,7 +127,7 @@ public final class Replica implements ReplicaView {
                     memory.getIdBytes(),
                     new HistoryIdRecords(history),
                     services.idCheckQueues(),
-                    archive);
+                    objects);
         } catch (CorruptDataException exception) {
             history.close();
             throw exception;
@@ -161,29 +172,31 @@ public final class Replica implements ReplicaView {
                 (scanner, range, file) -> SegmentSummary.build(scanner, ledger, range, file));
         snapshotServer = new SnapshotServer(
                 runtime, ledger, checkpointer::openSnapshot, maintenance::getLocalRange, services.transfers());
-        backups = archive == null
+        ArchiveContext archiveContext = maintenance.getArchiveContext();
+        archiver = archiveContext == null
                 ? null
-                : new BackupUploader(
-                        runtime,
-                        archive,
-                        services.backupQueue(),
-                        ledger,
-                        engine,
-                        directory.getDirectory(ReplicaPart.UPLOADS),
-                        checkpointer::openSnapshot);
+                : new ReplicaArchiver(
+                        archiveContext,
+                        services.historyVolume(),
+                        idIndex.getArchivedFiles(),
+                        report -> services.roots().reportRoot(ledger, report));
+        if (archiver != null) {
+            archiver.startBackups(
+                    services.backupQueue(),
+                    engine,
+                    directory.getDirectory(ReplicaPart.UPLOADS),
+                    checkpointer::openSnapshot);
+        }
         long restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
-        restore = archive == null || restoredPosition == 0
+        restore = objects == null || restoredPosition == 0
                 ? null
-                : new RestoreLoader(
-                        runtime,
-                        archive,
-                        ledger,
+                : new RestoreLoader(runtime, objects.getReader(), this::findCommittedRoot,
                         restoredPosition,
                         engine,
                         inbox,
                         catchUp,
                         idRepair::setRestoredResults);
-        queries = new ReplicaQueries(runtime, this, archive, services.queryQueues());
+        queries = new ReplicaQueries(runtime, this, objects, services.queryQueues());
     }
 
     /** Returns whether the replica is still replaying its own history, and so takes no other input. */
@@ -206,13 +219,15 @@ public final class Replica implements ReplicaView {
     long doWork(long nowNanos, boolean diskFull) {
         long deadline = input.doWork(nowNanos, diskFull);
         conservation.checkImbalance(accounts.getImbalance(), getExecutedPosition(), durablePosition);
-        if (backups != null) {
+        if (archiver != null) {
             // A migration passes positions at which no replica has taken a common checkpoint.
             boolean isMigrating = input.isReplaying() && input.isAtHistoryEnd();
             deadline = Math.min(
                     deadline,
-                    backups.doWork(
+                    archiver.doWork(
                             nowNanos,
+                            roots.getRoots(ledger),
+                            getDecidedPosition(),
                             !diskFull && !isUnconfirmed && (isMigrating || (!isRecovering() && !catchUp.isActive()))));
         }
         deadline = Math.min(deadline, queries.doWork(nowNanos));
@@ -225,6 +240,16 @@ public final class Replica implements ReplicaView {
         }
         deadline = Math.min(deadline, maintenance.doWork(nowNanos, getDecidedPosition()));
         return Math.min(deadline, Math.min(history.doWork(nowNanos, getDecidedPosition()), idIndex.doWork(nowNanos)));
+    }
+
+    private @Nullable ObjectRef findCommittedRoot() { LedgerRoots current = roots.getRoots(ledger); return current == null ? null : current.root(); }
+
+    /** Records that a relay feeds this replica, so that its history is a prefix of the current log. */
+    void confirmBranch() {
+        LedgerRoots current = roots.getRoots(ledger);
+        if (archiver != null && current != null) {
+            archiver.confirmBranch(current);
+        }
     }
 
     void onFetchHistory(Link link, ByteReader request) {
@@ -245,8 +270,8 @@ public final class Replica implements ReplicaView {
         if (restore != null) {
             restore.close();
         }
-        if (backups != null) {
-            backups.close();
+        if (archiver != null) {
+            archiver.close();
         }
         snapshotServer.close();
         history.close();

@@ -189,6 +189,9 @@ public final class ReplicaHost {
             }
             hasReachedTarget |= current.getDurablePosition() >= durabilityTarget.getPosition();
             current.expediteSync(durabilityTarget.getPosition());
+            if (isServing()) {
+                current.confirmBranch();
+            }
             long deadline = current.doWork(nowNanos, diskFull);
             feed.publish(current);
             // An empty log makes any replica durable, but no relay feeds one that is ahead of the log.
@@ -397,8 +400,8 @@ public final class ReplicaHost {
         var ids = replica.idIndex.getStatistics();
         return new CapacityWarnings.LedgerFigures(
                 code,
-                replica.maintenance.getArchiveLagNanos(),
-                replica.maintenance.getConfirmationWaitNanos(),
+                replica.archiver == null ? 0 : replica.archiver.getLagNanos(),
+                replica.archiver == null ? 0 : replica.archiver.getConfirmationWaitNanos(),
                 ids.unarchivedFileCount(),
                 replica.maintenance.getDamagedObjectCount()
                         + ids.damagedCount()
@@ -419,6 +422,9 @@ public final class ReplicaHost {
             return;
         }
         replica.maintenance.addProblems(problems, nowNanos);
+        if (replica.archiver != null) {
+            replica.archiver.addProblems(problems);
+        }
         String refusal = admission.getProblem();
         if (refusal != null) {
             problems.add(refusal);

@@ -8,7 +8,7 @@ import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.SegmentRange;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.messages.StatementCursor;
-import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.lang.System.Logger.Level;
@@ -37,17 +37,16 @@ final class PastAccounts {
     private final CommonCheckpoints checkpoints;
     private final long intervalPositions;
 
-    private PastAccounts(NodeRuntime runtime, int ledger, Archive archive) {
+    private PastAccounts(NodeRuntime runtime, int ledger, LedgerObjects archive) {
         this.runtime = runtime;
         this.ledger = ledger;
-        checkpoints =
-                new CommonCheckpoints(archive, runtime.getCluster().ledgers().get(ledger));
+        checkpoints = new CommonCheckpoints(archive::getTree, archive.getReader());
         intervalPositions =
                 CommonCheckpoints.getIntervalPositions(runtime.getCluster().settings());
     }
 
     /** Returns null if the cluster has no archive. */
-    static @Nullable PastAccounts create(NodeRuntime runtime, int ledger, @Nullable Archive archive) {
+    static @Nullable PastAccounts create(NodeRuntime runtime, int ledger, @Nullable LedgerObjects archive) {
         return archive == null ? null : new PastAccounts(runtime, ledger, archive);
     }
 
@@ -63,7 +62,7 @@ final class PastAccounts {
     /** Returns the accounts of earlier, if any, and those that collector keeps. */
     AccountSnapshot computeSnapshot(
             HistoryScanner scanner, long position, AccountCollector collector, @Nullable AccountSnapshot earlier) {
-        long checkpointPosition = findCheckpoint(scanner, position);
+        long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
         checkpoints.readAccounts(checkpointPosition, collector);
         visitOpenings(
                 scanner,
@@ -78,7 +77,7 @@ final class PastAccounts {
 
     /** A transfer's legs on a ledger sum to zero, so only openings are added. */
     Reply computeTotals(HistoryScanner scanner, long position) {
-        long checkpointPosition = findCheckpoint(scanner, position);
+        long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
         var balances = new BalanceSum();
         BigInteger issued = checkpoints.readAccounts(checkpointPosition, (_, balance, _, _) -> balances.add(balance));
         var openings = new BalanceSum();
@@ -107,7 +106,7 @@ final class PastAccounts {
             return query.cursor();
         }
         try {
-            long checkpointPosition = findCheckpoint(scanner, position);
+            long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
             var start = new AtomicReference<>(new StatementCursor(checkpointPosition, false, 0));
             checkpoints.readAccounts(checkpointPosition, (number, balance, _, _) -> {
                 if (number == query.account()) {
@@ -123,11 +122,6 @@ final class PastAccounts {
 
     long getDamagedCount() {
         return damagedCount.get();
-    }
-
-    /** Returns the last intact checkpoint at or before position that the history of scanner does not contradict, or 0. */
-    private long findCheckpoint(HistoryScanner scanner, long position) {
-        return checkpoints.findIntactAtOrBefore(position, tip -> tip.isContradictedBy(scanner), this::reportDamage);
     }
 
     private void reportDamage(String key) {

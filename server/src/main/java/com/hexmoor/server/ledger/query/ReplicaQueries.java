@@ -13,7 +13,7 @@ import com.hexmoor.server.ledger.history.HistoryUnavailableException;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.rpc.FairBudget;
-import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -76,7 +76,7 @@ public final class ReplicaQueries {
     private long nextCheckNanos;
     private long nextProgressNanos;
 
-    public ReplicaQueries(NodeRuntime runtime, ReplicaView view, @Nullable Archive archive, QueryQueues queues) {
+    public ReplicaQueries(NodeRuntime runtime, ReplicaView view, @Nullable LedgerObjects archive, QueryQueues queues) {
         this.runtime = runtime;
         this.view = view;
         this.queues = queues;

@@ -130,6 +130,13 @@ public final class LedgerTree {
         return entry != null && entry.getKey().equals(key) ? entry : null;
     }
 
+    /** Returns whether this tree has an entry with the key of entry, whose first object has the same bytes. */
+    public boolean hasContent(TreeEntry entry) {
+        TreeEntry own = findEntry(entry.getKey());
+        return own != null
+                && own.objects().getFirst().hasSameContent(entry.objects().getFirst());
+    }
+
     public @Nullable TreeEntry findLast(EntryKind kind) {
         return findFloor(kind, Long.MAX_VALUE);
     }
@@ -181,7 +188,13 @@ public final class LedgerTree {
 
     /** Returns the root and the nodes. It reads no leaf. */
     public Stream<ObjectRef> streamNodes() {
-        return Stream.concat(Stream.ofNullable(root), streamDescendants(top));
+        return streamNodes(0);
+    }
+
+    /** Like {@link #streamNodes()}, but omits the subtrees that were written before fromGeneration. */
+    public Stream<ObjectRef> streamNodes(long fromGeneration) {
+        String minKey = new ObjectKeys(getLedgerCode()).formatNodePrefix(fromGeneration);
+        return Stream.concat(Stream.ofNullable(root), streamDescendants(top, minKey));
     }
 
     public TreeBuilder toBuilder() {
@@ -208,12 +221,13 @@ public final class LedgerTree {
         return TreeNode.decode(ref, readNode(ref));
     }
 
-    private Stream<ObjectRef> streamDescendants(TreeNode node) {
+    private Stream<ObjectRef> streamDescendants(TreeNode node, String minKey) {
         return node.children().stream()
                 .map(TreeNode.Child::ref)
+                .filter(ref -> ref.key().compareTo(minKey) > 0)
                 .flatMap(ref -> node.height() == 1
                         ? Stream.of(ref)
-                        : Stream.concat(Stream.of(ref), streamDescendants(loadNode(ref))));
+                        : Stream.concat(Stream.of(ref), streamDescendants(loadNode(ref), minKey)));
     }
 
     private @Nullable TreeEntry findFloor(TreeKey key) {

@@ -34,8 +34,17 @@ public record ObjectKeys(String ledgerCode) {
         return getDirectory(SNAPSHOTS) + "%016x-%s-%s".formatted(endPosition, fileName, hash);
     }
 
+    /** Returns the key of the only mutable object, in which the replica on a node records which objects it has found in the store. */
+    public String formatProgressKey(int nodeIndex) {
+        return getDirectory("replicas") + nodeIndex;
+    }
+
     String formatNodeKey(long generation, Sha256 hash) {
-        return getDirectory(NODES) + "%016x-%s".formatted(generation, hash);
+        return formatNodePrefix(generation) + hash;
+    }
+
+    String formatNodePrefix(long generation) {
+        return getDirectory(NODES) + "%016x-".formatted(generation);
     }
 
     String formatRootKey(long generation, long endPosition, Sha256 hash) {

@@ -108,7 +108,7 @@ public final class Archives {
     }
 
     public static Archive openCluster(String url, UUID clusterId) {
-        return addInheritedObjects(open(url, Path.of(""), clusterId + "/"));
+        return openStore(url, clusterId, Path.of(""));
     }
 
     /** Returns the archive whose subdirectories are the clusters at url. */

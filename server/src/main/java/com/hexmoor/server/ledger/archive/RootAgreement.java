@@ -1,0 +1,261 @@
+package com.hexmoor.server.ledger.archive;
+
+import com.google.protobuf.ByteString;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.ledger.history.ArchiveContext;
+import com.hexmoor.server.ledger.history.HistoryScanner;
+import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.Sha256;
+import com.hexmoor.server.objects.manifest.LedgerRoots;
+import com.hexmoor.server.objects.manifest.RootReport;
+import com.hexmoor.server.objects.manifest.StoreId;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.objects.tree.TreeKey;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.StateLag;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's part in extending its ledger's tree. It adopts each committed root, verifies the proposals of other zones, and
+ * proposes a successor when its rank is due. One background task runs at a time.
+ */
+final class RootAgreement {
+    private final ArchiveContext context;
+    private final NodeRuntime runtime;
+    private final BackgroundQueue queue;
+    private final @Nullable ArchivedIdFiles idFiles;
+    private final PendingBackups backups;
+    private final Consumer<RootReport> reportRoot;
+    private final TreeAdopter adopter;
+    private final RootProposer proposer;
+    private final RootVerifier verifier;
+    private final StateLag lag = new StateLag();
+    /** When to verify each candidate; Long.MAX_VALUE once it was accepted. */
+    private final Map<RootReport, Long> verificationNanos = new LinkedHashMap<>();
+
+    private @Nullable LedgerRoots lastRoots;
+    private TreeAdopter.@Nullable Adoption adoption;
+    /** This replica's last proposal of a successor of the adopted root. */
+    private RootProposer.@Nullable Proposal proposal;
+    /** 0 on the replica that proposes first. It depends on the root, because each replica has id files of its own. */
+    private int rank;
+
+    private long roundStartNanos;
+    /** When the adopted root got its first proposal, or 0. */
+    private long firstProposalNanos;
+
+    private long uploadedPosition;
+    private long retryNanos;
+    private boolean isBusy;
+
+    RootAgreement(
+            ArchiveContext context,
+            BackgroundQueue queue,
+            @Nullable ArchivedIdFiles idFiles,
+            PendingBackups backups,
+            Consumer<RootReport> reportRoot) {
+        this.context = context;
+        this.queue = queue;
+        this.idFiles = idFiles;
+        this.backups = backups;
+        this.reportRoot = reportRoot;
+        runtime = context.runtime;
+        adopter = new TreeAdopter(context.objects);
+        proposer = new RootProposer(context, idFiles);
+        verifier = new RootVerifier(context, idFiles);
+        uploadedPosition = context.objects.getTree().getEnd().position();
+    }
+
+    /** Returns an upper bound on the age of the oldest record that neither a committed nor a proposed tree has. */
+    long getLagNanos() {
+        return TimeUnit.SECONDS.toNanos(lag.getLagSeconds(runtime.getNanoTime()));
+    }
+
+    /** Returns for how long proposals have waited for a second zone and the commit. */
+    long getConfirmationWaitNanos() {
+        return firstProposalNanos == 0 ? 0 : runtime.getNanoTime() - firstProposalNanos;
+    }
+
+    @Nullable
+    TreeKey getConflict() {
+        return adoption == null ? null : adoption.conflict();
+    }
+
+    /** Returns whether the replica's tree is that of roots. */
+    boolean hasAdopted(LedgerRoots roots) {
+        return isAdoptionOf(roots) && getConflict() == null;
+    }
+
+    /**
+     * @param decidedMark a mark of the committed log through which every record is decided, or null if the replica must not vote
+     * @param storeId the id that the store had at the last check, or {@link StoreId#NONE}
+     */
+    long doWork(long nowNanos, @Nullable LedgerRoots roots, @Nullable LogCursor decidedMark, long storeId) {
+        lag.recordPositions(context.history.getEndPosition(), uploadedPosition, nowNanos);
+        if (roots == null || isBusy) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos < retryNanos) {
+            return retryNanos;
+        }
+        TreeAdopter.Adoption adopted = adoption;
+        if (adopted == null || !isAdoptionOf(roots)) {
+            return startTask(_ -> adopter.adoptRoot(roots.root()), this::finishAdoption);
+        }
+        if (!roots.equals(lastRoots)) {
+            lastRoots = roots;
+            updateCandidates(roots, nowNanos);
+        }
+        if (decidedMark == null || adopted.conflict() != null) {
+            return Long.MAX_VALUE;
+        }
+        long deadline = getProposalNanos(adopted, roots, decidedMark, storeId);
+        RootReport next = null;
+        long nextNanos = Long.MAX_VALUE;
+        for (Map.Entry<RootReport, Long> candidate : verificationNanos.entrySet()) {
+            if (candidate.getValue() < nextNanos && candidate.getKey().endPosition() <= decidedMark.position()) {
+                next = candidate.getKey();
+                nextNanos = candidate.getValue();
+            }
+        }
+        if (next != null && nowNanos >= nextNanos) {
+            return startVerification(roots, adopted.tree(), next);
+        }
+        return nowNanos >= deadline ? startProposal(roots, adopted.tree(), decidedMark) : Math.min(deadline, nextNanos);
+    }
+
+    private boolean isAdoptionOf(LedgerRoots roots) {
+        ObjectRef root = roots.root();
+        return adoption != null && Objects.equals(adoption.tree().findRootHash(), root == null ? null : root.hash());
+    }
+
+    private void finishAdoption(TreeAdopter.Adoption result) {
+        adoption = result;
+        backups.removeEntriesThrough(result.checkpointPosition(), result.snapshotPosition());
+        proposal = null;
+        firstProposalNanos = 0;
+        roundStartNanos = runtime.getNanoTime();
+        uploadedPosition = result.tree().getEnd().position();
+        List<Integer> nodes = runtime.getCluster().findReplicas(context.ledger).stream()
+                .map(NodeConfig::index)
+                .toList();
+        Sha256 hash = result.tree().findRootHash();
+        int firstIndex = hash == null ? context.ledger : hash.bytes().byteAt(0);
+        rank = Math.floorMod(nodes.indexOf(runtime.getSelf().index()) - firstIndex, nodes.size());
+    }
+
+    private void updateCandidates(LedgerRoots roots, long nowNanos) {
+        verificationNanos.keySet().retainAll(roots.candidates());
+        for (RootReport candidate : roots.candidates()) {
+            recordProposal(candidate.endPosition());
+            List<NodeConfig> nodes = runtime.getCluster().nodes();
+            if (candidate.proposer() < nodes.size()
+                    && nodes.get(candidate.proposer()).zone()
+                            != runtime.getSelf().zone()) {
+                // One verification suffices, so the replicas start theirs in turn.
+                verificationNanos.putIfAbsent(candidate, nowNanos + Math.max(0, rank - 1) * context.intervalNanos / 8);
+            }
+        }
+    }
+
+    private void recordProposal(long endPosition) {
+        uploadedPosition = Math.max(uploadedPosition, endPosition);
+        firstProposalNanos = firstProposalNanos == 0 ? runtime.getNanoTime() : firstProposalNanos;
+    }
+
+    /** Returns Long.MAX_VALUE if this replica has nothing to add. */
+    private long getProposalNanos(
+            TreeAdopter.Adoption adopted, LedgerRoots roots, LogCursor decidedMark, long storeId) {
+        long committedPosition = adopted.tree().getEnd().position();
+        if (decidedMark.position() < committedPosition) {
+            return Long.MAX_VALUE;
+        }
+        if (proposal == null ? backups.hasEntry() : backups.hasUnproposedEntry()) {
+            return 0;
+        }
+        long intervalNanos = context.intervalNanos;
+        long firstNanos = roundStartNanos + rank * intervalNanos / 4;
+        if (context.segments.getSealedCount() > (proposal == null ? adopted.segmentCount() : proposal.segmentCount())) {
+            // A pending proposal gets the time for its verification and commit.
+            return firstNanos + (firstProposalNanos == 0 ? 0 : intervalNanos / 2);
+        }
+        boolean hasAddition = decidedMark.position() > committedPosition
+                || context.segments.getSealedCount() > adopted.segmentCount()
+                || !Objects.equals(
+                        context.objects.getTree().findRootHash(), adopted.tree().findRootHash())
+                || (idFiles != null && !idFiles.listUnconfirmedFiles().isEmpty())
+                || (adopted.tree().hasRoot() && storeId != StoreId.NONE && storeId != roots.storeId());
+        return hasAddition ? firstNanos + intervalNanos * 3 / 4 : Long.MAX_VALUE;
+    }
+
+    private long startProposal(LedgerRoots roots, LedgerTree parent, LogCursor through) {
+        RootProposer.Proposal previous = proposal;
+        List<TreeEntry> entries = backups.listEntries();
+        return startTask(
+                scanner -> proposer.proposeRoot(scanner, roots, parent, previous, through, entries), result -> {
+                    proposal = result;
+                    backups.countProposal(entries);
+                    roundStartNanos = runtime.getNanoTime();
+                    long endPosition = result.tree().getEnd().position();
+                    recordProposal(endPosition);
+                    if (result.isIndependent()) {
+                        reportRoot.accept(new RootReport(
+                                result.tree().getRoot(),
+                                parent.findRootHash(),
+                                endPosition,
+                                runtime.getSelf().index(),
+                                result.storeId()));
+                    }
+                });
+    }
+
+    private long startVerification(LedgerRoots roots, LedgerTree parent, RootReport candidate) {
+        Map<Long, ByteString> metadata = backups.copyCheckpointMetadata();
+        // This also applies if the task fails, so that an unreadable proposal does not keep this replica from
+        // proposing.
+        verificationNanos.put(candidate, runtime.getNanoTime() + context.intervalNanos / 4);
+        return startTask(scanner -> verifier.verifyRoot(scanner, roots, parent, candidate, metadata), result -> {
+            switch (result.verdict()) {
+                case ACCEPTED -> {
+                    verificationNanos.put(candidate, Long.MAX_VALUE);
+                    roundStartNanos = runtime.getNanoTime();
+                    reportRoot.accept(candidate);
+                }
+                case UNKNOWN -> verificationNanos.put(candidate, context.drawPollDeadline());
+                case REJECTED -> {
+                    // This replica's file may be the wrong one, and be repaired by then.
+                    verificationNanos.put(candidate, runtime.getNanoTime() + 2 * context.intervalNanos);
+                    context.reportFailure(
+                            "archive_conflict", "root=" + candidate.root().key() + " is rejected: " + result.cause());
+                }
+            }
+        });
+    }
+
+    private <T> long startTask(Function<HistoryScanner, T> task, Consumer<T> onCompleted) {
+        isBusy = true;
+        context.compute(
+                queue,
+                task,
+                result -> {
+                    isBusy = false;
+                    onCompleted.accept(result);
+                },
+                () -> {
+                    isBusy = false;
+                    retryNanos = context.drawPollDeadline();
+                });
+        return Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,71 @@
+package com.hexmoor.server.ledger.archive;
+
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeBuilder;
+import com.hexmoor.server.objects.tree.TreeChanges;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.objects.tree.TreeKey;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a committed tree the replica's own. Its method blocks, and throws ArchiveException; calls must not overlap. */
+final class TreeAdopter {
+    /** Deleting unused node files lists all of them, so it is repeated after one adoption for each this many nodes. */
+    private static final int NODES_PER_ADOPTION = 64;
+
+    /** @param conflict an archived entry of this replica that tree contradicts, in which case it was not adopted */
+    record Adoption(
+            LedgerTree tree,
+            long segmentCount,
+            long checkpointPosition,
+            long snapshotPosition,
+            @Nullable TreeKey conflict) {
+        Adoption(LedgerTree tree, @Nullable TreeKey conflict) {
+            this(
+                    tree,
+                    tree.getSegmentCount(),
+                    tree.getLastPosition(EntryKind.CHECKPOINT),
+                    tree.getLastPosition(EntryKind.SNAPSHOT),
+                    conflict);
+        }
+    }
+
+    private final LedgerObjects objects;
+    private int adoptionsUntilCleanup;
+
+    TreeAdopter(LedgerObjects objects) {
+        this.objects = objects;
+    }
+
+    /** root is null if the ledger has no committed tree. */
+    Adoption adoptRoot(@Nullable ObjectRef root) {
+        LedgerTree current = objects.getTree();
+        if (root == null) {
+            return new Adoption(LedgerTree.createEmpty(current.getLedgerCode()), null);
+        }
+        LedgerTree committed = objects.loadTree(root);
+        objects.getLocalTree().writeNodes(current, committed);
+        // The replica may have deleted the files of these entries, so it keeps them until a committed tree has them.
+        List<TreeEntry> retained = TreeChanges.listDroppedEntries(current, committed);
+        TreeBuilder builder = committed.toBuilder();
+        for (TreeEntry entry : retained) {
+            if (committed.findEntry(entry.getKey()) != null) {
+                return new Adoption(committed, entry.getKey());
+            }
+            builder.put(entry);
+        }
+        objects.replaceTree(
+                retained.isEmpty() ? committed : builder.build(committed.getEnd(), committed.getBranch(), committed));
+        if (--adoptionsUntilCleanup < 0) {
+            // A reader may still use the previous tree.
+            Stream<ObjectRef> keptNodes =
+                    Stream.of(current, committed, objects.getTree()).flatMap(LedgerTree::streamNodes);
+            adoptionsUntilCleanup = objects.getLocalTree().deleteNodesExcept(keptNodes) / NODES_PER_ADOPTION;
+        }
+        return new Adoption(committed, null);
+    }
+}

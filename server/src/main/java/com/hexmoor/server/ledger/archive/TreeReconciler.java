@@ -1,0 +1,141 @@
+package com.hexmoor.server.ledger.archive;
+
+import com.hexmoor.server.ledger.history.ArchiveContext;
+import com.hexmoor.server.ledger.history.HistoryScanner;
+import com.hexmoor.server.ledger.history.HistoryUnavailableException;
+import com.hexmoor.server.ledger.history.TailObjects;
+import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
+import com.hexmoor.server.objects.ByteArrayFile;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.ObjectSource;
+import com.hexmoor.server.objects.Reconciler;
+import com.hexmoor.server.objects.manifest.LedgerRoots;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.objects.tree.TreeKey;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.DiskFile;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the store hold parts of the replica's tree, from local files and previous stores. Methods block. */
+final class TreeReconciler {
+    private static final int MAX_STEP_ENTRIES = 32;
+    private static final long MAX_STEP_BYTES = 8 << 20;
+
+    /**
+     * The arguments of a step.
+     *
+     * @param readsContent whether to read each object, rather than to check only its size
+     * @param decidedPosition the replica can encode the tails through this position
+     */
+    record Request(LedgerRoots roots, List<Archive> previousStores, boolean readsContent, long decidedPosition) {}
+
+    /**
+     * @param nextKey where the next step starts, or null after the last entry
+     * @param lostKeys the segments and id files of which no source has a copy
+     * @param failures the causes for which other objects were skipped, so that a later step must repeat them
+     */
+    record Step(@Nullable TreeKey nextKey, long byteCount, List<String> lostKeys, List<String> failures) {
+        /** For the node thread. */
+        void reportProblems(ArchiveContext context) {
+            lostKeys.forEach(context::reportDamagedObject);
+            failures.forEach(cause -> context.reportFailure("archive_failed", cause));
+        }
+    }
+
+    private final ArchiveContext context;
+    private final LedgerObjects objects;
+    private final @Nullable ArchivedIdFiles idFiles;
+
+    TreeReconciler(ArchiveContext context, @Nullable ArchivedIdFiles idFiles) {
+        this.context = context;
+        this.idFiles = idFiles;
+        objects = context.objects;
+    }
+
+    /** Reconciles some entries of the kind of fromKey from that key on, and before toOrdinal. */
+    Step reconcileEntries(HistoryScanner scanner, Request request, TreeKey fromKey, long toOrdinal) {
+        request.roots.verifyStore(objects.getStore());
+        LedgerTree tree = objects.getTree();
+        var lostKeys = new ArrayList<String>();
+        var failures = new ArrayList<String>();
+        Consumer<ObjectRef> onNode = request.readsContent ? node -> reconcileNode(tree, node) : _ -> {};
+        Iterator<TreeEntry> entries = tree.streamEntries(fromKey, onNode)
+                .takeWhile(entry -> entry.kind() == fromKey.kind() && entry.ordinal() < toOrdinal)
+                .iterator();
+        long byteCount = 0;
+        for (int count = 0; entries.hasNext(); count++) {
+            TreeEntry entry = entries.next();
+            if (count == MAX_STEP_ENTRIES || (request.readsContent && byteCount >= MAX_STEP_BYTES)) {
+                return new Step(entry.getKey(), byteCount, lostKeys, failures);
+            }
+            var reconciler = new Reconciler(
+                    objects.getStore(),
+                    Stream.concat(
+                                    Stream.of(createLocalSource(scanner, entry, request.decidedPosition)),
+                                    request.previousStores.stream().map(ObjectSource::ofStore))
+                            .toList());
+            for (ObjectRef ref : entry.objects()) {
+                // Everything else can be derived from the segments.
+                boolean isRequired =
+                        entry.kind().isPermanent() && ref.equals(entry.objects().getFirst());
+                byteCount += ref.size();
+                try {
+                    Reconciler.Result result =
+                            request.readsContent ? reconciler.reconcileObject(ref) : reconciler.reconcileIfAbsent(ref);
+                    if (result == Reconciler.Result.LOST
+                            && isRequired
+                            && request.roots.restoreSourceUrls().isEmpty()) {
+                        lostKeys.add(ref.key());
+                    }
+                } catch (ArchiveException | HistoryUnavailableException failure) {
+                    // An unavailable source must not keep the later objects from their repair, but an unavailable
+                    // target ends the step.
+                    request.roots.verifyStore(objects.getStore());
+                    failures.add(String.valueOf(failure.getMessage()));
+                }
+            }
+        }
+        return new Step(null, byteCount, lostKeys, failures);
+    }
+
+    /** Repairs the local file and the object of a node from each other, or from a previous store. */
+    void reconcileNode(LedgerTree tree, ObjectRef node) {
+        objects.getLocalTree().repairNode(tree, node);
+        Reconciler.storeObject(objects.getStore(), node, new ByteArrayFile(tree.readNode(node)));
+    }
+
+    /** Reads one of the tails that the replica can encode, and repairs it. sample selects it. */
+    void reconcileTail(HistoryScanner scanner, long decidedPosition, int sample) {
+        List<TreeEntry> tails = objects.getTree().streamEntries(EntryKind.TAIL).toList();
+        if (!tails.isEmpty()) {
+            TreeEntry tail = tails.get(sample % tails.size());
+            new Reconciler(objects.getStore(), List.of(createLocalSource(scanner, tail, decidedPosition)))
+                    .reconcileObjects(tail.objects());
+        }
+    }
+
+    private ObjectSource createLocalSource(HistoryScanner scanner, TreeEntry entry, long decidedPosition) {
+        return switch (entry.kind()) {
+            case SEGMENT -> context.segments.createSource(scanner, entry);
+            case TAIL ->
+                (_, consumer) -> entry.lastPosition() <= decidedPosition
+                        && consumer.test(TailObjects.encodeTail(scanner, entry));
+            case ID_FILE ->
+                (_, consumer) -> {
+                    try (DiskFile file = idFiles == null ? null : idFiles.openLocalFile(entry.name())) {
+                        return file != null && consumer.test(file);
+                    }
+                };
+            case CHECKPOINT, SNAPSHOT -> (_, _) -> false;
+        };
+    }
+}
