@@ -1,7 +1,13 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.backup.Backup;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.backup.HistoryCopy;
+import java.util.Objects;
+import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.cli.ClusterDirectory;
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.backup.LostHistoryException;
 import com.hexmoor.server.bootstrap.ClusterInitializer;
 import com.hexmoor.server.cluster.ArchiveUrl;
@@ -12,13 +18,13 @@ import com.hexmoor.server.cluster.ClusterValidator;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Settings;
-import com.hexmoor.server.ledger.archive.RestoreSource;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.archive.ArchivedState;
 import com.hexmoor.server.sequencer.archive.RestoredState;
 import java.io.IOException;
+import com.hexmoor.server.objects.proto.RestoreOrigin;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -47,7 +53,7 @@ import picocli.CommandLine.Spec;
         name = "restore",
         description = "Create a new cluster at the last complete position of an archive, and print that position.")
 public final class RestoreCommand implements Callable<Integer> {
-    private static final int RECORD_PIECE_BYTES = 1 << 20;
+    private static final int TAIL_BYTES = 1 << 20;
     private static final int MAX_PRINTED_KEY_COUNT = 100;
     private static final int CONCURRENT_COPY_COUNT = 32;
 
@@ -60,7 +66,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(
             names = "--from",
             paramLabel = "ARCHIVE_URL",
-            description = "The archive_url of the old cluster, whose objects are only read.")
+            description = "The archive_url of the old cluster.")
     String sourceUrl = "";
 
     @Option(names = "--cluster", paramLabel = "ID", description = "The old cluster's id, if the archive holds several.")
@@ -103,10 +109,17 @@ public final class RestoreCommand implements Callable<Integer> {
                     "Restore an older position if missing or damaged objects hide the latest one, and continue without lost id files and damaged segments.")
     boolean acceptsDataLoss;
 
+    @Option(
+            names = "--take-over",
+            description = "Stop the old cluster for good, even if it is running or the new one has another store.")
+    boolean takesOver;
+
+    /** The store of the new cluster, and whether that leaves the old one unfenced. An empty url is the local default. */
+    private record Destination(String url, boolean isRehearsal) {}
+
     @Override
     public Integer call() throws IOException {
-        boolean describesCluster =
-                !sourceUrl.isEmpty() || sourceId != null || hostsFile != null || !overrides.isEmpty() || defersCopy;
+        boolean describesCluster = !sourceUrl.isEmpty() || sourceId != null || hostsFile != null || !overrides.isEmpty() || defersCopy || takesOver;
         if (resumesCopy ? describesCluster : sourceUrl.isEmpty()) {
             throw new ParameterException(
                     command.commandLine(),
@@ -118,79 +131,173 @@ public final class RestoreCommand implements Callable<Integer> {
         var files = new ClusterFiles(directory.getPath());
         ClusterConfig cluster = ClusterToml.read(files.getClusterFile());
         Archive target = openTarget(cluster, files);
-        RestoreSource source = RestoreSource.read(target);
-        if (source == null) {
-            throw new IllegalArgumentException("the archive of " + directory.getPath() + " has no record of a restore: "
-                    + RestoreSource.KEY + " is missing or damaged");
+        Function<String, Archive> openStore = url -> Archives.openCluster(url, cluster.clusterId());
+        RestoreOrigin origin = Backup.readHead(target, openStore).manifest().getOrigin();
+        if (origin.getClusterId().isEmpty()) {
+            throw new IllegalArgumentException("the archive of " + directory.getPath() + " has no record of a restore");
         }
-        if (!resumesCopy || !ArchivedState.isPresent(target)) {
-            RestoredState.writeInitialBackup(target, cluster);
-        }
+        String sourceUrls = origin.getPendingSourcesList().stream().map(RestoreOrigin.Source::getUrl).distinct().collect(Collectors.joining(" and "));
         String resumeCommand = "hexmoor restore --resume -d " + directory.getPath();
         if (defersCopy) {
-            printProgress("the new cluster needs " + source.url() + " until " + resumeCommand + " has succeeded");
+            printProgress("the new cluster needs " + sourceUrls + " until " + resumeCommand + " has succeeded");
             return 0;
         }
-        if (!source.isCopied()) {
-            printProgress("copying the older history, while the cluster can already run; keep " + source.url()
+        if (!sourceUrls.isEmpty()) {
+            printProgress("copying the older history, while the cluster can already run; keep " + sourceUrls
                     + " until this ends, and run " + resumeCommand + " if it fails");
-            copyInheritedObjects(source, target);
+            reportLostObjects(HistoryCopy.copyInheritedObjects(target, openStore, RestoreCommand::mapConcurrently), sourceUrls);
+            HistoryCopy.recordCompletion(target);
         }
-        printProgress("the new cluster no longer needs the old cluster's objects in " + source.url());
+        printProgress("the new cluster no longer needs the old cluster's objects" + (sourceUrls.isEmpty() ? "" : " in " + sourceUrls));
         return 0;
     }
 
-    private void copyInheritedObjects(RestoreSource source, Archive target) {
-        Archive old = Archives.openCluster(source.url(), source.clusterId());
-        Set<String> lostKeys = source.listKeys(old)
-                .gather(Gatherers.mapConcurrent(
-                        CONCURRENT_COPY_COUNT,
-                        key -> RestoreSource.copyObject(key, source.findLedger(key), old, target)
-                                ? List.<String>of()
-                                : List.of(key)))
-                .flatMap(List::stream)
-                .collect(Collectors.toCollection(TreeSet::new));
-        // A deleted or unmounted archive would seem to have nothing left to copy.
-        if (!ArchivedState.isPresent(old)) {
-            throw new IllegalArgumentException(
-                    "the archive " + source.url() + " no longer holds cluster " + source.clusterId());
-        }
-        // A rebuild needs the partition's summaries in target, also unlisted ones.
-        List<String> missingKeys = ClusterBackup.copyUnlistedObjects(source, old, target);
-        lostKeys.removeIf(key -> ClusterBackup.recoverIdFile(key, source, old, target));
-        missingKeys.stream().filter(key -> !key.endsWith("/")).forEach(lostKeys::add);
-        if (!lostKeys.isEmpty()) {
-            String loss = "the objects "
-                    + lostKeys.stream().limit(MAX_PRINTED_KEY_COUNT).toList()
-                    + (lostKeys.size() > MAX_PRINTED_KEY_COUNT
-                            ? " and " + (lostKeys.size() - MAX_PRINTED_KEY_COUNT) + " more"
-                            : "")
-                    + " of " + source.url() + " are missing or damaged";
-            if (!acceptsDataLoss) {
-                throw new IllegalArgumentException(
-                        loss + "; recover them and run restore --resume, or give it --accept-data-loss");
-            }
-            printProgress(loss + ", so retries and queries that need them will fail");
-        }
-        reportUnverifiedIds(
-                missingKeys.stream().filter(key -> key.endsWith("/")).toList(), source);
-        source.completeCopy(target);
+    /** Apart from the trees and the summaries of the ids, it copies nothing that grows with the history. */
+    private void createCluster() throws IOException {
+        ArchivedCluster source = new ArchivedClusters(sourceUrl).selectCluster(sourceId, this::printProgress);
+        ClusterConfig old = source.readBackup().parseConfiguration();
+        checkOverrides(old);
+        var files = new ClusterFiles(Files.createDirectories(directory.getPath()).toRealPath());
+        // The initializer writes cluster.toml last, so an interrupted restore leaves no cluster that could start.
+        ClusterConfig cluster = ClusterInitializer.initialize(files, (randomId, tokenHash) -> {
+            // The low half of a cluster's id salts the hashes in its id index.
+            var id = new UUID(randomId.getMostSignificantBits(), old.clusterId().getLeastSignificantBits());
+            return writeArchive(source, old, files, id, tokenHash);
+        });
+        command.commandLine().getOut().println("restored at position " + cluster.settings().get(SettingKeys.RESTORED_POSITION));
+        command.commandLine().getOut().flush();
+        printProgress("wrote " + directory.getPath()
+                + (hostsFile == null && isOnOneMachine(cluster.nodes())
+                        ? "; start it with hexmoor cluster start"
+                        : "; give each host cluster.toml, ca.pem and its own keys/ID.pem"));
     }
 
-    private void reportUnverifiedIds(List<String> idDirectories, RestoreSource source) {
-        if (idDirectories.isEmpty()) {
+    /** Writes the new cluster's archive, and returns its configuration. Every check that can fail precedes the fence. */
+    private ClusterConfig writeArchive(ArchivedCluster source, ClusterConfig old, ClusterFiles files, UUID id, String tokenHash) {
+        var fence = new SourceFence(source, old, this::printProgress);
+        List<NodeConfig> draftNodes = hostsFile == null ? old.findActiveNodes() : planNodes(hostsFile, old.ledgers());
+        Destination destination = selectDestination(fence, isOnOneMachine(draftNodes));
+        Settings settings = createSettings(old, destination, files);
+        var draft = new ClusterConfig(id, old.ledgers(), old.nodes(), tokenHash, settings);
+        Archives.prepareStore(draft, files.directory());
+        Archive target = openTarget(draft, files);
+        printProgress("copying the latest state of the ledgers to the new cluster's archive, " + settings.get(SettingKeys.ARCHIVE_URL));
+        var options = new Restore.Options(acceptsDataLoss, TAIL_BYTES, RestoreCommand::mapConcurrently);
+        RestorePoint point = Restore.copyStartObjects(source.readBackup(), target, options);
+        ClusterConfig cluster = createConfiguration(draft, point, files);
+        if (hostsFile != null || overrides.containsKey("heap_mebibytes") || overrides.containsKey("id_memory_percent")) {
+            checkHeaps(cluster, point, target);
+        }
+        if (!destination.isRehearsal) {
+            fence.writeFences(id);
+fence.waitIfRunning();
+        }
+        if (!destination.isRehearsal && Restore.hasAdvanced(source.readBackup(), point, options.mapper())) {
+            point = Restore.copyStartObjects(source.readBackup(), target, options);
+            cluster = createConfiguration(draft, point, files);
+        }
+        point.publishInitialManifest(target, cluster, formatAbsoluteUrl(sourceUrl), destination.isRehearsal);
+        point.notes().forEach(this::printProgress);
+        printProgress("the last restored operation has the time " + Instant.ofEpochMilli(point.timeMillis()));
+        return cluster;
+    }
+
+    /** Without --take-over, a restore writes to the store of a source only after that has stopped. */
+    private Destination selectDestination(SourceFence fence, boolean isOnOneMachine) {
+        String explicitUrl = overrides.get("archive_url");
+        boolean hasLocalDefault = isOnOneMachine && ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory;
+        String url = Objects.requireNonNullElse(explicitUrl, hasLocalDefault ? "" : formatAbsoluteUrl(sourceUrl));
+        if (takesOver) {
+            return new Destination(url, false);
+        }
+        String cause = "archive_url names another store";
+        if (explicitUrl == null || isSourceStore(explicitUrl)) {
+            cause = fence.findActivity();
+            if (cause == null) {
+                return new Destination(url, false);
+            }
+            if (explicitUrl != null || !isOnOneMachine) {
+                throw new IllegalArgumentException(cause + "; give --set archive_url=SPARE_URL to rehearse, or --take-over to stop it");
+            }
+            url = "";
+        }
+        printProgress("this is a rehearsal, because " + cause + "; a restore with --take-over would stop the old cluster");
+        return new Destination(url, true);
+    }
+
+    private boolean isSourceStore(String url) {
+        if (ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory target && ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory source) {
+            try {
+                return Files.isSameFile(directory.getPath().resolve(target.path()), Path.of(source.path()));
+            } catch (IOException missingTarget) {
+                return false;
+            }
+        }
+        return ArchiveUrl.parse(url).equals(ArchiveUrl.parse(sourceUrl));
+    }
+
+    private ClusterConfig createConfiguration(ClusterConfig draft, RestorePoint point, ClusterFiles files) {
+        List<String> ledgers = point.trees().stream().map(LedgerTree::getLedgerCode).toList();
+        List<NodeConfig> nodes = hostsFile == null ? point.listSettledNodes() : planNodes(hostsFile, ledgers);
+        var cluster = new ClusterConfig(
+                draft.clusterId(),
+                ledgers,
+                hostsFile == null && isOnOneMachine(nodes) ? LocalCluster.assignFreePorts(nodes, files) : nodes,
+                draft.adminTokenHash(),
+                draft.settings().withOverrides(Map.of("restored_position", Long.toString(point.position()))));
+        ClusterValidator.validate(cluster);
+        return cluster;
+    }
+
+    private List<NodeConfig> planNodes(Path hosts, List<String> ledgers) {
+        return HostPlanner.planNodes(HostsFile.read(hosts), ledgers, basePort);
+    }
+
+    private static boolean isOnOneMachine(List<NodeConfig> nodes) {
+        return nodes.stream().allMatch(NodeConfig::isLoopback);
+    }
+
+    private void checkOverrides(ClusterConfig old) {
+        String difference = FixedSettings.of(old.settings().withOverrides(overrides)).findDifference(FixedSettings.of(old.settings()));
+        if (difference != null) {
+            throw new IllegalArgumentException("a restore cannot set " + difference + ", because the archived data was written with the old value");
+        }
+        if (overrides.containsKey("hash_secret")) {
+            throw new IllegalArgumentException("a restore keeps hash_secret, because the archived ids are hashed with it");
+        }
+        if (Objects.equals(overrides.get("archive_url"), "")) {
+            throw new IllegalArgumentException("a restored cluster needs an archive_url");
+        }
+    }
+
+    private Settings createSettings(ClusterConfig old, Destination destination, ClusterFiles files) {
+        Map<String, String> values = new TreeMap<>(old.settings().values());
+        values.keySet().removeAll(Set.of("trusted_sequencers", "archive_url"));
+        values.putAll(overrides);
+        values.put("hash_secret", old.getHashSecret());
+        if (!destination.url.isEmpty()) {
+            values.put("archive_url", destination.url);
+        }
+        Settings settings = LocalCluster.addDefaultArchive(files, new Settings(values));
+        // With --hosts, each node can have a cluster directory of its own.
+        return hostsFile == null || !destination.url.isEmpty()
+                ? settings
+                : settings.withOverrides(Map.of("archive_url", new ArchiveUrl.Directory(files.directory().resolve("archive").toString()).formatAbsoluteUrl()));
+    }
+
+    private void reportLostObjects(List<String> lostKeys, String sourceUrls) {
+        if (lostKeys.isEmpty()) {
             return;
         }
-        String cause = "the copy of " + idDirectories
-                + " cannot be verified, because no snapshot in the new archive lists every inherited id file";
+        int omittedCount = lostKeys.size() - MAX_PRINTED_KEY_COUNT;
+        String loss = "the objects " + lostKeys.stream().limit(MAX_PRINTED_KEY_COUNT).toList()
+                + (omittedCount > 0 ? " and " + omittedCount + " more" : "") + " of " + sourceUrls + " are missing or damaged";
         if (!acceptsDataLoss) {
-            throw new IllegalArgumentException(
-                    cause + "; keep " + source.url()
-                            + ", and run restore --resume after the cluster has uploaded a later snapshot, or, if archive_url has"
-                            + " changed, after copying ledgers/*/restore/ from the previous store; or give it --accept-data-loss");
+            throw new IllegalArgumentException(loss + "; recover them and run restore --resume, or give it --accept-data-loss");
         }
-        printProgress(cause + ", so retries that need a missing one will fail");
+        printProgress(loss + ", so retries and queries that need them will fail");
     }
+
 
     private static <T, R> List<R> mapConcurrently(List<T> items, Function<T, R> function) {
         return items.stream()
@@ -211,87 +318,17 @@ public final class RestoreCommand implements Callable<Integer> {
         command.commandLine().getErr().flush();
     }
 
-    private String getAbsoluteSourceUrl() {
-        return ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory source
-                ? source.formatAbsoluteUrl()
-                : sourceUrl;
-    }
-
-    /** Damage inside a segment shows only when its records are copied, so each such loss starts an attempt at an earlier position. */
-    private void createCluster() throws IOException {
-        var knownLosses = new ArrayList<LostHistoryException>();
-        while (true) {
-            try {
-                attemptRestore(knownLosses);
-                return;
-            } catch (LostHistoryException loss) {
-                if (knownLosses.stream().anyMatch(loss::isSameLoss)) {
-                    throw loss;
-                }
-                knownLosses.add(loss);
-            }
-        }
-    }
-
-    /** Takes a time that does not depend on the length of the history. */
-    private void attemptRestore(List<LostHistoryException> knownLosses) throws IOException {
-        UUID oldId = new ArchivedClusters(sourceUrl).selectCluster(sourceId, this::printProgress);
-        Archive source = Archives.openCluster(sourceUrl, oldId);
-        if (source.getStoreState() == Archive.StoreState.PROVISIONAL) {
-            printProgress("warning: the old cluster wrote this archive after its directory had disappeared;"
-                    + " a volume that is not mounted may hold a later position");
-        }
-        var backup = new ClusterBackup(source, RestoreCommand::mapConcurrently, knownLosses);
-        reportLoss(backup);
-        ClusterConfig old = ClusterToml.parseUnvalidated(backup.getConfiguration(), ArchivedState.KEY);
-        List<String> ledgers = old.ledgers().subList(0, backup.getLedgerCount());
-        long position = backup.getPosition();
-        List<NodeConfig> nodes = hostsFile == null
-                ? listSettledNodes(old, ledgers.size())
-                : HostPlanner.planNodes(HostsFile.read(hostsFile), ledgers, basePort);
-        boolean isLocal = hostsFile == null && nodes.stream().allMatch(NodeConfig::isLoopback);
-        var files =
-                new ClusterFiles(Files.createDirectories(directory.getPath()).toRealPath());
-        // The initializer writes cluster.toml last, so an interrupted restore leaves no cluster that could start.
-        ClusterInitializer.initialize(files, (randomId, tokenHash) -> {
-            // The low half of a cluster's id salts the hashes in its id index.
-            var cluster = new ClusterConfig(
-                    new UUID(randomId.getMostSignificantBits(), old.clusterId().getLeastSignificantBits()),
-                    ledgers,
-                    isLocal ? LocalCluster.assignFreePorts(nodes, files) : nodes,
-                    tokenHash,
-                    createSettings(old, position, isLocal, files));
-            ClusterValidator.validate(cluster);
-            Archives.prepareStore(cluster, files.directory());
-            Archive target = openTarget(cluster, files);
-            printProgress("copying the latest state of " + ledgers.size() + " ledgers to the new cluster's archive, "
-                    + cluster.settings().getString("archive_url", ""));
-            long timeMillis =
-                    backup.copyImages(target, RECORD_PIECE_BYTES, getAbsoluteSourceUrl(), oldId, this::acceptLostIds);
-            printProgress("the last restored operation has the time " + Instant.ofEpochMilli(timeMillis));
-            if (hostsFile != null
-                    || overrides.containsKey("heap_mebibytes")
-                    || overrides.containsKey("id_memory_percent")) {
-                checkHeaps(cluster, target);
-            }
-            return cluster;
-        });
-        command.commandLine().getOut().println("restored at position " + position);
-        command.commandLine().getOut().flush();
-        printProgress("wrote " + directory.getPath()
-                + (isLocal
-                        ? "; start it with hexmoor cluster start"
-                        : "; give each host cluster.toml, ca.pem and its own keys/ID.pem"));
+    private static String formatAbsoluteUrl(String url) { return ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory store ? store.formatAbsoluteUrl() : url;
     }
 
     /** Throws if a node's accounts do not fit heap_mebibytes. Without that setting, only each machine knows its heap. */
-    private static void checkHeaps(ClusterConfig cluster, Archive target) {
+    private static void checkHeaps(ClusterConfig cluster, RestorePoint point, Archive target) {
         long heapMebibytes = cluster.settings().getLong("heap_mebibytes", 0);
         if (heapMebibytes == 0) {
             return;
         }
         List<Long> accountCounts =
-                mapConcurrently(cluster.ledgers(), code -> ClusterBackup.countRestoredAccounts(target, code));
+                mapConcurrently(cluster.ledgers(), code -> point.countAccounts(cluster.ledgers().indexOf(code), target));
         for (NodeConfig node : cluster.nodes()) {
             long accountCount =
                     node.ledgers().stream().mapToLong(accountCounts::get).sum();
@@ -303,80 +340,5 @@ public final class RestoreCommand implements Callable<Integer> {
                         + "; raise it with --set, or add ledger nodes");
             }
         }
-    }
-
-    private void reportLoss(ClusterBackup backup) {
-        if (!backup.listDamage().isEmpty() && !acceptsDataLoss) {
-            throw new IllegalArgumentException(String.join("; ", backup.listDamage())
-                    + "; recover the objects and try again, or give --accept-data-loss to restore position "
-                    + backup.getPosition());
-        }
-        backup.listDamage().forEach(this::printProgress);
-        if (!backup.listOmittedLedgers().isEmpty()) {
-            printProgress(
-                    "the ledgers " + backup.listOmittedLedgers() + " were added after the position, and are left out");
-        }
-        String shortfall = backup.describeShortfall();
-        if (shortfall != null) {
-            printProgress(shortfall);
-        }
-    }
-
-    private boolean acceptLostIds(String key, boolean canRebuild) {
-        String loss = "archive object " + key + " is missing or damaged";
-        if (!acceptsDataLoss && !canRebuild) {
-            throw new IllegalArgumentException(
-                    loss + ", and so is older history; recover the objects and try again, or give --accept-data-loss");
-        }
-        printProgress(loss
-                + (acceptsDataLoss
-                        ? ", so retries of its ids will be refused"
-                        : ", so the new cluster rebuilds it from older history"));
-        return acceptsDataLoss;
-    }
-
-    /** Returns the nodes that are not removed, with new indexes, and as if no unfinished move had started. */
-    private static List<NodeConfig> listSettledNodes(ClusterConfig old, int ledgerCount) {
-        var nodes = new ArrayList<NodeConfig>();
-        for (NodeConfig node : old.findActiveNodes()) {
-            List<Integer> ledgers = node.ledgers().stream()
-                    .filter(ledger -> ledger < ledgerCount && !old.layout().isMoveTarget(node.index(), ledger))
-                    .toList();
-            nodes.add(new NodeConfig(
-                    nodes.size(),
-                    node.id(),
-                    node.role(),
-                    node.zone(),
-                    node.host(),
-                    node.port(),
-                    node.httpPort(),
-                    node.clientPort(),
-                    ledgers));
-        }
-        return nodes;
-    }
-
-    private Settings createSettings(ClusterConfig old, long position, boolean isLocal, ClusterFiles files) {
-        Map<String, String> values = new TreeMap<>(old.settings().values());
-        values.remove("trusted_sequencers");
-        if (isLocal && ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory) {
-            values.remove("archive_url");
-        } else {
-            values.put("archive_url", getAbsoluteSourceUrl());
-        }
-        String difference = FixedSettings.of(old.settings().withOverrides(overrides))
-                .findDifference(FixedSettings.of(old.settings()));
-        if (difference != null) {
-            throw new IllegalArgumentException("a restore cannot set " + difference
-                    + ", because the archived data was written with the old value");
-        }
-        if (overrides.containsKey("hash_secret")) {
-            throw new IllegalArgumentException(
-                    "a restore keeps hash_secret, because the archived ids are hashed with it");
-        }
-        values.putAll(overrides);
-        values.put("hash_secret", old.getHashSecret());
-        values.put("restored_position", Long.toString(position));
-        return LocalCluster.addDefaultArchive(files, new Settings(values));
     }
 }

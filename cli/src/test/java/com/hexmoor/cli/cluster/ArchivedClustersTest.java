@@ -1,5 +1,6 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.hexmoor.server.process.archive.Archives;
@@ -28,7 +29,7 @@ class ArchivedClustersTest {
     @ValueSource(ints = {0, 1})
     void damagedListingHidesNoCluster(int damagedListingIndex) throws IOException {
         for (UUID id : List.of(FIRST_ID, SECOND_ID)) {
-            Path stateFile = directory.resolve(id + "/" + ArchivedState.KEY);
+            Path stateFile = directory.resolve(id + "/" + ManifestStore.formatKey(1));
             Files.createDirectories(stateFile.getParent());
             Files.write(stateFile, new byte[20]);
         }

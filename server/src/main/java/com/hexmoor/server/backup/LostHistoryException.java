@@ -1,20 +1,16 @@
 package com.hexmoor.server.backup;
 
 /** A ledger's archived records after lastPosition are missing or damaged, so a restore must end there. */
-public final class LostHistoryException extends IllegalArgumentException {
+final class LostHistoryException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
 
-    final String ledgerCode;
+    final int ledger;
     final long lastPosition;
 
-    LostHistoryException(String ledgerCode, long lastPosition, RuntimeException cause) {
+    LostHistoryException(LedgerSource source, long lastPosition, RuntimeException cause) {
         super("the history of ledger %s is unreadable after position %d: %s"
-                .formatted(ledgerCode, lastPosition, cause.getMessage()));
-        this.ledgerCode = ledgerCode;
+                .formatted(source.getCode(), lastPosition, cause.getMessage()));
+        ledger = source.ledger();
         this.lastPosition = lastPosition;
-    }
-
-    public boolean isSameLoss(LostHistoryException other) {
-        return ledgerCode.equals(other.ledgerCode) && lastPosition == other.lastPosition;
     }
 }

@@ -1,2 +1,13 @@
-/** Uploads common checkpoints and snapshots to the archive, and restores the ledgers from it. */
+/**
+ * Restores a cluster from its archive.
+ *
+ * <ul>
+ *   <li>A restored byte is reached by a chain of hashes from the source's head manifest, or from a root that descends from that
+ *       manifest's in the same branch of the log.
+ *   <li>All ledgers end at one position, and the log has no gap through it.
+ *   <li>Objects keep their keys. The package only reads the source.
+ * </ul>
+ *
+ * <p>All methods block, and throw ArchiveException if a store is unavailable. The only concurrency is the caller's ItemMapper.
+ */
 package com.hexmoor.server.backup;

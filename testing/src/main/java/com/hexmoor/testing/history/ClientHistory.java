@@ -31,6 +31,19 @@ public final class ClientHistory {
         this.hasHiddenRetries = hasHiddenRetries;
     }
 
+    /**
+     * Returns the history of a log that continues a prefix of this one, as after a rollback or a restore. Each submission that
+     * was not refused may be in that prefix, and none has a result.
+     */
+    public synchronized ClientHistory createContinuation() {
+        var continuation = new ClientHistory(hasHiddenRetries);
+        submissions.stream()
+                .filter(submission -> !submission.isRefused())
+                .forEach(submission -> continuation.recordSubmission(
+                        UNORDERED, submission.getPrincipal(), submission.getContent().operation()));
+        return continuation;
+    }
+
     /** Call this before sending. Submissions with one connectionId must be sequenced in the order recorded. */
     public synchronized Submission recordSubmission(long connectionId, String principal, LedgerOperation operation) {
         var submission = new Submission(principal, operation, connectionId, observedPosition);

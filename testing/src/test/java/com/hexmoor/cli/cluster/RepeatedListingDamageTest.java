@@ -1,5 +1,6 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -30,15 +31,24 @@ class RepeatedListingDamageTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
+    
     void twoEquallyDamagedListingsHideNoCluster() throws IOException {
         requireAmbiguousSelection(2);
     }
 
-    private void requireAmbiguousSelection(int damagedListingCount) throws IOException {
+    @Test
+void permanentlyDamagedListingSelectsNoCluster() throws IOException {
+assertThat(selectCluster(Integer.MAX_VALUE)).hasMessageContainingAll("may hide a cluster", "--cluster");
+}
+
+private void requireAmbiguousSelection(int damagedListingCount) throws IOException {
+assertThat(selectCluster(damagedListingCount)).as(PROMISE).isNotNull().hasMessageContainingAll(SECOND_ID.toString(), "--cluster");
+}
+
+private Throwable selectCluster(int damagedListingCount) throws IOException {
         SimulatedArchive root = new SimulatedArchive(new Random(1));
         for (UUID id : List.of(new UUID(0, 1), SECOND_ID)) {
-            String key = id + "/" + ArchivedState.KEY;
+            String key = id + "/" + ManifestStore.formatKey(1);
             root.getObjects().put(key, new byte[20]);
             Files.createDirectories(directory.resolve(key).getParent());
             Files.write(directory.resolve(key), new byte[20]);
@@ -50,8 +60,8 @@ class RepeatedListingDamageTest {
                         : name);
         ArchivedClusters clusters = new ArchivedClusters(directory.toUri().toString());
 
-        Throwable failure = catchThrowable(() -> clusters.selectCluster(root, null, _ -> {}));
+        return catchThrowable(() -> clusters.selectCluster(root, null, _ -> {}));
 
-        assertThat(failure).as(PROMISE).isNotNull().hasMessageContainingAll(SECOND_ID.toString(), "--cluster");
+        
     }
 }

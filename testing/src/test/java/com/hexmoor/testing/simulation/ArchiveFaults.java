@@ -1,10 +1,12 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.server.cluster.Role;
+import java.util.HashMap;
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.files.ChecksummedBlock;
-import com.hexmoor.server.objects.ArchiveReceipts;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,12 +39,16 @@ final class ArchiveFaults {
     private final RandomChoices random;
     private final List<Runnable> pendingRepairs = new ArrayList<>();
     private final Set<String> temporarilyDamagedKeys = new HashSet<>();
-    private final Set<String> confirmedKeys = new HashSet<>();
+    private final Map<String, byte[]> originalsByDamagedKey = new HashMap<>();
+private final Set<String> writtenKeys = new HashSet<>();
 
-    ArchiveFaults(SimulationContext context, RandomChoices random) {
+/** The segments whose first upload has followed the last manifest, so that no replica can have deleted them. */
+private final List<String> unpublishedKeys = new ArrayList<>();
+
+    ArchiveFaults(SimulationContext context, SimulatedArchive archive, RandomChoices random) {
         this.context = context;
         this.random = random;
-        archive = context.getCluster().getArchive();
+        this.archive = archive;
         objects = archive.getObjects();
     }
 
@@ -70,14 +76,21 @@ final class ArchiveFaults {
         if (random.drawChance(0.25)) {
             return;
         }
-        confirmedKeys.addAll(objects.keySet());
+        writtenKeys.addAll(objects.keySet());
         archive.setWriteListener(this::damageNewSegment);
         for (long remaining = random.drawLogUniform(1, 20); remaining > 0; remaining--) {
             context.getScheduler().schedule(random.source().nextLong(durationNanos), this::injectFault);
         }
     }
 
-    void healFaults() {
+    /** Returns the objects that the store would have without the damage. */
+Map<String, byte[]> copyUndamagedObjects() {
+var undamaged = new TreeMap<>(objects);
+undamaged.putAll(originalsByDamagedKey);
+return undamaged;
+}
+
+void healFaults() {
         archive.setWriteListener(_ -> {});
         pendingRepairs.forEach(Runnable::run);
         pendingRepairs.clear();
@@ -121,30 +134,35 @@ final class ArchiveFaults {
         scheduleRepair(() -> repairs.forEach(Runnable::run));
     }
 
-    /** Damages a segment right after its upload, or right after its first confirmation, when no replica has deleted it. */
-    private void damageNewSegment(String writtenKey) {
-        String key = writtenKey.replace(ArchiveReceipts.RECEIPT_SUFFIX, "");
-        if (!key.endsWith(SEGMENT_SUFFIX) || confirmedKeys.contains(key)) {
-            return;
-        }
-        if (!key.equals(writtenKey) && isConfirmed(objects.get(writtenKey))) {
-            confirmedKeys.add(key);
-        }
-        if (objects.containsKey(key) && !temporarilyDamagedKeys.contains(key) && random.drawChance(0.1)) {
-            context.getStatistics().addCount("fault.ARCHIVE_LOST_SEGMENT", 1);
-            damageObject(key);
-        }
-    }
+    /** Damages a segment right after its first upload, or as the next manifest is published. */
+private void damageNewSegment(String writtenKey) {
+if (writtenKey.endsWith(SEGMENT_SUFFIX) && writtenKeys.add(writtenKey) && isOnEveryReplica(writtenKey)) {
+unpublishedKeys.add(writtenKey);
+damageSegmentIfDrawn(writtenKey);
+} else if (writtenKey.startsWith(ManifestStore.DIRECTORY)) {
+unpublishedKeys.stream().filter(this::isOnEveryReplica).forEach(this::damageSegmentIfDrawn);
+unpublishedKeys.clear();
+}
+}
 
-    private static boolean isConfirmed(byte[] receipt) {
-        var in = new ByteReader(receipt);
-        in.skip(ChecksummedBlock.HEADER_BYTES);
-        ArchiveReceipts.Hash.decode(in);
-        in.readString();
-        return in.readBoolean();
-    }
+/** A store change or a restore also writes segments of which the archive has the only copy. */
+private boolean isOnEveryReplica(String segmentKey) {
+String code = segmentKey.split("/", 3)[1];
+String fileName = segmentKey.substring(segmentKey.lastIndexOf('/')).replaceFirst("-.*", SEGMENT_SUFFIX);
+int ledger = context.getLedgers().getIndex(code);
+return context.findMachines(node -> node.role() == Role.LEDGER && node.ledgers().contains(ledger)).stream()
+.allMatch(machine -> machine.getDisk().listPaths().stream().anyMatch(path -> path.startsWith("ledgers/" + code + "/") && path.endsWith(fileName)));
+}
 
-    private void damageObject(String key) {
+private void damageSegmentIfDrawn(String key) {
+if (objects.containsKey(key) && !temporarilyDamagedKeys.contains(key) && random.drawChance(0.1)) {
+context.getStatistics().addCount("fault.ARCHIVE_LOST_SEGMENT", 1);
+damageObject(key);
+}
+}
+
+private void damageObject(String key) {
+originalsByDamagedKey.putIfAbsent(key, objects.get(key));
         context.getScheduler().trace(() -> "damage archive object " + key);
         byte[] bytes = objects.remove(key).clone();
         if (bytes.length > 0 && random.drawChance(0.6)) {

@@ -1,8 +1,9 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.backup.RestorePoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.LayoutChanges;
@@ -33,7 +34,7 @@ class ArchivedConfigurationTest {
         }
         cluster.runFor(2);
 
-        ClusterConfig archived = ClusterToml.parseUnvalidated(new ClusterBackup(archive).getConfiguration(), "state");
+        ClusterConfig archived = SimulatedRestores.readBackup(archive).parseConfiguration();
         assertThat(archived.getNode("ledger-usd-1").host()).isEqualTo("127.0.0.9");
         assertThat(archived.settings().values())
                 .containsEntry("heap_mebibytes", "512")
@@ -61,7 +62,7 @@ class ArchivedConfigurationTest {
         }
         cluster.runFor(10);
 
-        assertThat(new ClusterBackup(archive).getConfiguration())
+        assertThat(SimulatedRestores.readBackup(archive).manifest().getConfiguration())
                 .as("the archived segment size")
                 .contains("history_segment_bytes = \"4096\"");
     }
@@ -121,30 +122,25 @@ class ArchivedConfigurationTest {
     }
 
     @Test
-    void restoreEndsBeforeALedgerThatHasUploadedNothing() {
-        cluster.commitTransfers("USD", 10);
-        long expectedPosition = cluster.started.getDecidedPosition() + 20;
-        // The last state without the ledger is then older than its creation.
-        archive.setFailureProbability(1);
-        cluster.commitTransfers("EUR", 10);
-        cluster.commitTransfers("USD", 10);
-        new Reconfiguration(cluster.context, cluster.started.workload, 1)
-                .changeLayout(layout -> LayoutChanges.addLedger(layout, "CHF", List.of()), () -> {});
-        cluster.runFor(5);
-        archive.setFailureProbability(0);
-        cluster.commitTransfers("USD", 10);
-        assertThat(archive.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/CHF/")))
-                .isTrue();
-        archive.delete("cluster/archived-ledgers/CHF");
+void restoreEndsBeforeALedgerThatHasUploadedNothing() {
+cluster.commitTransfers("USD", 10);
+long expectedPosition = cluster.started.getDecidedPosition() + 20;
+// The last manifest without the ledger is then older than its creation.
+archive.setFailureProbability(1);
+cluster.commitTransfers("EUR", 10);
+cluster.commitTransfers("USD", 10);
+new Reconfiguration(cluster.context, cluster.started.workload, 1).changeLayout(layout -> LayoutChanges.addLedger(layout, "CHF", List.of()), () -> {});
+cluster.runFor(5);
+archive.setWriteListener(_ -> archive.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/CHF/")));
+archive.setFailureProbability(0);
+cluster.commitTransfers("USD", 10);
 
-        var backup = new ClusterBackup(archive);
+RestorePoint point = SimulatedRestores.findPoint(SimulatedRestores.readBackup(archive));
+assertThat(point.position()).isEqualTo(expectedPosition);
+assertThat(point.trees()).map(LedgerTree::getLedgerCode).containsExactly("USD", "EUR");
+}
 
-        assertThat(backup.getPosition()).isEqualTo(expectedPosition);
-        assertThat(backup.listOmittedLedgers()).containsExactly("CHF");
-        assertThat(backup.listDamage()).isEmpty();
-    }
-
-    static void editSettings(SimulatedMachine machine, Map<String, String> values) {
+static void editSettings(SimulatedMachine machine, Map<String, String> values) {
         ClusterConfig config = machine.getFileConfig();
         machine.setFileConfig(config.withSettings(config.settings().withOverrides(values)));
     }

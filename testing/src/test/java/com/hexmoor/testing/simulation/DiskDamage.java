@@ -90,6 +90,11 @@ final class DiskDamage {
         machine.getDisk().failNextSyncKeepingCache();
     }
 
+    /** Keeps all later damage in the zones that are damaged now, because a copy of their disks may return. */
+    void pinDamagedZones() {
+        latentlyDamagedRoles.addAll(damagedZones.keySet());
+    }
+
     void recordLatentDamage(SimulatedMachine machine, String description) {
         recordDamage(machine, description);
         latentlyDamagedRoles.add(machine.getConfig().role());

@@ -62,6 +62,11 @@ final class FaultInjector {
     private boolean healed;
 
     FaultInjector(SimulationContext context, Supervisor supervisor, Workload workload) {
+        this(context, supervisor, workload, null);
+    }
+
+    private FaultInjector(
+            SimulationContext context, Supervisor supervisor, Workload workload, @Nullable DiskDamage earlierDamage) {
         this.context = context;
         this.workload = workload;
         this.supervisor = supervisor;
@@ -72,7 +77,12 @@ final class FaultInjector {
         targetRoles = random.shuffleElements(WEIGHTED_ROLES)
                 .subList(0, (int) random.drawLogUniform(1, WEIGHTED_ROLES.size()));
         maxDurationMillis = random.drawLogUniform(100, 6000);
-        damage = new DiskDamage(context, supervisor, this::replaceNextDisk);
+        damage = earlierDamage == null ? new DiskDamage(context, supervisor, this::replaceNextDisk) : earlierDamage;
+    }
+
+    /** Returns an injector with a new subset of faults. The earlier damage counts toward its limit on damaged zones. */
+    FaultInjector createSuccessor(Workload nextWorkload) {
+        return new FaultInjector(context, supervisor, nextWorkload, damage);
     }
 
     /** Schedules faults at random times within durationNanos, most of them delayed until a trigger. */
@@ -98,6 +108,10 @@ final class FaultInjector {
     /** Schedules {@link DivergenceFaults} within durationNanos. The diverged copy's zone counts as the damaged one. */
     void scheduleDivergence(long durationNanos, long seed, @Nullable String forcedKinds) {
         new DivergenceFaults(context, supervisor, workload, damage, seed).scheduleFaults(durationNanos, forcedKinds);
+    }
+
+    DiskDamage getDamage() {
+        return damage;
     }
 
     /** Ends every fault, and injects no more. Damaged data stays damaged. */

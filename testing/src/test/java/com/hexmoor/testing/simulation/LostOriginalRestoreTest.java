@@ -1,5 +1,9 @@
 package com.hexmoor.testing.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import java.util.Objects;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -9,9 +13,7 @@ import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.backup.LostHistoryException;
-import com.hexmoor.server.ledger.history.ArchivedHistory;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,11 +22,11 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A tail of format version 2 has a duplicate and a conflict, and the archive has lost objects that their id checks need. */
+/** A tail has a duplicate and a conflict, and the archive has lost objects that their id checks need. */
 class LostOriginalRestoreTest {
     private final DamageCluster old = new DamageCluster(RestoredBackupTest.SETTINGS);
     private final SimulatedArchive oldArchive = old.context.getCluster().getArchive();
-    private final List<String> reportedKeys = new ArrayList<>();
+    
     private final long originalPosition = old.started.getDecidedPosition() + 301;
     private final long duplicatePosition = old.started.getDecidedPosition() + 2201;
     private List<LogEntry> expectedLog = List.of();
@@ -44,71 +46,40 @@ class LostOriginalRestoreTest {
         commitTransfer(old.context, old.started.workload);
         expectedLog = new FinalAudit(old.context, old.started.workload.getAdmin()).readLog();
         assertThat(expectedLog).hasSize(Math.toIntExact(duplicatePosition + 2));
-        SimulatedRestores.convertTailsToVersion2(oldArchive);
+        
     }
 
-    @Test
-    void ledgerLoadsWithoutTheOriginalsSegment() {
-        Map<String, byte[]> objects = Map.copyOf(oldArchive.getObjects());
-        String key = deleteOriginalsSegment();
+    @ParameterizedTest
+@CsvSource({"true, false", "false, true", "true, true"})
+void ledgerLoadsWithoutTheOriginalsObjects(boolean isSegmentLost, boolean areIdFilesLost) {
+Map<String, byte[]> objects = Map.copyOf(oldArchive.getObjects());
+if (isSegmentLost) {
+TreeEntry segment = Objects.requireNonNull(SimulatedRestores.loadTree(oldArchive, 0).findSegmentAt(originalPosition));
+oldArchive.delete(segment.objects().getFirst().key());
+}
+if (areIdFilesLost) {
+deleteIdFiles();
+}
+SimulationContext restored = startRestoredCluster();
 
-        SimulationContext restored = startRestoredCluster(new ClusterBackup(oldArchive));
+oldArchive.getObjects().putAll(objects);
+requireSameLogAndProgress(restored);
+}
 
-        assertThat(reportedKeys).containsExactly(key);
-        oldArchive.getObjects().putAll(objects);
-        requireSameLogAndProgress(restored);
-    }
-
-    @Test
-    void ledgerLoadsWithoutTheOriginalsIdFile() {
-        Map<String, byte[]> objects = Map.copyOf(oldArchive.getObjects());
-        deleteIdFiles();
-
-        SimulationContext restored = startRestoredCluster(new ClusterBackup(oldArchive));
-
-        oldArchive.getObjects().putAll(objects);
-        requireSameLogAndProgress(restored);
-    }
-
-    @Test
-    void restoreEndsBeforeADuplicateWhoseOriginalHasNoKnownPosition() {
-        deleteOriginalsSegment();
-        deleteIdFiles();
-
-        LostHistoryException loss =
-                assertThrows(LostHistoryException.class, () -> startRestoredCluster(new ClusterBackup(oldArchive)));
-        var backup = new ClusterBackup(oldArchive, LostOriginalRestoreTest::mapSerially, List.of(loss));
-
-        assertThat(backup.getPosition()).isEqualTo(duplicatePosition - 1);
-        assertThat(backup.listDamage()).anyMatch(damage -> damage.contains("repeats an id"));
-        startRestoredCluster(backup);
-    }
-
-    private static <T, R> List<R> mapSerially(List<T> items, Function<T, R> function) {
-        return items.stream().map(function).toList();
-    }
-
-    private String deleteOriginalsSegment() {
-        var history = new ArchivedHistory(oldArchive, "USD");
-        String key = history.getSegmentKey(history.countSegments(originalPosition - 1));
-        assertThat(oldArchive.getObjects().remove(key)).isNotNull();
-        return key;
-    }
-
-    private void deleteIdFiles() {
+private void deleteIdFiles() {
         assertThat(oldArchive.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/USD/ids/")))
                 .isTrue();
     }
 
-    private SimulationContext startRestoredCluster(ClusterBackup backup) {
+    private SimulationContext startRestoredCluster() {
         SimulationContext restored =
-                SimulatedRestores.restoreCluster(old.context, backup, (key, _) -> reportedKeys.add(key));
+                SimulatedRestores.restoreCluster(old.context, oldArchive, true);
         restored.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
         restored.getScheduler().runFor(20 * SECOND);
         assertThat(restored.findMachines(node -> node.ledgers().contains(0)))
                 .map(machine -> machine.getStatus().replicas().getFirst().position())
                 .as("the restored replicas' positions")
-                .containsOnly(backup.getPosition());
+                .containsOnly((long) expectedLog.size());
         return restored;
     }
 

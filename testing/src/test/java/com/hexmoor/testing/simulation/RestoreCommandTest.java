@@ -1,5 +1,16 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.server.objects.tree.LedgerTree;
+import java.util.concurrent.Executors;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
+import com.hexmoor.server.objects.ObjectReader;
+import org.jspecify.annotations.Nullable;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.ObjectRef;
+import java.util.concurrent.ScheduledExecutorService;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.objects.manifest.Manifests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
@@ -10,10 +21,7 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.LayoutChanges;
-import com.hexmoor.server.ledger.archive.RestoreSource;
-import com.hexmoor.server.ledger.history.ArchivedHistory;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
-import com.hexmoor.server.objects.ArchiveReceipts;
 import com.hexmoor.server.objects.ChecksummedObjects;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
@@ -95,8 +103,7 @@ class RestoreCommandTest {
 
         assertThat(runRestore(0, "first", "second")).contains("restored at position " + position);
 
-        assertThat(getNewPath("second", "ledgers/USD/restore/snapshot/manifest"))
-                .exists();
+        assertThat(loadNewTree("second").findLast(EntryKind.SNAPSHOT)).isNotNull();
     }
 
     @ParameterizedTest
@@ -141,39 +148,6 @@ class RestoreCommandTest {
         keys.forEach(key -> assertThat(getNewPath("first", key)).hasBinaryContent(OBJECTS.get(key)));
     }
 
-    /** The replicas do not copy the image after a change of archive_url. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void storeWithoutASnapshotNeedsTheImageOrConsent(boolean acceptsDataLoss) throws IOException {
-        runRestore(0, "old", "first", "--defer-copy");
-        String key = listKeys("ledgers/USD/ids/.*\\.partition").getFirst();
-        Files.delete(getOldPath(key));
-        Path image = getNewPath("first", "ledgers/USD/restore");
-        Path movedImage = Files.move(image, directory.resolve("image"));
-
-        assertThat(runCommand(1, "first", List.of("--resume"))).contains("[ledgers/USD/ids/] cannot be verified");
-
-        if (acceptsDataLoss) {
-            assertThat(runCommand(0, "first", List.of("--resume", "--accept-data-loss")))
-                    .contains("cannot be verified", "no longer needs");
-        } else {
-            Files.move(movedImage, image);
-            assertThat(runCommand(0, "first", List.of("--resume"))).contains("no longer needs");
-            assertThat(getNewPath("first", key)).hasBinaryContent(OBJECTS.get(key));
-        }
-    }
-
-    @Test
-    void earlierBuildsCopyKeepsTheOldArchiveWhileNoSnapshotListsADeletedPartition() throws IOException {
-        runRestore(0, "old", "first", "--defer-copy");
-        SimulatedRestores.inheritIdsThroughSnapshotEnd(
-                Archives.openRoot(getNewPath("first", "").toUri().toString()));
-        Files.delete(getOldPath(
-                listKeys("ledgers/USD/ids/.*-0000000000000800-.*\\.partition").getFirst()));
-
-        assertThat(runCommand(1, "first", List.of("--resume"))).contains("ledgers/USD/ids/", "cannot be verified");
-    }
-
     /** Replicas that change the hash at different positions upload different files for one range of positions. */
     @ParameterizedTest
     @ValueSource(strings = {"partition", "summary"})
@@ -183,74 +157,6 @@ class RestoreCommandTest {
         Files.write(getOldPath(unlistedKey), OBJECTS.get(listedKey));
 
         assertThat(runRestore(0, "old", "first")).contains("no longer needs").doesNotContain(unlistedKey);
-    }
-
-    @Test
-    void damagedIdSummaryThatTheSnapshotListsNeedsConsent() throws IOException {
-        runRestore(0, "old", "first", "--defer-copy");
-        String key = listKeys("ledgers/USD/ids/.*\\.summary").getFirst();
-        flipBit(getOldPath(key));
-
-        assertThat(runCommand(1, "first", List.of("--resume"))).contains(key);
-    }
-
-    /** Only the replicas of a cluster that an earlier build has restored rely on that object. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void damagedPartitionThatIsOpenInTheSnapshotNeedsConsentIfInherited(boolean isEarlierBuild) throws IOException {
-        runRestore(0, "old", "first", "--defer-copy");
-        if (isEarlierBuild) {
-            SimulatedRestores.inheritIdsThroughSnapshotEnd(
-                    Archives.openRoot(getNewPath("first", "").toUri().toString()));
-        }
-        String key =
-                listKeys("ledgers/USD/ids/.*-0000000000000800-.*\\.partition").getFirst();
-        flipBit(getOldPath(key));
-
-        assertThat(runCommand(isEarlierBuild ? 1 : 0, "first", List.of("--resume")))
-                .contains(isEarlierBuild ? key : "no longer needs");
-        assertThat(Files.exists(getNewPath("first", key))).isEqualTo(isEarlierBuild);
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void anotherLedgersSegmentWithItsReceiptsKeepsTheOldArchiveUntilItIsRecovered(
-            MisplacedSegmentTest.Evidence evidence) throws IOException {
-        SimulatedArchive archive = MisplacedSegmentTest.createCluster(evidence)
-                .context
-                .getCluster()
-                .getArchive();
-        Map<String, byte[]> intactObjects = new TreeMap<>(archive.getObjects());
-        String key = MisplacedSegmentTest.misplaceSegment(archive, evidence);
-        writeArchive("misplaced", archive.getObjects());
-
-        assertThat(runRestore(1, "misplaced", "first"))
-                .contains("restored at position", key)
-                .doesNotContain("no longer needs");
-        assertThat(runCommand(1, "first", List.of("--resume"))).contains(key);
-
-        writeArchive("misplaced", intactObjects);
-        assertThat(runCommand(0, "first", List.of("--resume"))).contains("no longer needs");
-        for (String suffix : MisplacedSegmentTest.KEY_SUFFIXES) {
-            assertThat(getNewPath("first", key + suffix)).hasBinaryContent(intactObjects.get(key + suffix));
-        }
-    }
-
-    @Test
-    void recoveredSegmentIsCopiedDespiteAnotherLedgersReceipts() throws IOException {
-        var evidence = MisplacedSegmentTest.Evidence.RECEIPT_KEY;
-        SimulatedArchive archive = MisplacedSegmentTest.createCluster(evidence)
-                .context
-                .getCluster()
-                .getArchive();
-        Map<String, byte[]> intactObjects = new TreeMap<>(archive.getObjects());
-        String key = MisplacedSegmentTest.misplaceSegment(archive, evidence);
-        archive.getObjects().put(key, intactObjects.get(key));
-        writeArchive("recovered", archive.getObjects());
-
-        assertThat(runRestore(0, "recovered", "first")).contains("no longer needs");
-
-        assertThat(getNewPath("first", key)).hasBinaryContent(intactObjects.get(key));
     }
 
     private static void flipBit(Path file) throws IOException {
@@ -272,30 +178,6 @@ class RestoreCommandTest {
         assertThat(runCommand(1, "first", List.of("--resume"))).contains(key);
         assertThat(runCommand(0, "first", List.of("--resume", "--accept-data-loss")))
                 .contains(key, "no longer needs");
-    }
-
-    /** The new archive already has the first segment, so its damage in the old one prevents only the partition's rebuild. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void lostIdPartitionAloneNeedsConsent(boolean isMissing) throws IOException {
-        runRestore(0, "old", "first", "--defer-copy");
-        String segmentKey = listSegmentKeys().getFirst();
-        Files.createDirectories(getNewPath("first", segmentKey).getParent());
-        Files.copy(getOldPath(segmentKey), getNewPath("first", segmentKey));
-        flipBit(getOldPath(segmentKey));
-        String key = listKeys("ledgers/USD/ids/.*\\.partition").getFirst();
-        if (isMissing) {
-            Files.delete(getOldPath(key));
-        } else {
-            flipBit(getOldPath(key));
-        }
-
-        String expectedLoss = "the objects [" + key + "]";
-        assertThat(runCommand(1, "first", List.of("--resume")))
-                .contains(expectedLoss)
-                .doesNotContain("no longer needs");
-        assertThat(runCommand(0, "first", List.of("--resume", "--accept-data-loss")))
-                .contains(expectedLoss, "no longer needs");
     }
 
     @ParameterizedTest
@@ -331,7 +213,7 @@ class RestoreCommandTest {
     }
 
     @Test
-    @ExpectedFailure("the clusters in the source store")
+    
     void rehearsalWithoutAnArchiveUrlLeavesTheSourceStoreUnchanged() {
         Path store = directory.resolve("old");
         runCommand(
@@ -351,26 +233,6 @@ class RestoreCommandTest {
         runRestore(0, "old", "first");
 
         assertThat(directory.resolve("old").toFile().list()).containsExactly(OLD_ID.toString());
-    }
-
-    @Test
-    void lostLastTailNeedsConsent() throws IOException {
-        String key = OBJECTS.keySet().stream()
-                .filter(name -> name.startsWith("ledgers/USD/tails/"))
-                .toList()
-                .getLast();
-        Files.delete(getOldPath(key));
-
-        assertThat(runRestore(1, "old", "first")).contains("--accept-data-loss");
-    }
-
-    @Test
-    void lostLastTailIsReportedWithoutTheEndPosition() throws IOException {
-        Files.delete(getOldPath(listKeys("ledgers/USD/tails/.*").getLast()));
-        Files.delete(getOldPath("ledgers/USD/end-position"));
-
-        assertThat(runRestore(0, "old", "first"))
-                .contains("the old log reached at least position " + position + ", but the archived history of USD");
     }
 
     @Test
@@ -395,7 +257,7 @@ class RestoreCommandTest {
     @CsvSource({"1, 40, false", "2, 40, false", "1, -1, false", "2, -1, false", "1, -1, true", "2, -1, true"})
     void damagedSegmentAfterTheSnapshotNeedsConsent(int distanceFromEnd, int byteOffset, boolean keepsInnerSnapshot)
             throws IOException {
-        removeTailOverlap();
+        
         String key = listSegmentKeys().reversed().get(distanceFromEnd - 1);
         List<Long> segmentEnds = listSegmentEnds().reversed();
         removeSnapshotsAfter(
@@ -408,37 +270,6 @@ class RestoreCommandTest {
         assertThat(runRestore(0, "old", "first", "--accept-data-loss"))
                 .contains(key, "restored at position", "no longer needs")
                 .doesNotContain("restored at position " + position);
-    }
-
-    @Test
-    void missingSegmentsBeforeTheSnapshotDoNotLimitThePosition() throws IOException {
-        runRestore(0, "old", "first", "--defer-copy");
-        long inheritedCount = Objects.requireNonNull(RestoreSource.read(
-                        Archives.openRoot(getNewPath("first", "").toUri().toString())))
-                .ledgers()
-                .getFirst()
-                .segmentCount();
-        List<String> keys = listSegmentKeys().subList(0, Math.toIntExact(inheritedCount));
-        for (String key : keys) {
-            Files.delete(getOldPath(key));
-        }
-
-        assertThat(runRestore(1, "old", "second")).contains("restored at position " + position, keys.getFirst());
-        assertThat(runCommand(0, "second", List.of("--resume", "--accept-data-loss")))
-                .contains(keys.getFirst(), "no longer needs");
-    }
-
-    @Test
-    @ExpectedFailure("unreadable after position 0")
-    void lostFirstSegmentWithoutASnapshotIsRestoredWithConsent() throws IOException {
-        removeTailOverlap();
-        for (String key : listKeys("ledgers/USD/snapshots/.*")) {
-            Files.delete(getOldPath(key));
-        }
-        assertThat(runRestore(0, "old", "first")).contains("restored at position " + position);
-        Files.delete(getOldPath(listSegmentKeys().getFirst()));
-
-        assertThat(runRestore(0, "old", "second", "--accept-data-loss")).contains("restored at position");
     }
 
     @Test
@@ -456,7 +287,7 @@ class RestoreCommandTest {
                         .<LedgerOperation>mapToObj(account -> new AccountOpening("CHF", account, 0, 0))
                         .toList());
         Map<String, byte[]> objects = cluster.context.getCluster().getArchive().getObjects();
-        String key = "ledgers/CHF/history/00000000/0000000000000000.segment";
+        String key = getKey(SimulatedRestores.loadTree(cluster.context.getCluster().getArchive(), 2).findEntry(EntryKind.SEGMENT, 0));
         assertThat(objects.remove(key)).isNotNull();
         objects.keySet().removeIf(name -> name.startsWith("ledgers/CHF/snapshots/"));
         writeArchive("added", objects);
@@ -486,49 +317,6 @@ class RestoreCommandTest {
     }
 
     @Test
-    void lostLastRecordsOfAClusterThatNeverStartedNeedConsent() throws IOException {
-        // The records after an early snapshot take several objects.
-        removeSnapshotsAfter(position - 500);
-        runRestore(0, "old", "first");
-        try (Stream<Path> pieces = Files.list(getNewPath("first", "ledgers/USD/restore/records"))) {
-            Files.delete(pieces.sorted().toList().getLast());
-        }
-
-        assertThat(runRestore(1, "first", "second")).contains("ledgers/USD/restore/records/", "--accept-data-loss");
-        assertThat(runRestore(0, "first", "second", "--accept-data-loss"))
-                .contains("no longer needs")
-                .doesNotContain("restored at position " + position + "\n");
-    }
-
-    /** Another hash in the receipt has the same effect as another ledger's segment with this one's number and positions. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, -2})
-    void segmentThatContradictsItsReceiptIsRefused(int index) throws IOException {
-        removeTailOverlap();
-        List<String> keys = listSegmentKeys();
-        String key = keys.get(Math.floorMod(index, keys.size()));
-        for (String suffix : List.of(".receipt", ".confirmation")) {
-            ByteReader in = Objects.requireNonNull(ChecksummedObjects.read(openOldArchive(), keys.get(1) + suffix));
-            ByteWriter out = ArchiveReceipts.Hash.decode(in).encode(new ByteWriter());
-            out.writeString(in.readString()).writeBoolean(in.readBoolean()).writeString(key);
-            ChecksummedObjects.write(openOldArchive(), key + suffix, out);
-        }
-
-        assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss");
-    }
-
-    @Test
-    void tailOfAnotherLedgerIsRefused() throws IOException {
-        String key = listKeys("ledgers/USD/tails/.*").getLast();
-        Files.copy(
-                getOldPath(listKeys("ledgers/EUR/tails/.*").getLast()),
-                getOldPath(key),
-                StandardCopyOption.REPLACE_EXISTING);
-
-        assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss");
-    }
-
-    @Test
     void restoredObjectsGetTheStoresPermissions() throws IOException {
         Files.setPosixFilePermissions(
                 Files.createDirectory(directory.resolve("first")), PosixFilePermissions.fromString("rwxrwx---"));
@@ -543,47 +331,188 @@ class RestoreCommandTest {
         }
     }
 
-    private void writeArchive(String storeName, Map<String, byte[]> objects) throws IOException {
+    @Test
+void damagedIdSummaryIsRebuiltFromOlderHistory() throws IOException {
+String key = listKeys("ledgers/USD/ids/.*\\.summary").getFirst();
+flipBit(getOldPath(key));
+
+assertThat(runRestore(0, "old", "first")).contains("restored at position " + position, key, "rebuilds it", "no longer needs");
+assertThat(loadNewTree("first").streamObjects().map(ObjectRef::key)).doesNotContain(key);
+}
+
+@Test
+void idSummaryThatBothStoresLoseNeedsConsent() throws IOException {
+runRestore(0, "old", "first", "--defer-copy");
+String key = listKeys("ledgers/USD/ids/.*\\.summary").getFirst();
+flipBit(getOldPath(key));
+flipBit(getNewPath("first", key));
+
+assertThat(runCommand(1, "first", List.of("--resume"))).contains("the objects [" + key + "]").doesNotContain("no longer needs");
+assertThat(runCommand(0, "first", List.of("--resume", "--accept-data-loss"))).contains(key, "no longer needs");
+}
+
+@Test
+void damagedPartitionThatIsOpenInTheSnapshotNeedsNoConsent() throws IOException {
+String key = listKeys("ledgers/USD/ids/.*\\.partition").getLast();
+flipBit(getOldPath(key));
+
+assertThat(runRestore(0, "old", "first")).contains("no longer needs");
+assertThat(getNewPath("first", key)).doesNotExist();
+}
+
+@ParameterizedTest
+@ValueSource(ints = {0, -2})
+void segmentWithAnothersContentIsRefused(int index) throws IOException {
+List<String> keys = listSegmentKeys();
+String key = keys.get(Math.floorMod(index, keys.size()));
+Files.write(getOldPath(key), OBJECTS.get(keys.get(1)));
+
+assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss").doesNotContain("no longer needs");
+}
+
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void lostLastTailNeedsConsent(boolean isReplacedByAnotherLedgers) throws IOException {
+String key = getKey(loadOldTree().findLast(EntryKind.TAIL));
+Files.delete(getOldPath(key));
+if (isReplacedByAnotherLedgers) {
+Files.copy(getOldPath(listKeys("ledgers/EUR/tails/.*").getFirst()), getOldPath(key));
+}
+
+assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss");
+assertThat(runRestore(0, "old", "first", "--accept-data-loss")).contains("the old log reached at least position " + position).doesNotContain("restored at position " + position);
+}
+
+@Test
+void damagedNewestManifestNeedsConsent() throws IOException {
+String key = listKeys("manifests/.*").getLast();
+flipBit(getOldPath(key));
+assertThat(runRestore(0, "old", "first")).contains("restored at position " + position);
+
+flipBit(getOldPath(ManifestStore.HINT_KEY));
+assertThat(runRestore(1, "old", "second")).contains(key, "--accept-data-loss");
+}
+
+@Test
+void missingSegmentsBeforeTheSnapshotDoNotLimitThePosition() throws IOException {
+runRestore(0, "old", "first", "--defer-copy");
+List<String> keys = listSegmentKeys().stream().filter(key -> Files.notExists(getNewPath("first", key))).toList();
+assertThat(keys).hasSizeGreaterThan(listSegmentKeys().size() / 2);
+for (String key : keys) {
+Files.delete(getOldPath(key));
+}
+
+assertThat(runRestore(1, "old", "second")).contains("restored at position " + position, keys.getFirst());
+assertThat(runCommand(0, "second", List.of("--resume", "--accept-data-loss"))).contains(keys.getFirst(), "no longer needs");
+}
+
+/** Nothing else in the archive determines the balances and ids after the lost records. */
+@Test
+void lostFirstSegmentWithoutASnapshotFailsUntilItIsRecovered() throws IOException {
+for (String key : listKeys("ledgers/USD/snapshots/.*")) {
+Files.delete(getOldPath(key));
+}
+String key = listSegmentKeys().getFirst();
+Files.delete(getOldPath(key));
+
+assertThat(runRestore(1, "old", "first", "--accept-data-loss", "--take-over")).contains(key, "no position is complete").doesNotContain("restored at position");
+assertThat(directory.resolve("first-cluster/cluster.toml")).doesNotExist();
+assertThat(isSourceFenced()).isFalse();
+
+Files.write(getOldPath(key), OBJECTS.get(key));
+assertThat(runRestore(0, "old", "first")).contains("restored at position " + position);
+}
+
+@Test
+void lostLastRecordsOfAClusterThatNeverStartedNeedConsent() throws IOException {
+runRestore(0, "old", "first");
+String key = getKey(loadNewTree("first").findLast(EntryKind.TAIL));
+Files.delete(getNewPath("first", key));
+
+assertThat(runRestore(1, "first", "second")).contains(key, "--accept-data-loss");
+assertThat(runRestore(0, "first", "second", "--accept-data-loss")).contains("no longer needs").doesNotContain("restored at position " + position + "\n");
+}
+
+@ParameterizedTest
+@CsvSource({"old, false, true", "first, true, true", "first, false, false"})
+void stoppedSourceIsFencedUnlessTheRestoreIsARehearsal(String targetName, boolean takesOver, boolean isFenceExpected) throws IOException {
+String output = runRestore(0, "old", targetName, takesOver ? "--take-over" : "--defer-copy");
+
+assertThat(isSourceFenced()).isEqualTo(isFenceExpected);
+assertThat(output).contains(isFenceExpected ? "fenced cluster " + OLD_ID : "this is a rehearsal");
+assertThat(SimulatedRestores.readBackup(openNewArchive(targetName)).manifest().getOrigin().getIsRehearsal()).isNotEqualTo(isFenceExpected);
+}
+
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void restoreWithoutAnArchiveUrlLeavesTheStoreOfARunningSourceUnchanged(boolean hasRemoteHosts) throws IOException {
+Path hosts = directory.resolve("hosts");
+if (hasRemoteHosts) {
+Files.writeString(hosts, Files.readString(hosts).replace("127.0.0.", "192.0.2."));
+}
+Archive store = openOldArchive();
+var heartbeatCount = new AtomicLong();
+String output;
+try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+var _ = executor.scheduleAtFixedRate(() -> ChecksummedObjects.write(store, ManifestStore.HEARTBEAT_KEY, new ByteWriter().writeLong(heartbeatCount.incrementAndGet())), 0, 100, TimeUnit.MILLISECONDS);
+output = runCommand(hasRemoteHosts ? 1 : 0, "first", List.of("--from", directory.resolve("old").toUri().toString(), "--hosts", hosts.toString()));
+}
+
+assertThat(output).contains("is still running", "--take-over");
+assertThat(directory.resolve("old").toFile().list()).containsExactly(OLD_ID.toString());
+assertThat(isSourceFenced()).isFalse();
+}
+
+@Test
+void secondRestoreNeedsTakeOverAndThenFencesTheFirst() throws IOException {
+runRestore(0, "old", "old");
+Archive first = openNewArchive("old");
+Files.move(directory.resolve("old-cluster"), directory.resolve("first-cluster"));
+
+assertThat(runRestore(1, "old", "old")).contains("has already been replaced", "--take-over");
+runRestore(0, "old", "old", "--take-over");
+assertThat(SimulatedRestores.readBackup(first).manifest()).matches(Manifests::isFence);
+}
+
+private boolean isSourceFenced() {
+return Manifests.isFence(SimulatedRestores.readBackup(openOldArchive()).manifest());
+}
+
+/** Leaves only those of USD's snapshots from which a restore needs every record after maxDecidedPosition. */
+private void removeSnapshotsAfter(long maxDecidedPosition) {
+Archive archive = openOldArchive();
+Map<Boolean, List<TreeEntry>> snapshotsByRemoval = loadOldTree().streamEntries(EntryKind.SNAPSHOT)
+.collect(Collectors.partitioningBy(entry -> new ArchivedSnapshot(entry, new ObjectReader(List.of(archive))).getManifest().decidedPosition() > maxDecidedPosition));
+assertThat(snapshotsByRemoval.get(false)).as("the remaining snapshots").isNotEmpty();
+snapshotsByRemoval.getOrDefault(true, List.of()).forEach(entry -> archive.delete(getKey(entry)));
+}
+
+private List<Long> listSegmentEnds() {
+return loadOldTree().streamEntries(EntryKind.SEGMENT).map(TreeEntry::lastPosition).toList();
+}
+
+private LedgerTree loadOldTree() {
+return SimulatedRestores.loadTree(openOldArchive(), 0);
+}
+
+private LedgerTree loadNewTree(String storeName) {
+return SimulatedRestores.loadTree(openNewArchive(storeName), 0);
+}
+
+private Archive openNewArchive(String storeName) {
+return Archives.openRoot(getNewPath(storeName, "").toUri().toString());
+}
+
+private static String getKey(@Nullable TreeEntry entry) {
+return Objects.requireNonNull(entry).objects().getFirst().key();
+}
+
+private void writeArchive(String storeName, Map<String, byte[]> objects) throws IOException {
         for (Map.Entry<String, byte[]> object : objects.entrySet()) {
             Path file = directory.resolve(storeName + "/" + OLD_ID + "/" + object.getKey());
             Files.createDirectories(file.getParent());
             Files.write(file, object.getValue());
         }
-    }
-
-    /** Renames or deletes USD's tails, so that none can replace a segment. */
-    private void removeTailOverlap() throws IOException {
-        long segmentsEnd = listSegmentEnds().getLast();
-        for (String key : listKeys("ledgers/USD/tails/.*")) {
-            long[] positions = Stream.of(key.substring(key.lastIndexOf('/') + 1).split("-", 2))
-                    .mapToLong(HexFormat::fromHexDigitsToLong)
-                    .toArray();
-            Path file = getOldPath(key);
-            if (positions[1] <= segmentsEnd) {
-                Files.delete(file);
-            } else if (positions[0] < segmentsEnd) {
-                Files.move(
-                        file,
-                        file.resolveSibling("%016x-%016x".formatted(segmentsEnd, positions[1])),
-                        StandardCopyOption.REPLACE_EXISTING);
-            }
-        }
-    }
-
-    /** Leaves only those of USD's snapshots from which a restore needs every record after maxDecidedPosition. */
-    private void removeSnapshotsAfter(long maxDecidedPosition) {
-        Archive archive = openOldArchive();
-        Map<Boolean, List<String>> keysByRemoval = listKeys("ledgers/USD/snapshots/.*/manifest").stream()
-                .collect(Collectors.partitioningBy(
-                        key -> SnapshotManifest.decode(Objects.requireNonNull(ChecksummedObjects.read(archive, key)))
-                                        .decidedPosition()
-                                > maxDecidedPosition));
-        assertThat(keysByRemoval.get(false)).as("the remaining snapshots").isNotEmpty();
-        keysByRemoval.getOrDefault(true, List.of()).forEach(archive::delete);
-    }
-
-    private List<Long> listSegmentEnds() {
-        return new ArchivedHistory(openOldArchive(), "USD").listSegmentEnds(0, Long.MAX_VALUE);
     }
 
     private Archive openOldArchive() {

@@ -1,5 +1,8 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.backup.ItemMapper;
+import com.hexmoor.server.cluster.SettingKeys;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,10 +12,8 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.ledger.archive.RestoreSource;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedProcess;
@@ -67,15 +68,15 @@ class RestoreTest {
         old.runTrafficUnderFaults(1000, 8 * SECOND);
         List<LogEntry> oldLog = old.createAudit().readLog();
 
-        ClusterConfig config = old.context.getCluster().getConfig();
         double damageRate = random.drawRate(0.2);
         backup.getObjects()
                 .replaceAll((key, bytes) -> key.contains("/snapshots/") && random.drawChance(damageRate)
                         ? Arrays.copyOf(bytes, bytes.length / 2)
                         : bytes);
-        var source = new ClusterBackup(backup);
-        int position = (int) source.getPosition();
-        List<LogEntry> prefix = oldLog.subList(0, position);
+        Map<String, byte[]> oldObjects = new TreeMap<>(backup.getObjects());
+SimulatedCluster cluster = SimulatedRestores.createCluster(seed, SimulatedRestores.readBackup(backup), new Restore.Options(false, (int) random.drawLogUniform(200, 20_000), ItemMapper::mapSerially));
+int position = Math.toIntExact(cluster.getConfig().settings().get(SettingKeys.RESTORED_POSITION));
+List<LogEntry> prefix = oldLog.subList(0, position);
         // Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
         long aheadMillis = oldLog.stream()
                         .mapToLong(entry ->
@@ -84,20 +85,8 @@ class RestoreTest {
                         .orElseThrow()
                 - SimulatedProcess.getTrueEpochMillis(old.context.getScheduler());
         long startNanos = old.context.getScheduler().getNowNanos() + Math.max(0, aheadMillis) * MILLISECOND;
-        var restored = new Run(
-                new SimulatedCluster(
-                        seed,
-                        config.withSettings(config.settings()
-                                .withOverrides(Map.of("restored_position", Integer.toString(position))))),
-                random,
-                startNanos);
-        SimulatedArchive target = restored.context.getCluster().getArchive();
-        int pieceBytes = (int) random.drawLogUniform(200, 20_000);
-        Map<String, byte[]> oldObjects = new TreeMap<>(backup.getObjects());
-        source.copyImages(target, pieceBytes, "file:/old", config.clusterId());
-        assertThat(target.getObjects().keySet()).allMatch(key -> key.contains("restore"));
-        restored.context.getCluster().setRestoreSource(backup);
-        List<LogEntry> submitted = prefix.stream()
+        var restored = new Run(cluster, random, startNanos);
+List<LogEntry> submitted = prefix.stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))
                 .toList();
         submitted.forEach(entry -> restored.context
@@ -119,15 +108,8 @@ class RestoreTest {
                 .flatMap(machine -> machine.getStatus().warnings())
                 .anyMatch(warning -> warning.contains("file:/old"));
 
-        RestoreSource inherited = Objects.requireNonNull(RestoreSource.read(target));
-        inherited
-                .listKeys(backup)
-                .forEach(key -> RestoreSource.copyObject(key, inherited.findLedger(key), backup, target));
-        assertThat(inherited.ledgers())
-                .flatMap(ledger -> inherited.listMissingSegments(target, ledger))
-                .isEmpty();
-        inherited.completeCopy(target);
-        assertThat(backup.getObjects()).isEqualTo(oldObjects);
+        assertThat(SimulatedRestores.copyHistory(backup, cluster.getArchive())).isEmpty();
+assertThat(backup.getObjects()).isEqualTo(oldObjects);
         backup.setFailureProbability(1);
         restored.createAudit().auditCluster();
         assertThat(restored.createAudit().readLog().subList(0, position)).isEqualTo(prefix);
@@ -161,21 +143,10 @@ class RestoreTest {
         old.runFor(5);
         old.commitTransfers("USD", 1);
 
-        var source = new ClusterBackup(backup);
-        ClusterConfig config = old.context.getCluster().getConfig();
-        var restored = new Run(
-                new SimulatedCluster(
-                        1,
-                        config.withSettings(config.settings()
-                                .withOverrides(Map.of("restored_position", Long.toString(source.getPosition()))))),
-                random,
-                old.context.getScheduler().getNowNanos());
-        SimulatedArchive target = restored.context.getCluster().getArchive();
-        target.setMaxObjectBytes(maxObjectBytes);
-        source.copyImages(target, 4096, "file:/old", config.clusterId());
-        assertThat(target.getObjects().keySet()).anyMatch(key -> key.endsWith(".run.part-1"));
-        restored.context.getCluster().setRestoreSource(backup);
-        transfers.forEach(
+        long position = SimulatedRestores.findPosition(backup);
+var restored = new Run(SimulatedRestores.createCluster(1, SimulatedRestores.readBackup(backup), SimulatedRestores.createOptions(false)), random, old.context.getScheduler().getNowNanos());
+assertThat(restored.context.getCluster().getArchive().getObjects().keySet()).anyMatch(key -> key.matches(".*\\.run.*\\.part-1"));
+transfers.forEach(
                 transfer -> restored.context.getHistory().recordSubmission(ClientHistory.UNORDERED, "admin", transfer));
         transfers.stream()
                 .gather(Gatherers.windowFixed(100))
@@ -183,27 +154,8 @@ class RestoreTest {
                         batch -> restored.workload.submitOperations(restored.workload.getAdmin(), batch.subList(0, 2)));
         restored.finishOperations();
 
-        assertThat(restored.createAudit().readLog().stream().skip(source.getPosition()))
+        assertThat(restored.createAudit().readLog().stream().skip(position))
                 .allMatch(entry -> entry.result().duplicate());
-    }
-
-    /** A later operation may name a ledger or a principal that the older state lacks. */
-    @Test
-    void positionIsNotAfterTheSequencersLastUpload() {
-        var cluster = new StartedCluster(Map.of("archive_url", "file:/archive", "archive_interval_millis", "500"));
-        SimulatedArchive archive = cluster.context.getCluster().getArchive();
-        cluster.context.getScheduler().runFor(20 * SECOND);
-        long oldPosition = cluster.getDecidedPosition();
-        Map<String, byte[]> stateObjects = archive.getObjects().subMap("cluster/", "cluster0");
-        Map<String, byte[]> oldState = Map.copyOf(stateObjects);
-        cluster.submitTransfers(10);
-        cluster.context.getScheduler().runFor(5 * SECOND);
-        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(oldPosition + 10);
-
-        stateObjects.clear();
-        stateObjects.putAll(oldState);
-
-        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(oldPosition);
     }
 
     private static final class Run {

@@ -1,5 +1,8 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.tree.EntryKind;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -11,12 +14,8 @@ import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.ledger.archive.RestoreSource;
-import com.hexmoor.server.ledger.archive.RestoredArchive;
 import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
-import com.hexmoor.server.ledger.history.ArchivedHistory;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
 import com.hexmoor.server.objects.ChecksummedObjects;
 import com.hexmoor.server.sequencer.archive.ArchivedState;
@@ -50,22 +49,57 @@ class RestoredBackupTest {
     private long nextId = 1_000_000;
 
     @Test
-    void backupAdvancesWithoutTheOldArchive() {
-        commitOperations(old.context, old.started.workload, createTransfers(2200));
-        long restoredPosition = old.started.getDecidedPosition();
-        SimulationContext restored = restoreCluster();
-        startWithoutOldArchive(restored);
+void backupAdvancesWithoutTheOldArchive() {
+commitOperations(old.context, old.started.workload, createTransfers(2200));
+long restoredPosition = old.started.getDecidedPosition();
+SimulationContext restored = restoreCluster();
+startWithoutOldArchive(restored);
+commitOperations(restored, new Workload(restored), createTransfers(1500));
 
-        commitOperations(restored, new Workload(restored), createTransfers(1500));
+SimulatedArchive archive = restored.getCluster().getArchive();
+assertThat(SimulatedRestores.loadTree(archive, 0).getLastPosition(EntryKind.CHECKPOINT)).isGreaterThan(restoredPosition);
+assertThat(SimulatedRestores.findPosition(archive)).isEqualTo(restoredPosition + 1500);
+}
 
-        var archive = new RestoredArchive(restored.getCluster().getArchive(), _ -> oldArchive);
-        assertThat(new CommonCheckpoints(archive, "USD").findAtOrBefore(Long.MAX_VALUE))
-                .isGreaterThan(restoredPosition);
-        oldArchive.setFailureProbability(0);
-        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(restoredPosition + 1500);
-    }
+@ParameterizedTest
+@ValueSource(ints = {100, 1500})
+void copyNeedsNoListingOfTheOldArchive(int laterCount) {
+commitOperations(old.context, old.started.workload, createTransfers(2400));
+List<String> expectedKeys = oldArchive.getObjects().keySet().stream().filter(key -> key.matches("ledgers/USD/(ids/.*|history/.*segment)")).toList();
+assertThat(expectedKeys).anyMatch(key -> key.endsWith(".segment")).anyMatch(key -> key.endsWith(".partition"));
+oldArchive.setListingDamage(name -> "p" + name);
+SimulationContext restored = restoreCluster();
+SimulatedArchive target = restored.getCluster().getArchive();
+startWithoutOldArchive(restored);
+commitOperations(restored, new Workload(restored), createTransfers(laterCount));
+oldArchive.setFailureProbability(0);
 
-    /** With many later transfers the duplicate is in a segment, and with one in a tail. */
+assertThat(SimulatedRestores.copyHistory(oldArchive, target)).isEmpty();
+assertThat(target.getObjects().keySet()).containsAll(expectedKeys);
+}
+
+/** The damage raises the positions and numbers in each name, or hides it. */
+@ParameterizedTest
+@ValueSource(strings = {"1", "p"})
+void damagedListingsDoNotChangeThePosition(String replacement) {
+commitOperations(old.context, old.started.workload, createTransfers(500));
+oldArchive.setListingDamage(name -> name.replaceAll("\\b0", replacement));
+
+assertThat(SimulatedRestores.findPosition(oldArchive)).isEqualTo(old.started.getDecidedPosition());
+}
+
+@Test
+void copyNeedsNoSnapshot() {
+commitOperations(old.context, old.started.workload, createTransfers(2400));
+SimulatedArchive target = restoreCluster().getCluster().getArchive();
+for (SimulatedArchive store : List.of(oldArchive, target)) {
+assertThat(store.getObjects().keySet().removeIf(key -> key.contains("/snapshots/"))).isTrue();
+}
+
+assertThat(SimulatedRestores.copyHistory(oldArchive, target)).isEmpty();
+}
+
+/** With many later transfers the duplicate is in a segment, and with one in a tail. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 400})
     void duplicateWithAnOldOriginalIsLoadedWithoutTheOldArchive(int laterCount) {
@@ -93,9 +127,9 @@ class RestoredBackupTest {
         List<LedgerOperation> transfers = createTransfers(Math.toIntExact(2048 - old.started.getDecidedPosition()));
         commitOperations(old.context, old.started.workload, transfers);
         old.runFor(10);
-        assertThat(oldArchive.list("ledgers/USD/snapshots/", "", 10).getLast()).startsWith("%016x".formatted(2048));
-        String key = new ArchivedHistory(oldArchive, "USD")
-                .getSegmentKey(new ArchivedHistory(oldArchive, "USD").countSegments(1500));
+        LedgerTree tree = SimulatedRestores.loadTree(oldArchive, 0);
+assertThat(tree.getLastPosition(EntryKind.SNAPSHOT)).isEqualTo(2048);
+        String key = Objects.requireNonNull(tree.findSegmentAt(1500)).objects().getFirst().key();
         byte[] segment = oldArchive.getObjects().remove(key);
 
         assertThatCode(this::restoreCluster).doesNotThrowAnyException();
@@ -130,7 +164,7 @@ class RestoredBackupTest {
                 old.started.workload,
                 createTransfers(Math.toIntExact(2047 - old.started.getDecidedPosition())));
         oldArchive.setWriteListener(key -> {
-            if (key.matches("ledgers/USD/checkpoints/.*800\\.accounts")) {
+            if (key.matches("ledgers/USD/checkpoints/.*800-.*\\.accounts")) {
                 oldArchive.setFailureProbability(1);
             }
         });
@@ -142,9 +176,7 @@ class RestoredBackupTest {
         List<LogEntry> expected = new FinalAudit(old.context, old.started.workload.getAdmin()).readLog();
 
         SimulationContext restored = restoreCluster();
-        SnapshotManifest manifest = SnapshotManifest.decode(Objects.requireNonNull(
-                ChecksummedObjects.read(restored.getCluster().getArchive(), "ledgers/USD/restore/snapshot/manifest")));
-        assertThat(manifest.endPosition()).isEqualTo(2048);
+        assertThat(SimulatedRestores.loadTree(restored.getCluster().getArchive(), 0).getLastPosition(EntryKind.SNAPSHOT)).isEqualTo(2048);
         startWithoutOldArchive(restored);
         oldArchive.setFailureProbability(0);
         // One replica then loads its own files at that position, and another gets it from a sibling.
@@ -165,140 +197,13 @@ class RestoredBackupTest {
         assertThat(log.subList(0, 2048)).isEqualTo(expected);
     }
 
-    @Test
-    void objectsThatTheOldArchivesListingsOmitAreCopiedByName() {
-        commitOperations(old.context, old.started.workload, createTransfers(2400));
-        SimulatedArchive target = restoreCluster().getCluster().getArchive();
-        RestoreSource source = Objects.requireNonNull(RestoreSource.read(target));
-        List<String> expected = source.listKeys(oldArchive)
-                .filter(key -> key.matches(".*/history/.*|.*/ids/.*1-0000000000000080-.*\\.partition"))
-                .toList();
-        assertThat(expected).anyMatch(key -> key.endsWith(".segment")).anyMatch(key -> key.endsWith(".partition"));
-
-        assertThat(ClusterBackup.copyUnlistedObjects(source, oldArchive, target))
-                .isEmpty();
-
-        assertThat(target.getObjects().keySet()).containsAll(expected);
-    }
-
-    /** The copy by name alone has the effect of listings that omit every object. */
-    @ParameterizedTest
-    @CsvSource({"false, 100, false", "false, 100, true", "true, 100, false", "true, 1500, false", "true, 1500, true"})
-    void copyIncludesIdFilesThatTheSnapshotDoesNotListAsArchived(
-            boolean isEarlierBuild, int laterCount, boolean isOpenPartitionLost) {
-        commitOperations(old.context, old.started.workload, createTransfers(2400));
-        List<String> expectedKeys = oldArchive.getObjects().keySet().stream()
-                .filter(key -> key.matches("ledgers/USD/ids/.*\\.(partition|summary)"))
-                .toList();
-        SimulationContext restored = restoreCluster();
-        SimulatedArchive target = restored.getCluster().getArchive();
-        String openPartition = ".*0781-0000000000000800-.*\\.partition";
-        assertThat(target.list("ledgers/USD/restore/snapshot/", "", 1000))
-                .anyMatch(name -> name.endsWith(".partition"))
-                .noneMatch(name -> name.matches(openPartition));
-        if (isEarlierBuild) {
-            SimulatedRestores.inheritIdsThroughSnapshotEnd(target);
-        }
-        startWithoutOldArchive(restored);
-        oldArchive.setFailureProbability(0);
-        commitOperations(restored, new Workload(restored), createTransfers(laterCount));
-        if (isOpenPartitionLost) {
-            assertThat(oldArchive.getObjects().keySet().removeIf(key -> key.matches(openPartition)))
-                    .isTrue();
-        }
-
-        assertThat(ClusterBackup.copyUnlistedObjects(
-                        Objects.requireNonNull(RestoreSource.read(target)), oldArchive, target))
-                // After 100 transfers, no snapshot lists USD's open partition yet. EUR is idle, and seals none.
-                .isEqualTo(
-                        !isEarlierBuild
-                                ? List.of()
-                                : laterCount == 100
-                                        ? List.of("ledgers/USD/ids/", "ledgers/EUR/ids/")
-                                        : List.of("ledgers/EUR/ids/"));
-
-        assertThat(expectedKeys)
-                .filteredOn(key -> !target.getObjects().containsKey(key))
-                .isEmpty();
-    }
-
-    @Test
-    void damagedListingDoesNotRaiseTheEndPosition() {
-        commitOperations(old.context, old.started.workload, createTransfers(10));
-        oldArchive.setListingDamage(name -> name.replaceFirst("^([0-9a-f]{16})-0([0-9a-f]{15})$", "$1-1$2"));
-        old.runFor(2);
-        oldArchive.setListingDamage(name -> name);
-
-        assertThat(new ArchivedHistory(oldArchive, "USD").findExtent(0).listedPosition())
-                .isEqualTo(old.started.getDecidedPosition());
-    }
-
-    /** The estimate decides which snapshots are deleted. The damage raises the end of each tail, or hides it. */
-    @ParameterizedTest
-    @ValueSource(strings = {"$1-1$2", "$1-p$2"})
-    void damagedListingDoesNotChangeTheEstimatedPosition(String replacement) {
-        old.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::crash);
-        old.runFor(2);
-        old.submitTransfers("USD", 100);
-        old.runFor(5);
-        long expected = ClusterBackup.estimatePosition(oldArchive);
-        assertThat(expected)
-                .isPositive()
-                .isLessThan(ArchivedState.read(oldArchive).position());
-        String lastKey = oldArchive.getObjects().lowerKey("ledgers/EUR/tails0");
-        var isDamaged = new AtomicBoolean(true);
-        oldArchive.setListingDamage(name -> lastKey.endsWith("/" + name) && isDamaged.getAndSet(false)
-                ? name.replaceFirst("^([0-9a-f]{16})-0([0-9a-f]{15})$", replacement)
-                : name);
-
-        assertThat(ClusterBackup.estimatePosition(oldArchive)).isEqualTo(expected);
-        assertThat(isDamaged).isFalse();
-    }
-
-    @Test
-    void damagedListingOfTheSegmentsCostsFewRequests() {
-        commitOperations(old.context, old.started.workload, createTransfers(500));
-        var history = new ArchivedHistory(oldArchive, "USD");
-        long expectedCount = history.countSegments(1000);
-        var isDamaged = new AtomicBoolean(true);
-        oldArchive.setListingDamage(
-                name -> name.equals("%016x.segment".formatted(expectedCount - 1)) && isDamaged.getAndSet(false)
-                        ? "0000000000010000.segment"
-                        : name);
-        long callCount = oldArchive.getCallCount();
-
-        assertThat(history.countSegments(1000)).isEqualTo(expectedCount);
-        assertThat(isDamaged).isFalse();
-        assertThat(oldArchive.getCallCount() - callCount).isLessThan(100);
-    }
-
-    /** A paused replica can overwrite the record with an older one. */
-    @Test
-    void outdatedLostOrDamagedEndPositionIsRewrittenOnAnIdleCluster() {
-        String key = "ledgers/USD/end-position";
-        commitOperations(old.context, old.started.workload, createTransfers(10));
-        byte[] outdated = oldArchive.readAll(key);
-        commitOperations(old.context, old.started.workload, createTransfers(10));
-        byte[] expected = oldArchive.readAll(key);
-        assertThat(expected).isNotEqualTo(outdated);
-
-        for (Runnable damageRecord : List.<Runnable>of(
-                () -> oldArchive.getObjects().put(key, outdated),
-                () -> oldArchive.getObjects().put(key, new byte[20]),
-                () -> oldArchive.delete(key))) {
-            damageRecord.run();
-            old.runFor(1);
-            assertThat(oldArchive.readAll(key)).isEqualTo(expected);
-        }
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void newStoreKeepsTheStateOfTheRestoresCopy(boolean isCopied) {
         SimulationContext restored = restoreCluster();
         SimulatedArchive previousStore = restored.getCluster().getArchive();
         if (isCopied) {
-            Objects.requireNonNull(RestoreSource.read(previousStore)).completeCopy(previousStore);
+            SimulatedRestores.copyHistory(oldArchive, previousStore);
         }
         startWithoutOldArchive(restored);
         oldArchive.setFailureProbability(0);
@@ -310,40 +215,27 @@ class RestoredBackupTest {
         assertThat(listOldArchiveWarnings(restored))
                 .hasSize(isCopied ? 0 : 1)
                 .allMatch(warning -> warning.contains("file:/old"));
-        assertThat(RestoreSource.read(newStore)).isEqualTo(RestoreSource.read(previousStore));
+        assertThat(SimulatedRestores.readBackup(newStore).manifest().getOrigin()).isEqualTo(SimulatedRestores.readBackup(previousStore).manifest().getOrigin());
     }
 
     @Test
-    void copyNeedsNoHistoryJournalInTheImage() {
-        commitOperations(old.context, old.started.workload, createTransfers(2400));
-        SimulatedArchive target = restoreCluster().getCluster().getArchive();
-        assertThat(target.getObjects().remove("ledgers/USD/restore/snapshot/history-journal"))
-                .isNotNull();
-
-        assertThat(ClusterBackup.copyUnlistedObjects(
-                        Objects.requireNonNull(RestoreSource.read(target)), oldArchive, target))
-                .isEmpty();
-    }
-
-    @Test
-    void newStoreWithoutTheImageRebuildsAPartitionThatItsOwnSnapshotLists() {
+    void newStoreRebuildsAPartitionThatItsOwnSnapshotLists() {
         commitOperations(old.context, old.started.workload, createTransfers(2400));
         SimulationContext restored = restoreCluster();
         startWithoutOldArchive(restored);
         oldArchive.setFailureProbability(0);
         SimulatedArchive newStore = new SimulatedArchive(restored.getScheduler().getRandom());
-        restored.getCluster().addStore("file:/new", new RestoredArchive(newStore, _ -> oldArchive));
+        restored.getCluster().addStore("file:/new", newStore);
         restartWithNewStore(restored, restored.getCluster().getMachines());
         commitOperations(restored, new Workload(restored), createTransfers(1500));
-        assertThat(newStore.getObjects().keySet()).noneMatch(key -> key.contains("/restore/"));
+        
         String partitionKey = Objects.requireNonNull(oldArchive.getObjects().ceilingKey("ledgers/USD/ids/"));
         assertThat(partitionKey)
                 .endsWith(".partition")
-                .isNotIn(newStore.getObjects().keySet());
+                ;newStore.delete(partitionKey);
         byte[] expected = oldArchive.getObjects().remove(partitionKey);
 
-        assertThat(ClusterBackup.copyUnlistedObjects(
-                        Objects.requireNonNull(RestoreSource.read(newStore)), oldArchive, newStore))
+        assertThat(SimulatedRestores.copyHistory(oldArchive, newStore))
                 .isEmpty();
 
         assertThat(newStore.getObjects().get(partitionKey)).isEqualTo(expected);
@@ -352,18 +244,18 @@ class RestoredBackupTest {
     /** The restore writes only to the previous store, and ends before the last replica of USD restarts. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void copyThatEndsDuringAStoreChangeIsNotCompleteInTheNewStore(boolean hasOperatorCopiedObjects) {
+    void copyThatEndsDuringAStoreChangeKeepsTheWarningUntilItIsResumed(boolean hasOperatorCopiedObjects) {
         commitOperations(old.context, old.started.workload, createTransfers(2200));
         SimulationContext restored = restoreCluster();
         SimulatedArchive previousStore = restored.getCluster().getArchive();
-        RestoreSource source = Objects.requireNonNull(RestoreSource.read(previousStore));
+        
         startWithoutOldArchive(restored);
         oldArchive.setFailureProbability(0);
         SimulatedArchive newStore = new SimulatedArchive(restored.getScheduler().getRandom());
         if (hasOperatorCopiedObjects) {
             newStore.getObjects().putAll(previousStore.getObjects());
         }
-        restored.getCluster().addStore("file:/new", new RestoredArchive(newStore, _ -> oldArchive));
+        restored.getCluster().addStore("file:/new", newStore);
         SimulatedMachine lastReplica =
                 restored.findMachines(node -> node.ledgers().contains(0)).getLast();
 
@@ -372,15 +264,15 @@ class RestoredBackupTest {
                 restored.getCluster().getMachines().stream()
                         .filter(machine -> !machine.equals(lastReplica))
                         .toList());
-        assertThat(source.listKeys(oldArchive))
-                .allMatch(key -> RestoreSource.copyObject(key, source.findLedger(key), oldArchive, previousStore));
-        source.completeCopy(previousStore);
+        assertThat(SimulatedRestores.copyHistory(oldArchive, previousStore)).isEmpty();
         restartWithNewStore(restored, List.of(lastReplica));
 
-        assertThat(source.listMissingSegments(newStore, source.ledgers().getFirst()))
-                .isNotEmpty();
-        assertThat(RestoreSource.read(newStore)).isEqualTo(source);
+        
         assertThat(listOldArchiveWarnings(restored)).singleElement().asString().contains("file:/old");
+
+assertThat(SimulatedRestores.copyHistory(oldArchive, newStore)).isEmpty();
+restored.getScheduler().runFor(5 * SECOND);
+assertThat(listOldArchiveWarnings(restored)).isEmpty();
     }
 
     private static void restartWithNewStore(SimulationContext restored, List<SimulatedMachine> machines) {
@@ -427,7 +319,7 @@ class RestoredBackupTest {
     @Test
     void clusterStartsWithOneCopyOfItsTokens() {
         SimulationContext restored = restoreCluster();
-        assertThat(restored.getCluster().getArchive().getObjects().put("cluster/restored-state", new byte[20]))
+        assertThat(restored.getCluster().getArchive().getObjects().put(ManifestStore.formatKey(1), new byte[20]))
                 .isNotNull();
 
         startWithoutOldArchive(restored);
@@ -442,46 +334,8 @@ class RestoredBackupTest {
             old.commitTransfers("USD", 1024);
         }
 
-        assertThat(restoreCluster().getCluster().getArchive().getObjects().keySet())
-                .contains("ledgers/USD/restore/snapshot/manifest");
-        assertThat(oldArchive.list("ledgers/USD/snapshots/", "", 10)).hasSize(3);
-    }
-
-    @Test
-    void duplicateInAVersion2TailIsLoadedWithoutTheOldArchive() {
-        checkVersion2Tails(1);
-    }
-
-    @Test
-    void duplicateInAVersion2TailIsLoadedWithTheOldArchive() {
-        checkVersion2Tails(0);
-    }
-
-    @Test
-    void duplicateOfARandomIdInAVersion2TailIsLoadedWithoutTheOldArchive() {
-        var random = new SplittableRandom(3);
-        checkVersion2Tails(1, createTransfers(2200, () -> TransferId.of(random.nextLong(1, Long.MAX_VALUE))));
-    }
-
-    private void checkVersion2Tails(double oldArchiveFailureProbability) {
-        checkVersion2Tails(oldArchiveFailureProbability, createTransfers(2200));
-    }
-
-    private void checkVersion2Tails(double oldArchiveFailureProbability, List<LedgerOperation> transfers) {
-        commitOperations(old.context, old.started.workload, transfers);
-        commitOperations(old.context, old.started.workload, transfers.subList(0, 2));
-        commitOperations(old.context, old.started.workload, createTransfers(1));
-        SimulatedRestores.convertTailsToVersion2(oldArchive);
-
-        SimulationContext restored = restoreCluster();
-        oldArchive.setFailureProbability(oldArchiveFailureProbability);
-        restored.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
-        restored.getScheduler().runFor(20 * SECOND);
-        assertThat(restored.findMachines(node -> node.ledgers().contains(0)))
-                .flatMap(machine -> machine.getStatus().replicas())
-                .map(replica -> replica.position())
-                .as("the restored replicas' positions")
-                .containsOnly(old.started.getDecidedPosition());
+        assertThat(SimulatedRestores.loadTree(restoreCluster().getCluster().getArchive(), 0).findLast(EntryKind.SNAPSHOT)).isNotNull();
+assertThat(SimulatedRestores.loadTree(oldArchive, 0).streamEntries(EntryKind.SNAPSHOT)).hasSize(3);
     }
 
     private List<LedgerOperation> createTransfers(int transferCount) {
@@ -510,7 +364,7 @@ class RestoredBackupTest {
     }
 
     private SimulationContext restoreCluster() {
-        return SimulatedRestores.restoreCluster(old.context, new ClusterBackup(oldArchive), (_, _) -> false);
+        return SimulatedRestores.restoreCluster(old.context, oldArchive);
     }
 
     private void startWithoutOldArchive(SimulationContext restored) {

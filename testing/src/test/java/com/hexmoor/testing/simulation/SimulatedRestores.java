@@ -1,71 +1,93 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.backup.ClusterBackup;
-import com.hexmoor.server.cluster.ClusterConfig;
-import com.hexmoor.server.ledger.archive.RestoreSource;
-import com.hexmoor.server.ledger.history.HistoryRecord;
-import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
-import com.hexmoor.server.objects.ChecksummedObjects;
-import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.backup.Backup;
+import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.backup.HistoryCopy;
 import java.util.List;
+import com.hexmoor.server.backup.ItemMapper;
+import com.hexmoor.server.backup.RestorePoint;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
-
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.ObjectRef;
+import java.util.UUID;
+import com.hexmoor.server.objects.tree.LedgerTree;
 /** Restores a simulated cluster from its archive. */
 final class SimulatedRestores {
+    static final String SOURCE_URL = "file:/old";
+    private static final int TAIL_BYTES = 4096;
+
     private SimulatedRestores() {}
 
-    /** Returns a cluster that has not started, and that reads older objects from the archive of old. */
-    static SimulationContext restoreCluster(
-            SimulationContext old, ClusterBackup backup, ClusterBackup.LostIdHandler lostIds) {
-        ClusterConfig config = old.getCluster().getConfig();
-        var cluster = new SimulatedCluster(
-                1,
-                config.withSettings(config.settings()
-                        .withOverrides(Map.of("restored_position", Long.toString(backup.getPosition())))));
+    /** store must have all of its objects. */
+    static Backup readBackup(Archive store) {
+        return Backup.readHead(store, _ -> store);
+    }
+
+    /** Returns the position that a restore from store reaches without --accept-data-loss. */
+    static long findPosition(Archive store) {
+        return findPoint(readBackup(store)).position();
+    }
+
+    static RestorePoint findPoint(Backup backup) {
+        return Restore.copyStartObjects(backup, new SimulatedArchive(new SplittableRandom(1)), createOptions(false));
+    }
+
+    static Restore.Options createOptions(boolean acceptsDataLoss) {
+        return new Restore.Options(acceptsDataLoss, TAIL_BYTES, ItemMapper::mapSerially);
+    }
+
+    /** Returns a cluster that has not started, and that reads older objects from source. */
+    static SimulationContext restoreCluster(SimulationContext old, Archive source) {
+        return restoreCluster(old, source, false);
+    }
+
+    static SimulationContext restoreCluster(SimulationContext old, Archive source, boolean acceptsDataLoss) {
+        SimulatedCluster cluster = createCluster(1, readBackup(source), createOptions(acceptsDataLoss));
         cluster.getScheduler().runFor(old.getScheduler().getNowNanos());
-        backup.copyImages(cluster.getArchive(), 4096, "file:/old", config.clusterId(), lostIds);
-        cluster.setRestoreSource(old.getCluster().getArchive());
         return new SimulationContext(cluster, Scenario.RANDOM_FAULTS, new RandomChoices(new SplittableRandom(2)));
     }
 
-    /** Rewrites the record in target as earlier builds wrote it, with the id files through each snapshot's end. */
-    static void inheritIdsThroughSnapshotEnd(Archive target) {
-        RestoreSource source = Objects.requireNonNull(RestoreSource.read(target));
-        List<RestoreSource.LedgerExtent> ledgers = source.ledgers().stream()
-                .map(ledger -> {
-                    ByteReader stored =
-                            ChecksummedObjects.read(target, "ledgers/" + ledger.code() + "/restore/snapshot/manifest");
-                    long endPosition =
-                            stored == null ? 0 : SnapshotManifest.decode(stored).endPosition();
-                    return new RestoreSource.LedgerExtent(ledger.code(), ledger.segmentCount(), endPosition);
-                })
-                .toList();
-        new RestoreSource(source.url(), source.clusterId(), source.position(), ledgers, false).write(target);
+    /** Returns a cluster at time 0, which inherits the objects of the last store of backup. */
+    static SimulatedCluster createCluster(long seed, Backup backup, Restore.Options options) {
+        var target = new SimulatedArchive(new SplittableRandom(seed));
+        target.setMaxObjectBytes(backup.stores().getLast().getMaxObjectBytes());
+        RestorePoint point = Restore.copyStartObjects(backup, target, options);
+        ClusterConfig old = backup.parseConfiguration();
+        var config = new ClusterConfig(
+                new UUID(old.clusterId().getMostSignificantBits() + 1, old.clusterId().getLeastSignificantBits()),
+                old.ledgers().subList(0, point.trees().size()),
+                point.listSettledNodes(),
+                old.adminTokenHash(),
+                old.settings().withOverrides(Map.of(
+                        "restored_position", Long.toString(point.position()),
+                        "hash_secret", old.getHashSecret(),
+                        "trusted_sequencers", "",
+                        "archive_url", "file:/archive")));
+        point.publishInitialManifest(target, config, SOURCE_URL, false);
+        var cluster = new SimulatedCluster(seed, config);
+        cluster.getArchive().setMaxObjectBytes(target.getMaxObjectBytes());
+        cluster.getArchive().getObjects().putAll(target.getObjects());
+        cluster.addStore(SOURCE_URL + "#" + old.clusterId(), backup.stores().getLast());
+        return cluster;
     }
 
-    /** Removes the id results from USD's tails, which format version 2 lacks. */
-    static void convertTailsToVersion2(SimulatedArchive archive) {
-        List.copyOf(archive.getObjects().keySet()).stream()
-                .filter(key -> key.startsWith("ledgers/USD/tails/"))
-                .forEach(key -> removeIdResults(archive, key));
-    }
-
-    private static void removeIdResults(SimulatedArchive archive, String key) {
-        ByteReader records = Objects.requireNonNull(ChecksummedObjects.read(archive, key));
-        var record = new HistoryRecord();
-        var out = new ByteWriter();
-        for (int offset = records.getOffset(); offset < records.getArray().length; ) {
-            offset = record.parse(records.getArray(), offset);
-            if (!record.isIdResult()) {
-                record.encode(out);
-            }
+    /** Does the work of restore --resume, and returns the lost keys. */
+    static List<String> copyHistory(Archive source, Archive target) {
+        List<String> lostKeys = HistoryCopy.copyInheritedObjects(target, _ -> source, ItemMapper::mapSerially);
+        if (lostKeys.isEmpty()) {
+            HistoryCopy.recordCompletion(target);
         }
-        ChecksummedObjects.write(archive, key, out);
+        return lostKeys;
+    }
+
+    /** Returns the tree of ledger in the head manifest of store. */
+    static LedgerTree loadTree(Archive store, int ledger) {
+        return LedgerTree.load(
+                ObjectRef.fromProto(readBackup(store).manifest().getRoots(ledger).getRoot()), new ObjectReader(List.of(store))::readAll);
     }
 }

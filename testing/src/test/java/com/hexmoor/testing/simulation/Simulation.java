@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Simulation {
     private static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
     /** About a hundred times the mean of a run. */
-    private static final long MAX_EVENT_COUNT = 5_000_000;
+    static final long MAX_EVENT_COUNT = 5_000_000;
 
     private final long seed;
     private final RandomChoices random;
@@ -26,6 +26,7 @@ final class Simulation {
     private final SimulationContext context;
     private final Scheduler scheduler;
     private final Supervisor supervisor;
+    private final IdGenerator ids;
     private final Workload workload;
     private final TokenCheck tokenCheck;
     private final Reconfiguration reconfiguration;
@@ -51,8 +52,9 @@ final class Simulation {
         scheduler = context.getScheduler();
         scheduler.setMaxEventCount(MAX_EVENT_COUNT);
         supervisor = new Supervisor(context);
-        workload = new Workload(context, new IdGenerator(seed)::createId);
-        archiveFaults = new ArchiveFaults(context, archiveRandom);
+        ids = new IdGenerator(seed);
+        workload = new Workload(context, ids::createId);
+        archiveFaults = new ArchiveFaults(context, cluster.getArchive(), archiveRandom);
         congestion = new CongestionFaults(context, workload, seed);
         tokenCheck = new TokenCheck(context, workload.getAdmin());
         reconfiguration = new Reconfiguration(context, workload, seed);
@@ -70,7 +72,7 @@ final class Simulation {
     void run() {
         scheduler.trace(() -> scenario + " " + context.getCluster().getConfig());
         try {
-            runScenario();
+            FaultInjector faults = runScenario();
             context.getCluster().getNetwork().heal();
             supervisor.restoreAll();
             reconfiguration.requireFinished();
@@ -92,7 +94,11 @@ final class Simulation {
                     .settings()
                     .getString("archive_url", "")
                     .isEmpty()) {
-                new ArchiveCheck(context, supervisor).requireHistories(log);
+                new ArchiveCheck(context, supervisor, context.getCluster().getArchive()).requireHistories(log);
+                if (scenario == Scenario.RANDOM_FAULTS) {
+                    congestion.requireUnbrokenPublications();
+                    RecoveryProcedures.runIfDrawn(new ClusterRun(context, supervisor, workload, faults, ids));
+                }
             }
         } finally {
             // A needless rebuild is reported first, because it is the likely cause of any later failure.
@@ -102,7 +108,8 @@ final class Simulation {
         collectStatistics();
     }
 
-    private void runScenario() {
+    /** Returns the injector, which has the record of the damaged disks. */
+    private FaultInjector runScenario() {
         long trafficNanos =
                 random.drawLogUniform(scenario == Scenario.RANDOM_FAULTS ? 1000 : 100, 12_000) * MILLISECOND;
         var faults = new FaultInjector(context, supervisor, workload);
@@ -139,6 +146,7 @@ final class Simulation {
             new DeadlineCheck(context, workload).requireFinished(trafficNanos);
         }
         scheduler.trace(() -> "healing");
+        return faults;
     }
 
     private boolean isReady() {

@@ -32,8 +32,8 @@ final class SimulationContext {
     private LedgerCodes ledgers;
     private final Scenario scenario;
     private final boolean usesClientLibrary;
-    private final ClientHistory history;
-    private final Statistics statistics = new Statistics();
+    private ClientHistory history;
+    private Statistics statistics = new Statistics();
     private final ClockCheck clockCheck = new ClockCheck(this);
     private final Map<Trigger, List<Consumer<@Nullable SimulatedMachine>>> triggeredActions =
             new EnumMap<>(Trigger.class);
@@ -41,13 +41,33 @@ final class SimulationContext {
     private long connectionCount;
 
     SimulationContext(SimulatedCluster cluster, Scenario scenario, RandomChoices random) {
+        this(cluster, scenario, random, random.drawChance(0.2));
+    }
+
+    private SimulationContext(
+            SimulatedCluster cluster, Scenario scenario, RandomChoices random, boolean usesClientLibrary) {
         this.cluster = cluster;
         this.scenario = scenario;
         this.random = random;
         ledgers = new LedgerCodes(cluster.getConfig().ledgers());
-        usesClientLibrary = random.drawChance(0.2);
+        this.usesClientLibrary = usesClientLibrary;
         history = new ClientHistory(usesClientLibrary);
         cluster.setLogListener(event -> fireTrigger(Trigger.LOG_EVENT, cluster.getMachine(event.nodeIndex())));
+    }
+
+    /** Returns the context of restoredCluster, whose log continues a prefix of this one. */
+    SimulationContext createContinuation(SimulatedCluster restoredCluster) {
+        var continuation = new SimulationContext(restoredCluster, Scenario.RANDOM_FAULTS, random, usesClientLibrary);
+        continuation.history = history.createContinuation();
+        continuation.statistics = statistics;
+        return continuation;
+    }
+
+    /** Discards what the clients have observed, after a rollback of the log. No call may be pending. */
+    void discardObservations() {
+        history = history.createContinuation();
+        entriesBeforeCursor.clear();
+        triggeredActions.clear();
     }
 
     Scenario getScenario() {

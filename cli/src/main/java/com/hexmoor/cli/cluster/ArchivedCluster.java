@@ -1,0 +1,70 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.server.backup.Backup;
+import java.nio.file.Path;
+import com.hexmoor.server.cluster.ArchiveUrl;
+import com.hexmoor.server.objects.manifest.Manifests;
+import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.runtime.Archive;
+import java.util.Set;
+import com.hexmoor.server.process.archive.Archives;
+import java.util.UUID;
+import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.objects.proto.RestoreOrigin;
+
+/** One cluster's directory in the store at url. */
+record ArchivedCluster(String url, UUID id, Archive store) {
+    static ArchivedCluster open(String url, UUID id) {
+        return new ArchivedCluster(url, id, Archives.openCluster(url, id));
+    }
+
+    /** Returns whether the directory has a manifest, intact or not. */
+    boolean isPresent() {
+        boolean hasDirectory = !(ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory directory) || Files.exists(Path.of(directory.path(), id.toString()));
+return hasDirectory && ManifestStore.findHead(store) != null;
+    }
+
+    Backup readBackup() {
+        return Backup.readHead(store, sourceUrl -> Archives.openCluster(sourceUrl, id));
+    }
+
+    /** Returns the id of the restored cluster that has fenced this one, or null. */
+    @Nullable
+    UUID findSuccessorId() {
+        Manifest manifest = findManifest();
+        return manifest != null && Manifests.isFence(manifest) ? UUID.fromString(manifest.getSuccessorClusterId()) : null;
+    }
+
+    /** Returns whether this cluster was restored from one of ids, and certainly has the position and the tokens of that restore. */
+    boolean isUnusedCopy(Set<UUID> ids) {
+        ManifestStore.Head head = ManifestStore.findHead(store);
+        Manifest manifest = head == null || head.isDamaged() ? null : head.manifest();
+        if (manifest == null || !manifest.hasOrigin()) {
+            return false;
+        }
+        RestoreOrigin origin = manifest.getOrigin();
+        return ids.contains(UUID.fromString(origin.getClusterId()))
+                && manifest.getPosition() == origin.getPosition()
+                // The first leader adds the token of client.toml.
+                && Manifests.decodeTokens(manifest).getVersion() <= origin.getTokenVersion() + 1;
+    }
+
+    String describeCluster() {
+        Manifest manifest = findManifest();
+        if (manifest == null) {
+            return id + " (without an intact manifest)";
+        }
+        RestoreOrigin origin = manifest.getOrigin();
+        return id + " (at position " + manifest.getPosition()
+                + (manifest.hasOrigin() ? ", restored from " + origin.getClusterId() + " at position " + origin.getPosition() : "")
+                + (Manifests.isFence(manifest) ? ", replaced by " + manifest.getSuccessorClusterId() : "")
+                + ")";
+    }
+
+    private @Nullable Manifest findManifest() {
+        ManifestStore.Head head = ManifestStore.findHead(store);
+        return head == null ? null : head.manifest();
+    }
+}

@@ -1,0 +1,91 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.cluster.SettingKeys;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import java.util.UUID;
+import java.util.function.Consumer;
+/** Observes and stops the cluster that a restore replaces, through its store. */
+final class SourceFence {
+    /** An election must not pass for a lost cluster, however short archive_interval_millis is. */
+    private static final Duration MIN_SILENCE = Duration.ofSeconds(3);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    private final ArchivedCluster source;
+    private final Duration silence;
+private final byte[] firstHeartbeat;
+private final long startNanos;
+    private final Consumer<String> onProgress;
+
+    SourceFence(ArchivedCluster source, ClusterConfig configuration, Consumer<String> onProgress) {
+        this.source = source;
+        this.onProgress = onProgress;
+firstHeartbeat = readHeartbeat();
+startNanos = System.nanoTime();
+        silence = Duration.ofMillis(Math.max(MIN_SILENCE.toMillis(), configuration.settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS)));
+    }
+
+    /** Returns why the source or its successor may be in service, or null if it has stopped. It waits for the source's heartbeat. */
+    @Nullable
+    String findActivity() {
+        UUID successorId = source.findSuccessorId();
+        if (successorId != null) {
+            return "cluster " + source.id() + " has already been replaced by cluster " + successorId;
+        }
+        onProgress.accept("checking for " + silence.toSeconds() + " s that the old cluster has stopped");
+        return waitForHeartbeat() ? "cluster " + source.id() + " is still running" : null;
+    }
+
+    /** Gives a running source the time to read its fence, and to archive what it has admitted until then. */
+void waitIfRunning() { if (waitForHeartbeat()) { sleepFor(silence.multipliedBy(2)); }
+    }
+
+    /** Fences the source, and each earlier successor in the same store. */
+    void writeFences(UUID successorId) {
+        for (ArchivedCluster cluster = source; ; ) {
+            UUID fencingId = UUID.fromString(ManifestStore.writeFence(cluster.store(), successorId).getSuccessorClusterId());
+            if (fencingId.equals(successorId)) {
+                onProgress.accept("fenced cluster " + cluster.id() + ", which admits nothing once it reaches its archive");
+                return;
+            }
+            cluster = ArchivedCluster.open(source.url(), fencingId);
+            if (!cluster.isPresent()) {
+                onProgress.accept("warning: cluster " + fencingId + " took over earlier, and is not in this store; stop it if it runs");
+                return;
+            }
+        }
+    }
+
+    private boolean waitForHeartbeat() {
+        while (Arrays.equals(firstHeartbeat, readHeartbeat())) {
+            if (System.nanoTime() - startNanos > silence.toNanos()) {
+                return false;
+            }
+            sleepFor(POLL_INTERVAL);
+        }
+        return true;
+    }
+
+    private byte[] readHeartbeat() {
+        try {
+            return source.store().readAll(ManifestStore.HEARTBEAT_KEY);
+        } catch (ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+            return new byte[0];
+        }
+    }
+
+    private static void sleepFor(Duration duration) {
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException cause) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("the restore was interrupted", cause);
+        }
+    }
+}

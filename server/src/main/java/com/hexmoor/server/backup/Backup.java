@@ -1,0 +1,46 @@
+package com.hexmoor.server.backup;
+
+import com.hexmoor.server.objects.manifest.RestoreOrigins;
+import java.util.List;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.runtime.Archive;
+import java.util.stream.Stream;
+import java.util.function.Function;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.objects.proto.RestoreOrigin;
+
+/**
+ * The source of a restore.
+ *
+ * @param stores the stores that may have the objects of manifest; the first has the roots that were proposed after it
+ * @param damage describes the missing and damaged objects without which manifest would be newer
+ */
+public record Backup(Manifest manifest, List<Archive> stores, List<String> damage) {
+    /** Reads the head of store. openStore takes the URL of a store from which that cluster still inherits objects. */
+    public static Backup readHead(Archive store, Function<String, Archive> openStore) {
+        ManifestStore.Head head = ManifestStore.findHead(store);
+        Manifest manifest = head == null ? null : head.manifest();
+        if (head == null || manifest == null) {
+            throw new IllegalArgumentException("the archive has no intact manifest in " + ManifestStore.DIRECTORY);
+        }
+        // The copy may have ended after the last manifest.
+RestoreOrigin origin = RestoreOrigins.refreshOrigin(manifest.getOrigin(), store);
+Stream<Archive> inheritedStores = RestoreOrigins.listSourceUrls(origin).stream().map(openStore);
+        return new Backup(manifest.toBuilder().setOrigin(origin).build(),
+                Stream.concat(Stream.of(store), inheritedStores).toList(),
+                head.isDamaged()
+                        ? List.of("archive object " + ManifestStore.formatKey(head.number()) + ", the newest manifest, is damaged")
+                        : List.of());
+    }
+
+    /** Returns the old cluster's configuration, which may list ledgers that were added after the restored position. */
+    public ClusterConfig parseConfiguration() {
+return parseConfiguration(manifest);
+}
+
+static ClusterConfig parseConfiguration(Manifest manifest) {
+        return ClusterToml.parseUnvalidated(manifest.getConfiguration(), ManifestStore.formatKey(manifest.getNumber()));
+    }
+}

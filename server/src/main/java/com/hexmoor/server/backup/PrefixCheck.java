@@ -1,0 +1,99 @@
+package com.hexmoor.server.backup;
+
+import java.util.List;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.protocol.codec.Operation;
+import java.util.zip.CRC32C;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import com.hexmoor.protocol.codec.Outcome;
+/**
+ * Checks that records which no manifest covers form a prefix of one log: each position has an operation of a known principal,
+ * which each of its ledgers has with the same content, time and outcome. The creation of an unknown ledger leaves a gap.
+ */
+final class PrefixCheck {
+    private static final int WINDOW_POSITION_COUNT = 1 << 21;
+
+    /** The last position of the prefix, and why the next one is not part of it. */
+    record End(long position, String cause, boolean isContradiction) {}
+
+    private final TokenTable tokens;
+    private final long afterPosition;
+
+    // By position, from the one after afterPosition.
+    private final int[] checksums;
+    private final byte[] participantCounts;
+    private final byte[] recordCounts;
+    private final BitSet unknownPrincipals = new BitSet();
+    private final BitSet differingRecords = new BitSet();
+
+    private PrefixCheck(TokenTable tokens, long afterPosition, int positionCount) {
+        this.tokens = tokens;
+        this.afterPosition = afterPosition;
+        checksums = new int[positionCount];
+        participantCounts = new byte[positionCount];
+        recordCounts = new byte[positionCount];
+    }
+
+    /** Returns null if the prefix through startPosition continues through maxPosition. Throws LostHistoryException. */
+    static @Nullable End findEnd(
+            List<LedgerSource> ledgers, TokenTable tokens, long startPosition, long maxPosition, ItemMapper mapper) {
+        for (long position = startPosition; position < maxPosition; position += WINDOW_POSITION_COUNT) {
+            long throughPosition = Math.min(maxPosition, position + WINDOW_POSITION_COUNT);
+            var window = new PrefixCheck(tokens, position, (int) (throughPosition - position));
+            mapper.mapItems(ledgers, ledger -> window.addLedger(ledger, throughPosition));
+            End end = window.findFirstDefect();
+            if (end != null) {
+                return end;
+            }
+        }
+        return null;
+    }
+
+    private PrefixCheck addLedger(LedgerSource ledger, long throughPosition) {
+        var operation = new Operation();
+        var checksum = new CRC32C();
+        ledger.visitRecords(afterPosition, throughPosition, record -> {
+            if (!record.isMark()) {
+                boolean isPrincipalKnown = tokens.findPrincipalName(record.decodeOperation(operation)) != null;
+                checksum.reset();
+                checksum.update(record.bytes, record.payloadOffset, record.payloadLength);
+                addRecord(
+                        Math.toIntExact(record.position - afterPosition - 1),
+                        // One ledger can store a repeat where another stores a conflict.
+Objects.hash(checksum.getValue(), record.timeMillis, Outcome.isFirstUse(record.outcome) ? record.outcome : Outcome.REPEAT),
+                        operation.participantCount,
+                        isPrincipalKnown);
+            }
+        });
+        return this;
+    }
+
+    private synchronized void addRecord(int index, int checksum, int participantCount, boolean isPrincipalKnown) {
+        if (recordCounts[index]++ > 0 && checksums[index] != checksum) {
+            differingRecords.set(index);
+        }
+        if (!isPrincipalKnown) {
+            unknownPrincipals.set(index);
+        }
+        checksums[index] = checksum;
+        participantCounts[index] = (byte) participantCount;
+    }
+
+    private synchronized @Nullable End findFirstDefect() {
+        for (int index = 0; index < checksums.length; index++) {
+            long position = afterPosition + index;
+            if (recordCounts[index] == 0) {
+                return new End(position, "the next operation is of a ledger whose history the archive lacks", false);
+            }
+            if (differingRecords.get(index) || recordCounts[index] != participantCounts[index]) {
+                return new End(position, "the ledgers' archived records of position " + (position + 1) + " differ", true);
+            }
+            if (unknownPrincipals.get(index)) {
+                return new End(position, "the next operation is of a principal that the archived tokens lack", false);
+            }
+        }
+        return null;
+    }
+}

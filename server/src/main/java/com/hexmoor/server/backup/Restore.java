@@ -1,0 +1,169 @@
+package com.hexmoor.server.backup;
+
+import com.hexmoor.server.cluster.Layout;
+import java.util.List;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Archive;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.TreeSet;
+import com.hexmoor.server.objects.ObjectSource;
+import java.time.Instant;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import com.hexmoor.server.objects.Reconciler;
+import java.util.function.Consumer;
+/** Finds the last complete position of a backup, and makes a target store sufficient for a cluster that starts there. */
+public final class Restore {
+    /**
+     * @param acceptsDataLoss whether lost objects may lower the position
+     * @param tailBytes the approximate size of the objects with the newest records
+     */
+    public record Options(boolean acceptsDataLoss, int tailBytes, ItemMapper mapper) {}
+
+    private record StartSegment(LedgerSource source, TreeEntry entry) {}
+
+    private final Backup backup;
+    private final Reconciler reconciler;
+    private final Options options;
+    private final ItemMapper mapper;
+    private final Layout layout;
+    private final List<LedgerSource> allLedgers;
+    private final Set<String> damage = Collections.synchronizedSet(new TreeSet<>());
+
+    // Each loss lowers one of these limits.
+    private long maxPosition = Long.MAX_VALUE;
+    private int maxLedgerCount;
+
+    private Restore(Backup backup, Archive target, Options options) {
+        this.backup = backup;
+        this.options = options;
+        mapper = options.mapper();
+        reconciler = new Reconciler(target, backup.stores().stream().map(ObjectSource::ofStore).toList());
+        layout = Manifests.decodeLayout(backup.manifest());
+        damage.addAll(backup.damage());
+        allLedgers = loadLedgers(backup, mapper, damage::add);
+maxLedgerCount = allLedgers.size();
+    }
+
+    /**
+     * Copies each ledger's tree, its newest usable snapshot and the records after it. Throws IllegalArgumentException if no
+     * position is complete, or if lost objects hide a later one and options do not accept that.
+     */
+    public static RestorePoint copyStartObjects(Backup backup, Archive target, Options options) {
+        var restore = new Restore(backup, target, options);
+        while (true) {
+            try {
+                return restore.attemptCopy();
+            } catch (LostHistoryException loss) {
+                restore.lowerLimits(loss);
+            }
+        }
+    }
+
+    /** Returns whether backup may give a later position or newer tokens than point has. */
+public static boolean hasAdvanced(Backup backup, RestorePoint point, ItemMapper mapper) {
+return !backup.manifest().getTokens().equals(point.source().getTokens())
+|| loadLedgers(backup, mapper, _ -> {}).stream().allMatch(ledger -> ledger.getReachablePosition() > point.position());
+}
+
+private static List<LedgerSource> loadLedgers(Backup backup, ItemMapper mapper, Consumer<String> onDamage) {
+List<String> codes = Manifests.decodeLayout(backup.manifest()).ledgers();
+return mapper.mapItems(codes, code -> LedgerSource.load(backup, codes.indexOf(code), code, onDamage));
+}
+
+private void lowerLimits(LostHistoryException loss) {
+        damage.add(String.valueOf(loss.getMessage()));
+        if (loss.lastPosition > 0) {
+            maxPosition = loss.lastPosition;
+        } else if (loss.ledger > 0 && layout.version() > 0) {
+            maxLedgerCount = loss.ledger;
+        } else {
+            throw new IllegalArgumentException(
+                    loss.getMessage() + "; the ledger has no usable snapshot, so no position is complete until that object is recovered", loss);
+        }
+    }
+
+    private RestorePoint attemptCopy() {
+        List<LedgerSource> ledgers = allLedgers.subList(0, maxLedgerCount);
+        var notes = new ArrayList<String>();
+        long position = selectPosition(ledgers, notes);
+        int firstAbsentIndex = mapper.mapItems(ledgers, ledger -> ledger.existsAt(position)).indexOf(false);
+        if (firstAbsentIndex == 0) {
+            throw new IllegalArgumentException(Stream.concat(Stream.of("the archive has no complete position yet"), damage.stream())
+                    .collect(Collectors.joining("; ")));
+        }
+        List<TreeTruncation.Result> results = mapper.mapItems(
+                firstAbsentIndex < 0 ? ledgers : ledgers.subList(0, firstAbsentIndex),
+                ledger -> new TreeTruncation(ledger, reconciler, position, options).writeTree());
+        copyStartSegments(results);
+        if (!damage.isEmpty() && !options.acceptsDataLoss()) {
+            throw new IllegalArgumentException(String.join("; ", damage)
+                    + "; recover the objects and try again, or give --accept-data-loss to restore position " + position);
+        }
+        notes.addAll(0, damage);
+        results.forEach(result -> notes.addAll(result.notes()));
+        if (results.size() < allLedgers.size()) {
+            notes.add("the ledgers " + layout.ledgers().subList(results.size(), allLedgers.size())
+                    + " were added after the position, and are left out");
+        }
+        return new RestorePoint(
+                backup.manifest(),
+                position,
+                results.stream().mapToLong(TreeTruncation.Result::timeMillis).max().orElseThrow(),
+                results.stream().map(TreeTruncation.Result::tree).toList(),
+                notes);
+    }
+
+    /** Adds to notes why the position is before the last one that the archive names. */
+    private long selectPosition(List<LedgerSource> ledgers, List<String> notes) {
+        long reachablePosition = ledgers.stream().mapToLong(LedgerSource::getReachablePosition).reduce(maxPosition, Math::min);
+        // Only the gap in the other ledgers' records shows where a ledger without its first records was created.
+        long committedPosition = ledgers.size() < allLedgers.size()
+                ? 0
+                : ledgers.stream().mapToLong(LedgerSource::committedPosition).reduce(backup.manifest().getPosition(), Math::min);
+        PrefixCheck.End end = PrefixCheck.findEnd(
+                ledgers, Manifests.decodeTokens(backup.manifest()), committedPosition, reachablePosition, mapper);
+        long position = end == null ? reachablePosition : end.position();
+        long lastKnownPosition = allLedgers.stream()
+                .mapToLong(LedgerSource::getReachablePosition)
+                .reduce(backup.manifest().getPosition(), Math::max);
+        List<String> limitingCodes = ledgers.stream()
+                .filter(ledger -> ledger.getReachablePosition() == position)
+                .map(LedgerSource::getCode)
+                .toList();
+        String shortfall = "the old log reached at least position " + lastKnownPosition;
+        if (end != null && end.isContradiction()) {
+            damage.add(end.cause());
+        } else if (end != null) {
+            notes.add(shortfall + ", but after position " + position + " " + end.cause());
+        } else if (position < lastKnownPosition) {
+            notes.add(limitingCodes.isEmpty()
+                    ? shortfall
+                    : shortfall + ", but the archived history of " + String.join(", ", limitingCodes) + " ends at position " + position);
+        }
+        if (position > backup.manifest().getPosition()) {
+            notes.add("the tokens are those of position %d and time %s; revoke again every token that was revoked later"
+                    .formatted(backup.manifest().getPosition(), Instant.ofEpochMilli(backup.manifest().getTimeMillis())));
+        }
+        return position;
+    }
+
+    private void copyStartSegments(List<TreeTruncation.Result> results) {
+        List<StartSegment> segments = results.stream()
+                .flatMap(result -> result.startSegments().stream().map(entry -> new StartSegment(result.source(), entry)))
+                .toList();
+        int lostIndex = mapper.mapItems(segments, segment -> reconciler.reconcileObject(segment.entry.objects().getFirst()))
+                .indexOf(Reconciler.Result.LOST);
+        if (lostIndex >= 0) {
+            StartSegment lost = segments.get(lostIndex);
+            throw new LostHistoryException(
+                    lost.source,
+                    lost.entry.afterPosition(),
+                    new CorruptDataException("archive object " + lost.entry.objects().getFirst().key() + " is missing or damaged"));
+        }
+    }
+}

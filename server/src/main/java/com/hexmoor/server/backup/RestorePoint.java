@@ -1,0 +1,92 @@
+package com.hexmoor.server.backup;
+
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.objects.ObjectReader;
+import java.util.List;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.cluster.NodeConfig;
+import java.util.ArrayList;
+import java.util.stream.LongStream;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.proto.LedgerRoot;
+import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.objects.proto.RestoreOrigin;
+
+/**
+ * The state with which a restored cluster starts.
+ *
+ * @param timeMillis the batch time of the operation at position
+ * @param trees those of the ledgers that exist at position, by index
+ * @param notes tells the operator what is lost or left out
+ */
+public record RestorePoint(Manifest source, long position, long timeMillis, List<LedgerTree> trees, List<String> notes) {
+    /** Writes the manifest from which the log of cluster starts. sourceUrl is the store of source. */
+    public void publishInitialManifest(Archive target, ClusterConfig cluster, String sourceUrl, boolean isRehearsal) {
+        TokenTable tokens = Manifests.decodeTokens(source).retainLedgers(trees.size());
+        Manifest.Builder manifest = Manifests.createBuilder(cluster, tokens, source.getAdminTokenHashesList())
+                .setNumber(Manifests.FIRST_NUMBER)
+                .setPosition(position)
+                .setTimeMillis(timeMillis)
+                .setOrigin(RestoreOrigin.newBuilder()
+                        .setClusterId(source.getClusterId())
+                        .setPosition(position)
+                        .addPendingSources(RestoreOrigin.Source.newBuilder().setUrl(sourceUrl).setClusterId(source.getClusterId()))
+                        .addAllPendingSources(source.getOrigin().getPendingSourcesList())
+                        .setIsRehearsal(isRehearsal)
+                        .setTokenVersion(tokens.getVersion()));
+        trees.forEach(tree -> manifest.addRoots(LedgerRoot.newBuilder()
+                .setRoot(tree.getRoot().toProto())
+                .setPosition(position)
+                .setCompletePosition(position)));
+        if (!ManifestStore.publish(target, manifest.build())) {
+            throw new CorruptDataException("the new archive has another object at " + ManifestStore.formatKey(Manifests.FIRST_NUMBER));
+        }
+    }
+
+    /** Returns the number of accounts with which ledger starts. It reads its snapshot and the later records from target. */
+    public long countAccounts(int ledger, Archive target) {
+        var reader = new ObjectReader(List.of(target));
+        // A hash set would be slow for account numbers that were chosen to collide.
+        LongStream.Builder numbers = LongStream.builder();
+        TreeEntry entry = trees.get(ledger).findLast(EntryKind.SNAPSHOT);
+        long decidedPosition = 0;
+        if (entry != null) {
+            var snapshot = new ArchivedSnapshot(entry, reader);
+            snapshot.visitAccounts((number, _, _, _) -> numbers.add(number));
+            decidedPosition = snapshot.getManifest().decidedPosition();
+        }
+        var operation = new Operation();
+        LedgerSource.ofTree(ledger, trees.get(ledger), reader).visitRecords(decidedPosition, position, record -> {
+            if (!record.isMark() && record.outcome == Outcome.COMMITTED) {
+                record.decodeOperation(operation);
+                if (operation.type == Operation.OPEN_ACCOUNT) {
+                    numbers.add(operation.account);
+                }
+            }
+        });
+        return numbers.build().sorted().distinct().count();
+    }
+
+    /** Returns the old nodes that are not removed, with new indexes, and as if no unfinished move had started. */
+    public List<NodeConfig> listSettledNodes() {
+ClusterConfig old = Backup.parseConfiguration(source);
+        var nodes = new ArrayList<NodeConfig>();
+        for (NodeConfig node : old.findActiveNodes()) {
+            List<Integer> ledgers = node.ledgers().stream()
+                    .filter(ledger -> ledger < trees.size() && !old.layout().isMoveTarget(node.index(), ledger))
+                    .toList();
+            nodes.add(new NodeConfig(
+                    nodes.size(), node.id(), node.role(), node.zone(), node.host(), node.port(), node.httpPort(), node.clientPort(), ledgers));
+        }
+        return nodes;
+    }
+}

@@ -1,0 +1,104 @@
+package com.hexmoor.testing.simulation;
+
+import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.testing.history.PromiseViolation;
+import com.hexmoor.server.simulation.SimulatedProcess;
+import java.util.List;
+import com.hexmoor.server.backup.ItemMapper;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Arrays;
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import java.util.UUID;
+/** Restores what the archive held at a random moment, and checks the new cluster before and after the copy of its history. */
+final class RestoreCheck {
+    private final ClusterRun old;
+    private final RandomChoices random;
+    private final SimulatedArchive source;
+
+    RestoreCheck(ClusterRun old) {
+        this.old = old;
+        random = old.context.getRandom();
+        source = new SimulatedArchive(random.source());
+    }
+
+    /** The archive of old must hold its whole log. Returns the restored cluster, healed, idle and independent of old. */
+    ClusterRun restoreCluster() {
+        long archivedPosition = old.context.getHistory().getObservedPosition();
+        long trafficNanos = old.drawTrafficNanos();
+        old.scheduleWithin(trafficNanos, () -> source.getObjects().putAll(old.copyUndamagedObjects()));
+        old.runTrafficUnderFaults(trafficNanos);
+        List<LogEntry> oldLog = old.auditCluster("a healed cluster finishes every operation");
+        if (random.drawChance(0.3)) {
+            requireFence();
+        }
+
+        double damageRate = random.drawRate(0.2);
+        source.getObjects().replaceAll((key, bytes) ->
+                key.contains("/snapshots/") && random.drawChance(damageRate) ? Arrays.copyOf(bytes, bytes.length / 2) : bytes);
+        Map<String, byte[]> expectedObjects = Map.copyOf(source.getObjects());
+        ClusterRun restored = ClusterRun.startCluster(old.context.createContinuation(createCluster(oldLog)), old.ids);
+        int position = Math.toIntExact(restored.context.getCluster().getConfig().settings().get(SettingKeys.RESTORED_POSITION));
+        PromiseViolation.require(
+                position >= archivedPosition,
+                "a restore reaches the archived position",
+                () -> "position=" + position + " archivedPosition=" + archivedPosition);
+        restored.submitRetries(oldLog);
+        restored.runTrafficUnderFaults(restored.drawTrafficNanos());
+        if (random.drawChance(0.5)) {
+            restored.requireFinished("operations finish before the history is copied");
+        }
+
+        List<String> lostKeys = SimulatedRestores.copyHistory(source, restored.stores.getCurrentStore());
+        PromiseViolation.require(lostKeys.isEmpty(), "a manifest's objects are in its store", lostKeys::toString);
+        SimulatedStores.requireUnchanged(source, expectedObjects, "a restored cluster only reads its source");
+        source.setFailureProbability(1);
+        List<LogEntry> log = restored.auditCluster("operations finish after a restore");
+        PromiseViolation.requireEqual(
+                oldLog.subList(0, position), log.subList(0, position), "a restore is a prefix", () -> "position=" + position);
+        restored.requireBackup(log);
+        return restored;
+    }
+
+    private SimulatedCluster createCluster(List<LogEntry> oldLog) {
+        SimulatedCluster cluster = SimulatedRestores.createCluster(
+                random.source().nextLong(),
+                SimulatedRestores.readBackup(source),
+                new Restore.Options(false, (int) random.drawLogUniform(200, 20_000), ItemMapper::mapSerially));
+        Scheduler oldScheduler = old.context.getScheduler();
+        // Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
+        long aheadMillis = oldLog.stream()
+                        .mapToLong(entry -> Objects.requireNonNull(entry.result().time()).toEpochMilli())
+                        .reduce(SimulatedRestores.readBackup(cluster.getArchive()).manifest().getTimeMillis(), Math::max)
+                - SimulatedProcess.getTrueEpochMillis(oldScheduler);
+        cluster.getScheduler().runFor(oldScheduler.getNowNanos() + Math.max(0, aheadMillis) * MILLISECOND);
+        cluster.getScheduler().setMaxEventCount(Simulation.MAX_EVENT_COUNT);
+        if (oldScheduler.isTracing()) {
+            cluster.getScheduler().setTraceOutput(line -> oldScheduler.trace(() -> "restored " + line));
+        }
+        return cluster;
+    }
+
+    /** Fences the old cluster, which then runs on or restarts. */
+    private void requireFence() {
+        old.recordFault("FENCE");
+        ManifestStore.writeFence(old.stores.getCurrentStore(), new UUID(1, 1));
+        if (random.drawChance(0.5)) {
+            old.context.getCluster().getMachines().forEach(SimulatedMachine::losePower);
+        } else {
+            long intervalMillis = old.context.getCluster().getConfig().settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS);
+            old.context.getScheduler().runFor(intervalMillis * MILLISECOND + 3 * SECOND);
+        }
+        SimulatedClient.Call call = old.submitNewTransfer();
+        old.context.getScheduler().runFor(3 * SECOND);
+        PromiseViolation.require(!call.isFinished(), "a fenced cluster admits nothing", call::toString);
+    }
+}

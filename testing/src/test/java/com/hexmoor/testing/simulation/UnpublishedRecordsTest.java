@@ -1,0 +1,138 @@
+package com.hexmoor.testing.simulation;
+
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.backup.RestorePoint;
+import com.hexmoor.server.messages.LogCursor;
+import org.junit.jupiter.api.Test;
+import java.util.SplittableRandom;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.protocol.frame.Reply;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.protocol.model.LogEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+/** A restore takes the records that the replicas have archived after the last manifest, as far as they continue its log. */
+class UnpublishedRecordsTest {
+    private final DamageCluster cluster = new DamageCluster(1, RestoredBackupTest.SETTINGS);
+    private final SimulatedArchive archive = cluster.context.getCluster().getArchive();
+
+    @Test
+    void restoreReachesThePositionThatOnlyTheStandbyHasArchived() {
+        cluster.commitTransfers("USD", 1200);
+        archive.setFailureProbability(1);
+        cluster.started.submitTransfers(50);
+        cluster.commitTransfers("USD", 400);
+        List<LogEntry> expected = new FinalAudit(cluster.context, cluster.started.workload.getAdmin()).readLog();
+        archiveWithOnlyTheStandby();
+        assertThat(SimulatedRestores.readBackup(archive).manifest().getPosition()).isLessThan(expected.size());
+
+        SimulationContext restored = SimulatedRestores.restoreCluster(cluster.context, archive);
+        restored.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
+
+        assertThat(new FinalAudit(restored, new Workload(restored).getAdmin()).readLog()).isEqualTo(expected);
+    }
+
+    /** The restored cluster would give that principal's number, and so its ids, to the next new principal. */
+    @Test
+    void restoreEndsBeforeAnOperationOfAPrincipalThatTheManifestLacks() {
+        long expectedPosition = commitDuringOutage();
+        Workload workload = cluster.started.workload;
+        workload.getAdmin().sendRequestWithRetries(new Request.CreateToken("later", TokenRole.ADMIN, List.of()), reply ->
+                workload.submitOperations(
+                        new SimulatedClient(cluster.context, "later", ((Reply.CreatedToken) reply).secret(), 3000),
+                        RestoredBackupTest.createTransfers(1, () -> TransferId.of(1))));
+
+        requireRestoreAt(expectedPosition, "a principal");
+    }
+
+    @Test
+    void restoreEndsBeforeTheCreationOfALedgerThatTheManifestLacks() {
+        long expectedPosition = commitDuringOutage();
+        new Reconfiguration(cluster.context, cluster.started.workload, 1)
+                .changeLayout(layout -> LayoutChanges.addLedger(layout, "CHF", List.of()), () -> {});
+
+        requireRestoreAt(expectedPosition, "a ledger");
+    }
+
+    @Test
+    void proposalsOfAnotherBranchAreIgnored() {
+        cluster.commitTransfers("USD", 10);
+        long expectedPosition = cluster.started.getDecidedPosition();
+        long branch = SimulatedRestores.readBackup(archive).manifest().getBranchId();
+        List<LedgerTree> published = List.of(SimulatedRestores.loadTree(archive, 0), SimulatedRestores.loadTree(archive, 1));
+        SimulatedArchive store = commitExchangesWithoutRoots();
+        for (int ledger = 0; ledger < 2; ledger++) {
+            writeProposal(store, SimulatedRestores.loadTree(archive, ledger), branch + 1, published.get(ledger));
+        }
+        assertThat(SimulatedRestores.findPosition(store)).isEqualTo(expectedPosition);
+
+        for (int ledger = 0; ledger < 2; ledger++) {
+            writeProposal(store, SimulatedRestores.loadTree(archive, ledger), branch, published.get(ledger));
+        }
+        assertThat(SimulatedRestores.findPosition(store)).isEqualTo(expectedPosition + 10);
+    }
+
+    @Test
+    void proposalThatOmitsALegNeedsConsent() {
+        cluster.commitTransfers("USD", 10);
+        long expectedPosition = cluster.started.getDecidedPosition();
+        long branch = SimulatedRestores.readBackup(archive).manifest().getBranchId();
+        LedgerTree publishedUsd = SimulatedRestores.loadTree(archive, 0);
+        LedgerTree publishedEur = SimulatedRestores.loadTree(archive, 1);
+        SimulatedArchive store = commitExchangesWithoutRoots();
+        writeProposal(store, SimulatedRestores.loadTree(archive, 0), branch, publishedUsd);
+        writeProposal(store, publishedEur, branch, publishedEur);
+
+        assertThatThrownBy(() -> SimulatedRestores.findPosition(store))
+                .hasMessageContainingAll("differ", "--accept-data-loss to restore position " + expectedPosition);
+    }
+
+    /** Returns a store that has the objects of ten more FX transfers, but none of their roots and manifests. */
+    private SimulatedArchive commitExchangesWithoutRoots() {
+        var store = new SimulatedArchive(new SplittableRandom(1));
+        store.getObjects().putAll(archive.getObjects());
+        cluster.started.submitTransfers(10);
+        cluster.runFor(5);
+        archive.getObjects().forEach((key, bytes) -> {
+            if (key.startsWith("ledgers/") && !key.contains("/roots/")) {
+                store.getObjects().put(key, bytes);
+            }
+        });
+        return store;
+    }
+
+    private void writeProposal(Archive store, LedgerTree entries, long branch, LedgerTree parent) {
+        entries.toBuilder().build(new LogCursor(cluster.started.getDecidedPosition(), 0), branch, parent).writeNodes(store);
+    }
+
+    private long commitDuringOutage() {
+        cluster.commitTransfers("USD", 10);
+        archive.setFailureProbability(1);
+        cluster.commitTransfers("USD", 10);
+        return cluster.started.getDecidedPosition();
+    }
+
+    private void requireRestoreAt(long expectedPosition, String expectedCause) {
+        cluster.runFor(5);
+        cluster.commitTransfers("USD", 10);
+        archiveWithOnlyTheStandby();
+
+        RestorePoint point = SimulatedRestores.findPoint(SimulatedRestores.readBackup(archive));
+        assertThat(point.position()).isEqualTo(expectedPosition);
+        assertThat(point.notes()).anyMatch(note -> note.contains("the next operation is of " + expectedCause));
+    }
+
+    private void archiveWithOnlyTheStandby() {
+        cluster.context.findMachines(node -> node.role() != Role.STANDBY).forEach(SimulatedMachine::crash);
+        archive.setFailureProbability(0);
+        cluster.runFor(30);
+    }
+}
