@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.archive;
 
+import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
 import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;

@@ -161,8 +161,8 @@ final class RootAgreement {
             recordProposal(candidate.endPosition());
             List<NodeConfig> nodes = runtime.getCluster().nodes();
             if (candidate.proposer() < nodes.size()
-                    && nodes.get(candidate.proposer()).zone()
-                            != runtime.getSelf().zone()) {
+                    && nodes.get(candidate.proposer()).getReplicaSlot()
+                            != runtime.getSelf().getReplicaSlot()) {
                 // One verification suffices, so the replicas start theirs in turn.
                 verificationNanos.putIfAbsent(candidate, nowNanos + Math.max(0, rank - 1) * context.intervalNanos / 8);
             }

@@ -115,7 +115,7 @@ final class SegmentRepair {
         }
         // The summary may have been built from wrong records.
         store.directory.delete(HistoryFormat.getFileName(number, HistoryFormat.SUMMARY_SUFFIX));
-        boolean isInstalled = installCopy(store, copy, isFromArchive, range -> acceptRange(number, range));
+        boolean isInstalled = installCopy(store, copy, range -> acceptRange(number, range));
         if (isInstalled) {
             store.agreedHashes.remove(number);
         }

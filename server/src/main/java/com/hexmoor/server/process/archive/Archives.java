@@ -2,7 +2,6 @@ package com.hexmoor.server.process.archive;
 
 import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.cluster.ClusterConfig;
-import com.hexmoor.server.ledger.archive.RestoredArchive;
 import com.hexmoor.server.runtime.Archive;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,8 +24,7 @@ public final class Archives {
 
     /** Returns the archive of cluster, or null if it has no archive_url. A relative path starts at clusterDirectory. */
     public static @Nullable Archive openConfigured(ClusterConfig cluster, Path clusterDirectory) {
-        Archive own = openOwnObjects(cluster, clusterDirectory);
-        return own == null || cluster.settings().getLong("restored_position", 0) == 0 ? own : addInheritedObjects(own);
+        return openOwnObjects(cluster, clusterDirectory);
     }
 
     /** Like {@link #openConfigured}, without the objects that a restore has yet to copy. */
@@ -114,10 +112,6 @@ public final class Archives {
     /** Returns the archive whose subdirectories are the clusters at url. */
     public static Archive openRoot(String url) {
         return open(url, Path.of(""), "");
-    }
-
-    private static Archive addInheritedObjects(Archive own) {
-        return new RestoredArchive(own, source -> openCluster(source.url(), source.clusterId()));
     }
 
     private static Archive open(String url, Path baseDirectory, String subdirectory) {

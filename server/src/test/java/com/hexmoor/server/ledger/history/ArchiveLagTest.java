@@ -22,7 +22,7 @@ class ArchiveLagTest {
             if (second == 100) {
                 replicas.machines.get(0).crash();
             }
-            long ageSeconds = second - replicas.openArchive().findEnd().position();
+            long ageSeconds = second - replicas.findNewestTree().getEnd().position();
             assertThat(replicas.readMetric(2, "replica_archive_lag_seconds")).isBetween(ageSeconds - 1.0, 59.0);
         }
     }
@@ -43,7 +43,7 @@ class ArchiveLagTest {
         replicas.runFor(20);
 
         assertThat(replicas.histories[0].getArchivedPosition()).isLessThan(position - 1);
-        assertThat(replicas.openArchive().findEnd().position()).isEqualTo(position + 1);
+        assertThat(replicas.findNewestTree().getEnd().position()).isEqualTo(position + 1);
     }
 
     @Test
@@ -61,7 +61,7 @@ class ArchiveLagTest {
         replicas.appendToAll(12L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1);
         replicas.runFor(10);
 
-        assertThat(replicas.openArchive().countListedSegments(0)).isEqualTo(12);
+        assertThat(replicas.countStoredSegments(0)).isEqualTo(12);
     }
 
     @Test
@@ -75,7 +75,7 @@ class ArchiveLagTest {
         replicas.appendToAll(8L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1);
         replicas.runFor(10);
 
-        assertThat(replicas.openArchive().countListedSegments(4)).isEqualTo(4);
+        assertThat(replicas.countStoredSegments(4)).isEqualTo(4);
     }
 
     /** The remaining segments are those that a replica with a short local history has uploaded first. */
@@ -92,7 +92,7 @@ class ArchiveLagTest {
                 .clear();
         replicas.runFor(10);
 
-        assertThat(replicas.openArchive().countListedSegments(0)).isEqualTo(12);
+        assertThat(replicas.countStoredSegments(0)).isEqualTo(12);
     }
 
     /** An older copy has the segments before gapStart, and a sibling has uploaded the last two. 300 exceeds one listing page. */
@@ -112,7 +112,7 @@ class ArchiveLagTest {
                 .clear();
         replicas.runFor(20);
 
-        assertThat(replicas.openArchive().countListedSegments(gapStart)).isEqualTo(8);
+        assertThat(replicas.countStoredSegments(gapStart)).isEqualTo(8);
     }
 
     @Test

@@ -1,5 +1,15 @@
 package com.hexmoor.server.ledger.history;
 
+import java.util.Comparator;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.manifest.LedgerRoots;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.LocalTree;
+import java.util.function.LongUnaryOperator;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.tree.ProposedRoots;
+import com.hexmoor.server.objects.Reconciler;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,7 +40,7 @@ final class ArchivingReplicas {
 
     private static final int PAYLOAD_BYTES = 64;
 
-    final SimulatedCluster cluster;
+    final SimulatedCluster cluster; final ScriptedLeader leader;
     final List<SimulatedMachine> machines;
     final History[] histories = new History[REPLICA_COUNT];
 
@@ -43,7 +53,7 @@ final class ArchivingReplicas {
         machines = cluster.getConfig().findReplicas(0).stream()
                 .map(node -> cluster.getMachine(node.index()))
                 .toList();
-        IntStream.range(0, REPLICA_COUNT).forEach(this::startReplica);
+        leader = new ScriptedLeader(cluster); IntStream.range(0, REPLICA_COUNT).forEach(this::startReplica);
     }
 
     void startReplica(int replica) {
@@ -53,18 +63,17 @@ final class ArchivingReplicas {
                     "history",
                     0,
                     runtime.getMemoryBytes(),
-                    runtime.getArchive() == null ? null : openArchive());
+                    runtime.getArchive() == null ? null : new LedgerObjects(cluster.getArchive(), "USD", new LocalTree(runtime.getDisk(), "history"))); var volume = new HistoryVolume(runtime);
             histories[replica] = history;
             history.retainAfter(Long.MAX_VALUE);
             var maintenance = new HistoryMaintenance(
                     runtime,
                     0,
                     history,
-                    null,
-                    new HistoryVolume(runtime),
+                    null, volume,
                     new PeerLinks(runtime),
                     (_, _, file) -> file.appendRootBlock(new ByteWriter()));
-            return new ScriptedNode(
+            LongUnaryOperator archiver = leader.startArchiver(maintenance, volume); return new ScriptedNode(
                     (link, message) -> {
                         boolean isRequest = message.readByte() == MessageType.FETCH_SEGMENT;
                         message.readVarint();
@@ -75,7 +84,7 @@ final class ArchivingReplicas {
                         }
                     },
                     nowNanos -> Math.min(
-                            maintenance.doWork(nowNanos, history.getEndPosition()),
+                            Math.min(archiver.applyAsLong(nowNanos), maintenance.doWork(nowNanos, history.getEndPosition())),
                             history.doWork(nowNanos, history.getEndPosition())));
         });
     }
@@ -133,11 +142,25 @@ final class ArchivingReplicas {
         return machines.get(replica).getRunningProcess().sumMetric("hexmoor_" + name);
     }
 
-    ArchivedHistory openArchive() {
-        return new ArchivedHistory(cluster.getArchive(), "USD");
-    }
+    ObjectReader createReader() { return new ObjectReader(List.of(cluster.getArchive())); }
 
-    String getSegmentKey(long number) {
-        return openArchive().getKey(number, HistoryFormat.SEGMENT_SUFFIX);
-    }
+LedgerTree loadCommittedTree() {
+    LedgerRoots roots = leader.getRoots(0);
+    return roots == null || roots.root() == null ? LedgerTree.createEmpty("USD") : LedgerTree.load(roots.root(), createReader()::readAll);
+}
+
+/** Returns the committed or proposed tree that reaches furthest, as a restore finds it. */
+LedgerTree findNewestTree() {
+    LedgerTree committed = loadCommittedTree();
+    return ProposedRoots.findDescendants(cluster.getArchive(), committed, ScriptedLeader.BRANCH).stream()
+            .max(Comparator.comparingLong(tree -> tree.getEnd().position())).orElse(committed);
+}
+
+/** Returns how many consecutive segments of the newest tree the store has, from fromNumber on. */
+long countStoredSegments(long fromNumber) {
+    return findNewestTree().streamEntries(EntryKind.SEGMENT, fromNumber)
+            .takeWhile(entry -> Reconciler.isPresent(cluster.getArchive(), entry.objects().getFirst())).count();
+}
+
+String getSegmentKey(long number) { return findNewestTree().findEntry(EntryKind.SEGMENT, number).objects().getFirst().key(); }
 }

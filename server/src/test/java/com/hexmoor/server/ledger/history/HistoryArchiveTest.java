@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.history;
 
+import com.hexmoor.server.objects.tree.EntryKind;
 import static com.hexmoor.server.ledger.history.ArchivingReplicas.RECORDS_PER_SEGMENT;
 import static com.hexmoor.server.ledger.history.ArchivingReplicas.REPLICA_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,7 +60,7 @@ class HistoryArchiveTest {
         replicas.machines.get(0).crash();
         replicas.machines.get(1).crash();
         fill(replicas);
-        assertThat(replicas.openArchive().findEnd()).isEqualTo(new LogCursor(LAST_POSITION, ~LAST_POSITION));
+        assertThat(replicas.findNewestTree().getEnd()).isEqualTo(new LogCursor(LAST_POSITION, ~LAST_POSITION));
         assertThat(replicas.listLocalSegments(2)).hasSize(SEGMENT_COUNT + 1);
     }
 
@@ -69,7 +70,7 @@ class HistoryArchiveTest {
         for (int segmentCount = 1; segmentCount <= 5; segmentCount++) {
             replicas.appendToAll((long) segmentCount * RECORDS_PER_SEGMENT);
             replicas.runFor(10);
-            assertThat(replicas.openArchive().findEnd().position()).isEqualTo(replicas.histories[0].getEndPosition());
+            assertThat(replicas.findNewestTree().getEnd().position()).isEqualTo(replicas.histories[0].getEndPosition());
         }
     }
 
@@ -121,35 +122,6 @@ class HistoryArchiveTest {
         assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
     }
 
-    /** The segments arrive after the background task has found one missing, and before the node thread gets that result. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void scrubReportsAMissingSegmentUnlessItsCopyWasPending(boolean wasCopyPending) {
-        var replicas = new ArchivingReplicas(15, KEEP_NOTHING);
-        fill(replicas);
-        Map<String, byte[]> objects = replicas.cluster.getArchive().getObjects();
-        Map<String, byte[]> previousObjects = Map.copyOf(objects);
-        objects.clear();
-        History history = replicas.histories[0];
-        history.store.isCopyPending = _ -> wasCopyPending;
-        var context = new ArchiveContext(
-                replicas.machines.getFirst().getRunningProcess(), 0, history, replicas.openArchive());
-        var completions = new ArrayList<Runnable>();
-        var scrubber = new ArchiveScrubber(context, (task, onCompleted) -> {
-            task.run();
-            completions.add(onCompleted);
-        });
-        long firstStepNanos = scrubber.doWork(0);
-        scrubber.doWork(firstStepNanos);
-        assertThat(completions).hasSize(1);
-
-        objects.putAll(previousObjects);
-        history.store.isCopyPending = _ -> false;
-        completions.getFirst().run();
-
-        assertThat(context.failureCount).isZero();
-        assertThat(scrubber.getDamagedCount()).isEqualTo(wasCopyPending ? 0 : 1);
-    }
 
     @Test
     void scrubUploadsALostObjectAgain() {
@@ -246,9 +218,9 @@ class HistoryArchiveTest {
             if (second == 100) {
                 replicas.machines.get(0).crash();
             }
-            assertThat(replicas.openArchive().findEnd().position()).isGreaterThan(second - 60);
+            assertThat(replicas.findNewestTree().getEnd().position()).isGreaterThan(second - 60);
         }
-        assertThat(replicas.openArchive().listTails()).hasSizeLessThan(4);
+        assertThat(replicas.findNewestTree().streamEntries(EntryKind.TAIL)).hasSizeLessThan(4);
     }
 
     @ParameterizedTest

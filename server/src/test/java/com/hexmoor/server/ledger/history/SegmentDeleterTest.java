@@ -1,5 +1,7 @@
 package com.hexmoor.server.ledger.history;
 
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.LocalTree;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,7 +45,7 @@ class SegmentDeleterTest {
         var cluster =
                 new SimulatedCluster(1, new Topology(LEDGERS, 1, 1, 0).createCluster(new UUID(0, 1), "", settings));
         List<NodeConfig> nodes = cluster.getConfig().findReplicas(0);
-        nodes.forEach(node -> cluster.getMachine(node.index()).start(this::createNode));
+        var leader = new ScriptedLeader(cluster); nodes.forEach(node -> cluster.getMachine(node.index()).start(runtime -> createNode(runtime, leader)));
         cluster.getScheduler().runFor(60 * SECOND);
         assertThat(sumLocalBytes() / nodes.size()).isGreaterThan(MAX_LOCAL_BYTES + 150 * 4096);
 
@@ -53,11 +55,11 @@ class SegmentDeleterTest {
         assertThat(sumLocalBytes() / nodes.size()).isBetween(MAX_LOCAL_BYTES / 2, MAX_LOCAL_BYTES);
     }
 
-    private ScriptedNode createNode(NodeRuntime runtime) {
+    private ScriptedNode createNode(NodeRuntime runtime, ScriptedLeader leader) {
         var volume = new HistoryVolume(runtime);
         var dutyCycles = new ArrayList<LongUnaryOperator>();
         for (int ledger = 0; ledger < LEDGERS.size(); ledger++) {
-            var archive = new ArchivedHistory(Objects.requireNonNull(runtime.getArchive()), LEDGERS.get(ledger));
+            var archive = new LedgerObjects(Objects.requireNonNull(runtime.getArchive()), LEDGERS.get(ledger), new LocalTree(runtime.getDisk(), LEDGERS.get(ledger)));
             var history = new History(runtime, LEDGERS.get(ledger), 0, runtime.getMemoryBytes(), archive);
             histories.add(history);
             // Histories of equal size would all delete at once.
@@ -70,7 +72,7 @@ class SegmentDeleterTest {
                     volume,
                     new PeerLinks(runtime),
                     (_, _, file) -> file.appendRootBlock(new ByteWriter()));
-            dutyCycles.add(nowNanos -> maintenance.doWork(nowNanos, history.getEndPosition()));
+            dutyCycles.add(leader.startArchiver(maintenance, volume)); dutyCycles.add(nowNanos -> maintenance.doWork(nowNanos, history.getEndPosition()));
             dutyCycles.add(nowNanos -> history.doWork(nowNanos, history.getEndPosition()));
         }
         return new ScriptedNode(

@@ -1,11 +1,20 @@
 package com.hexmoor.server.ledger.ids;
 
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.LocalTree;
+import com.hexmoor.server.messages.LogCursor;
+import java.util.regex.Matcher;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.Objects;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.objects.tree.TreeBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
 import com.hexmoor.server.objects.ArchiveCache;
-import com.hexmoor.server.objects.ArchiveReceipts;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.simulation.ComponentHarness;
@@ -43,8 +52,10 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     long recordReadCount;
 
     private final long memoryBytes;
+/** Stands for the log, which keeps the committed root whatever happens to the index's disk. */
+private final SimulatedDisk treeDisk = new SimulatedDisk(new Random(0));
     private final Map<IdKey, Long> firstPositions = new HashMap<>();
-    private final Set<String> confirmedKeys = new TreeSet<>();
+    private LedgerObjects objects;
     private Checkpoint unconfirmed;
     private boolean isCheckpointing;
 
@@ -56,7 +67,10 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     }
 
     void openIndex(Checkpoint checkpoint) {
-        index = new IdIndex(harness.getRuntime(), 0, DIRECTORY, checkpoint.manifest, memoryBytes, this);
+        NodeRuntime runtime = harness.getRuntime();
+objects = runtime.getArchive() == null ? null : new LedgerObjects(runtime.getArchive(), "USD", new LocalTree(treeDisk, "tree"));
+if (objects != null) { objects.setDeletionCheck(() -> getArchive().getStoreState() == Archive.StoreState.PERMANENT); }
+index = new IdIndex(runtime, 0, DIRECTORY, checkpoint.manifest, memoryBytes, this, new IdCheckQueues(runtime), objects);
         harness.setWork(nowNanos -> {
             index.deliverChecks(this);
             return index.doWork(nowNanos);
@@ -152,28 +166,26 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
         return harness.getCluster().getArchive();
     }
 
-    /** Acts as a second replica that agrees on every object that this one has uploaded. */
-    void addReceipts() {
-        for (String key : List.copyOf(getArchive().getObjects().keySet())) {
-            if (key.endsWith(".partition") && confirmedKeys.add(key)) {
-                var sibling = new ArchiveReceipts(getArchive(), "sibling");
-                try {
-                    if (!sibling.archive(key, ArchiveCache.openSequential(getArchive(), key), false)) {
-                        confirmedKeys.remove(key);
-                    }
-                } catch (ArchiveException injected) {
-                    confirmedKeys.remove(key);
-                }
-            }
-        }
+    /** Uploads the sealed files as a proposal does, and commits their tree. */
+void commitFiles() {
+    if (objects == null) { return; }
+    ArchivedIdFiles files = index.getArchivedFiles();
+    LedgerTree tree = objects.getTree();
+    TreeBuilder builder = tree.toBuilder();
+    try {
+        files.listUnconfirmedFiles().stream().map(name -> files.storeFileIfAbsent(name, tree)).filter(Objects::nonNull).forEach(builder::put);
+    } catch (ArchiveException injected) {
+        // The next call uploads the remaining files.
     }
+    objects.replaceTree(builder.build(LogCursor.START, 1, tree));
+}
 
     /** Gives the index every opportunity to upload and delete its sealed files. */
-    void runArchiveRounds(boolean addsReceipts) {
+    void runArchiveRounds(boolean commitsFiles) {
         localHistoryPosition = log.size();
         for (int round = 0; round < 3; round++) {
-            if (addsReceipts) {
-                addReceipts();
+            if (commitsFiles) {
+                commitFiles();
             }
             completeCheckpoint();
             harness.runFor(10 * Scheduler.SECOND);

@@ -38,7 +38,7 @@ class IdIndexTest {
             fixture.getArchive().setFailureProbability(fixture.random.nextInt(3) / 2.0 * (round % 2));
             for (int step = 0; step < 80; step++) {
                 fixture.runRandomStep(pattern, 40);
-                fixture.addReceipts();
+                fixture.commitFiles();
                 fixture.localHistoryPosition = fixture.log.size() / 2;
             }
             fixture.restartAfterPowerLoss();

@@ -172,7 +172,7 @@ class SealedIdsTest {
         fixture.runArchiveRounds(false);
         assertThat(fixture.listFiles(".partition")).hasSize(3);
 
-        fixture.addReceipts();
+        fixture.commitFiles();
         fixture.harness.runFor(10 * Scheduler.SECOND);
         assertThat(fixture.index.getStatistics().unarchivedFileCount()).isZero();
         fixture.getArchive().getObjects().keySet().removeIf(key -> key.endsWith(".partition"));
@@ -191,7 +191,7 @@ class SealedIdsTest {
         IdIndexFixture fixture = createFixture();
         fixture.submitSteadily(IdPattern.COUNTER, 40_500);
         fixture.harness.runFor(10 * Scheduler.SECOND);
-        fixture.addReceipts();
+        fixture.commitFiles();
         fixture.harness.runFor(60 * Scheduler.SECOND);
         Map<String, byte[]> objects = fixture.getArchive().getObjects();
         List<String> expectedKeys = List.copyOf(objects.keySet());
@@ -212,7 +212,7 @@ class SealedIdsTest {
         Runnable archiveMoreIds = () -> {
             fixture.submitSteadily(IdPattern.COUNTER, 1000);
             for (int round = 0; round < 3; round++) {
-                fixture.addReceipts();
+                fixture.commitFiles();
                 fixture.harness.runFor(Scheduler.SECOND);
             }
         };

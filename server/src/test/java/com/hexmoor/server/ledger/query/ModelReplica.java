@@ -1,5 +1,8 @@
 package com.hexmoor.server.ledger.query;
 
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.LocalTree;
+import org.jspecify.annotations.Nullable;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.Reply;
@@ -20,7 +23,7 @@ import java.util.function.LongConsumer;
 
 /** A replica with a real history and real queries, whose execution is copied from a {@link ModelLog}. */
 final class ModelReplica implements ReplicaView {
-    final ReplicaQueries queries;
+    final ReplicaQueries queries; final @Nullable LedgerObjects objects;
     int captureCount;
     long snapshotBytes = 1 << 20;
     /** The position whose outcome is never stored, as after a flipped bit. */
@@ -42,7 +45,8 @@ final class ModelReplica implements ReplicaView {
         this.log = log;
         this.ledger = ledger;
         history = new History(runtime, "history-" + ledger, 0);
-        queries = new ReplicaQueries(runtime, this, runtime.getArchive(), queues);
+        objects = runtime.getArchive() == null ? null : new LedgerObjects(runtime.getArchive(), runtime.getCluster().ledgers().get(ledger), new LocalTree(runtime.getDisk(), "history-" + ledger));
+queries = new ReplicaQueries(runtime, this, objects, queues);
     }
 
     void advance(long newExecutedPosition, long newDecidedPosition) {
