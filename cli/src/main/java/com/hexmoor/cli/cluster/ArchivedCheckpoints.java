@@ -1,5 +1,12 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.objects.ObjectReader;
+import java.util.UUID;
+import com.hexmoor.server.backup.Backup;
 import com.hexmoor.cli.verify.CheckpointSource;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.ClusterToml;
@@ -11,28 +18,38 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The common checkpoints in a cluster's archive. */
-public record ArchivedCheckpoints(Archive archive) implements CheckpointSource {
+public record ArchivedCheckpoints(Archive archive, UUID clusterId) implements CheckpointSource {
     public static ArchivedCheckpoints open(Path clusterDirectory) {
         Path clusterFile = new ClusterFiles(clusterDirectory).getClusterFile();
         if (!Files.exists(clusterFile)) {
             throw new IllegalArgumentException("--from reads the archive, whose URL is in the missing " + clusterFile);
         }
-        Archive archive = Archives.openConfigured(ClusterToml.read(clusterFile), clusterDirectory);
+        ClusterConfig cluster = ClusterToml.read(clusterFile);
+Archive archive = Archives.openConfigured(cluster, clusterDirectory);
         if (archive == null) {
             throw new IllegalArgumentException("--from needs checkpoints, but the cluster has no archive_url");
         }
-        return new ArchivedCheckpoints(archive);
+        return new ArchivedCheckpoints(archive, cluster.clusterId());
     }
 
     @Override
     public long findAtOrBefore(String ledgerCode, long position) {
-        return new CommonCheckpoints(archive, ledgerCode)
+        return openLedger(ledgerCode)
                 .findIntactAtOrBefore(
                         position, key -> System.err.println("skipping the damaged archive object " + key));
     }
 
     @Override
     public BigInteger readAccounts(String ledgerCode, long position, AccountConsumer consumer) {
-        return new CommonCheckpoints(archive, ledgerCode).readAccounts(position, consumer::addAccount);
-    }
+        return openLedger(ledgerCode).readAccounts(position, consumer::addAccount); }
+
+private CommonCheckpoints openLedger(String ledgerCode) {
+Backup backup = Backup.readHead(archive, url -> Archives.openCluster(url, clusterId));
+int ledger = Manifests.decodeLayout(backup.manifest()).ledgers().indexOf(ledgerCode);
+var reader = new ObjectReader(backup.stores());
+LedgerTree tree = ledger >= 0 && backup.manifest().getRoots(ledger).hasRoot()
+? LedgerTree.load(ObjectRef.fromProto(backup.manifest().getRoots(ledger).getRoot()), reader::readAll)
+: LedgerTree.createEmpty(ledgerCode);
+return new CommonCheckpoints(() -> tree, reader);
+}
 }

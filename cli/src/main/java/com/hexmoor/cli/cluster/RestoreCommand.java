@@ -1,5 +1,6 @@
 package com.hexmoor.cli.cluster;
 
+import java.io.UncheckedIOException;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.objects.tree.LedgerTree;
@@ -8,7 +9,7 @@ import com.hexmoor.server.backup.HistoryCopy;
 import java.util.Objects;
 import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.cli.ClusterDirectory;
-import com.hexmoor.server.backup.LostHistoryException;
+
 import com.hexmoor.server.bootstrap.ClusterInitializer;
 import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.cluster.ClusterConfig;
@@ -21,8 +22,6 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
-import com.hexmoor.server.sequencer.archive.RestoredState;
 import java.io.IOException;
 import com.hexmoor.server.objects.proto.RestoreOrigin;
 import java.nio.file.Files;
@@ -157,6 +156,9 @@ public final class RestoreCommand implements Callable<Integer> {
         ArchivedCluster source = new ArchivedClusters(sourceUrl).selectCluster(sourceId, this::printProgress);
         ClusterConfig old = source.readBackup().parseConfiguration();
         checkOverrides(old);
+if (source.store().getStoreState() == Archive.StoreState.PROVISIONAL) {
+printProgress("warning: the old cluster wrote this archive after its directory had disappeared;" + " a volume that is not mounted may hold a later position");
+}
         var files = new ClusterFiles(Files.createDirectories(directory.getPath()).toRealPath());
         // The initializer writes cluster.toml last, so an interrupted restore leaves no cluster that could start.
         ClusterConfig cluster = ClusterInitializer.initialize(files, (randomId, tokenHash) -> {
@@ -250,7 +252,7 @@ fence.waitIfRunning();
     }
 
     private List<NodeConfig> planNodes(Path hosts, List<String> ledgers) {
-        return HostPlanner.planNodes(HostsFile.read(hosts), ledgers, basePort);
+        try { return HostPlanner.planNodes(HostsFile.read(hosts), ledgers, basePort); } catch (IOException cause) { throw new UncheckedIOException(cause); }
     }
 
     private static boolean isOnOneMachine(List<NodeConfig> nodes) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;

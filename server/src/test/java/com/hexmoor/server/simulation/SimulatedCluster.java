@@ -2,7 +2,6 @@ package com.hexmoor.server.simulation;
 
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Layout;
-import com.hexmoor.server.ledger.archive.RestoredArchive;
 import com.hexmoor.server.runtime.Archive;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +19,7 @@ public final class SimulatedCluster {
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final SimulatedArchive archive;
-    private @Nullable Archive restoredArchive;
+    
     private final Map<Integer, Archive> nodeArchives = new HashMap<>();
     private final Map<String, Archive> storesByUrl = new HashMap<>();
     private final List<SimulatedMachine> machines = new ArrayList<>();
@@ -50,11 +49,6 @@ public final class SimulatedCluster {
         return network;
     }
 
-    /** Lets the nodes of a restored cluster read the objects that are not yet copied from source. */
-    public void setRestoreSource(Archive source) {
-        restoredArchive = new RestoredArchive(archive, _ -> source);
-    }
-
     /** Gives one node another view of the archive, from its next start. */
     public void setNodeArchive(int nodeIndex, Archive view) {
         nodeArchives.put(nodeIndex, view);
@@ -70,7 +64,7 @@ public final class SimulatedCluster {
     }
 
     Archive getNodeArchive(int nodeIndex) {
-        return nodeArchives.getOrDefault(nodeIndex, restoredArchive == null ? archive : restoredArchive);
+        return nodeArchives.getOrDefault(nodeIndex, archive);
     }
 
     /** Returns the archive that the nodes use if archive_url is set. */

@@ -1,5 +1,7 @@
 package com.hexmoor.testing.audit;
 
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
@@ -15,10 +17,8 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
-import com.hexmoor.server.ledger.history.ArchivedHistory;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
 import com.hexmoor.server.simulation.S3Server;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -123,13 +123,7 @@ class RestoreFaultTest {
                 long position = client.readPosition().join();
                 cluster.waitUntil(
                         "the archive is complete",
-                        () -> archive.getSize(ArchivedState.KEY) != Archive.ABSENT
-                                && ArchivedState.read(archive).position() >= position
-                                && config.ledgers().stream()
-                                        .allMatch(ledger -> new ArchivedHistory(archive, ledger)
-                                                        .findEnd()
-                                                        .position()
-                                                >= position));
+                        () -> readRestorablePosition(archive) >= position);
                 var report = new StringWriter();
                 assertThat(Main.createCommandLine()
                                 .setOut(new PrintWriter(report))
@@ -207,4 +201,6 @@ class RestoreFaultTest {
             results.put(transfers.get(index), committed.get(index));
         }
     }
+
+static long readRestorablePosition(Archive archive) { return Optional.ofNullable(ManifestStore.readHint(archive)).map(Manifests::getRestorablePosition).orElse(0L); }
 }

@@ -6,10 +6,8 @@ import com.hexmoor.cli.Main;
 import com.hexmoor.cli.cluster.LocalCluster;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.server.cluster.Topology;
-import com.hexmoor.server.ledger.history.ArchivedHistory;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -41,10 +39,7 @@ class RestoreUnderLoadFaultTest {
                 long minPosition = audit.getSeenPosition() + 1500;
                 cluster.waitUntil(
                         "the archive holds position " + minPosition,
-                        () -> archive.getSize(ArchivedState.KEY) != Archive.ABSENT
-                                && ArchivedState.read(archive).position() >= minPosition
-                                && new ArchivedHistory(archive, "USD").findEnd().position() >= minPosition
-                                && new ArchivedHistory(archive, "EUR").findEnd().position() >= minPosition);
+                        () -> RestoreFaultTest.readRestorablePosition(archive) >= minPosition);
                 assertThat(Main.createCommandLine()
                                 .setOut(new PrintWriter(Writer.nullWriter()))
                                 .execute("restore", "--from", archiveUrl, "-d", newDirectory.toString()))

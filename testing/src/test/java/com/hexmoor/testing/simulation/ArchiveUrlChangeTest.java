@@ -1,11 +1,11 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.server.objects.tree.EntryKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.ledger.history.ArchivedHistory;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.Arrays;
@@ -187,9 +187,7 @@ class ArchiveUrlChangeTest {
     /** Until its restart, a replica can follow the continued log while its store has the abandoned one. */
     @Test
     void checkpointsAfterTheLastArchivedSegmentAreNotCopied() {
-        long segmentsEnd = new ArchivedHistory(oldStore, "USD")
-                .listSegmentEnds(0, Long.MAX_VALUE)
-                .getLast();
+        long segmentsEnd = SimulatedRestores.loadTree(oldStore, 0).getLastPosition(EntryKind.SEGMENT);
         assertThat(segmentsEnd).isLessThan(cluster.started.getDecidedPosition());
         DamageCluster other = new DamageCluster(RestoredBackupTest.SETTINGS);
         other.commitTransfers("USD", 300);

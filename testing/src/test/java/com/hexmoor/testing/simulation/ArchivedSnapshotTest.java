@@ -1,5 +1,14 @@
 package com.hexmoor.testing.simulation;
 
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.objects.Reconciler;
+import java.util.TreeMap;
+import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
+import com.hexmoor.server.objects.tree.ObjectKeys;
+import com.hexmoor.server.objects.ObjectRef;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -7,7 +16,6 @@ import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
@@ -23,9 +31,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Snapshots whose blocks are all valid, but from which no replica could start. */
+/** Snapshots from which no replica could start. */
 class ArchivedSnapshotTest {
-    private static final String MANIFEST_NAME = "manifest";
+    
 
     private final DamageCluster cluster = new DamageCluster(Map.of(
             "archive_url",
@@ -48,58 +56,15 @@ class ArchivedSnapshotTest {
                     .forEach(path -> replica.getDisk().truncateFile(path, 0));
         }
         cluster.commitTransfers("EUR", 2);
-        String directory = listSnapshots().getLast();
-        assertThat(readManifest(archive, directory).files())
+        
+        assertThat(new ArchivedSnapshot(listSnapshots().getLast(), new ObjectReader(List.of(archive))).getManifest().files())
                 .filteredOn(entry -> entry.name().endsWith(".full"))
                 .singleElement()
                 .matches(entry -> entry.byteCount() > 0);
     }
 
-    /** An earlier release uploaded such snapshots. */
-    @ParameterizedTest
-    @CsvSource({"full, true", "full, false", "journal, false", "run, false", "segment, false"})
-    void restoreUsesTheOlderSnapshot(String nameSuffix, boolean keepsFirstBlock) {
-        advancePosition(1300);
-        List<String> directories = listSnapshots();
-        assertThat(directories).hasSize(2);
-        SnapshotManifest manifest = readManifest(archive, directories.getLast());
-        assertThat(restoreManifest()).isEqualTo(manifest);
-        FileEntry entry = manifest.files().stream()
-                .filter(file -> file.name().endsWith(nameSuffix))
-                .findFirst()
-                .orElseThrow();
-        manifest.files().remove(entry);
-        if (keepsFirstBlock) {
-            String key = directories.getLast() + "checkpoints-" + entry.name();
-            int byteCount = ChecksummedBlock.HEADER_BYTES + Bytes.getInt(archive.readAll(key), 0);
-            archive.getObjects().put(key, Arrays.copyOf(archive.readAll(key), byteCount));
-            manifest.files().add(new FileEntry(entry.part(), entry.name(), byteCount, false));
-        }
-        ChecksummedObjects.write(archive, directories.getLast() + MANIFEST_NAME, manifest.encode(new ByteWriter()));
-
-        assertThat(restoreManifest()).isEqualTo(readManifest(archive, directories.getFirst()));
-    }
-
     @Test
-    void uploaderDeletesAbandonedSnapshotsButNotASiblingsUpload() {
-        List<String> siblingKeys = cluster.replicas.stream()
-                .map(replica -> "ledgers/USD/snapshots/%016x-%016x/ids-1.run"
-                        .formatted(1, replica.getConfig().index()))
-                .toList();
-        String abandonedKey = "ledgers/USD/snapshots/%016x-%016x/ids-1.run".formatted(1, 999);
-        siblingKeys.forEach(key -> archive.getObjects().put(key, new byte[1]));
-        archive.getObjects().put(abandonedKey, new byte[1]);
-
-        advancePosition(600);
-
-        assertThat(archive.getObjects().keySet())
-                .doesNotContain(abandonedKey)
-                .filteredOn(siblingKeys::contains)
-                .hasSize(2);
-    }
-
-    @Test
-    void restoreUsesTheOlderSnapshotIfTheNewerNeedsALostIdFile() {
+    void restoreRebuildsALostIdFileThatTheSnapshotNeeds() {
         var old = new DamageCluster(Map.of(
                 "archive_url",
                 "file:/archive",
@@ -123,53 +88,60 @@ class ArchivedSnapshotTest {
             old.runFor(5);
         }
         SimulatedArchive source = old.context.getCluster().getArchive();
-        assertThat(restoreSnapshot(source).endPosition()).isGreaterThan(2000);
+        assertThat(restoreSnapshot(source).ordinal()).isGreaterThan(2000);
+Map<String, byte[]> lostObjects = new TreeMap<>(source.getObjects());
 
         assertThat(source.getObjects()
                         .keySet()
                         .removeIf(key -> key.contains("/ids/") && key.contains("-%016x".formatted(1280))))
                 .isTrue();
 
-        assertThat(restoreSnapshot(source).endPosition()).isBetween(1000L, 1280L);
+        lostObjects.keySet().removeAll(source.getObjects().keySet());
+SimulatedArchive target = SimulatedRestores.restoreCluster(old.context, source).getCluster().getArchive();
+assertThat(SimulatedRestores.copyHistory(source, target)).isEmpty();
+assertThat(target.getObjects()).containsAllEntriesOf(lostObjects);
     }
 
-    private SnapshotManifest restoreSnapshot(SimulatedArchive source) {
-        var target = new SimulatedArchive(cluster.context.getRandom().source());
-        new ClusterBackup(source)
-                .copyImages(
-                        target,
-                        4096,
-                        "file:/old",
-                        cluster.context.getCluster().getConfig().clusterId());
-        return readManifest(target, "ledgers/USD/restore/snapshot/");
-    }
+    @ParameterizedTest
+@CsvSource({"full, true", "full, false", "journal, false", "run, false", "segment, false"})
+void restoreUsesTheOlderSnapshot(String nameSuffix, boolean keepsFirstBlock) {
+advancePosition(1300);
+List<TreeEntry> snapshots = listSnapshots();
+assertThat(snapshots).hasSize(2);
+assertThat(restoreSnapshot(archive)).isEqualTo(snapshots.getLast());
 
-    private SnapshotManifest restoreManifest() {
-        var target = new SimulatedArchive(cluster.context.getRandom().source());
-        new ClusterBackup(archive)
-                .copyImages(
-                        target,
-                        4096,
-                        "file:/old",
-                        cluster.context.getCluster().getConfig().clusterId());
-        return readManifest(target, "ledgers/USD/restore/snapshot/");
-    }
+String key = snapshots.getLast().objects().stream().map(ObjectRef::key).filter(name -> name.contains(nameSuffix + "-")).findFirst().orElseThrow();
+byte[] content = archive.getObjects().remove(key);
+if (keepsFirstBlock) {
+archive.getObjects().put(key, Arrays.copyOf(content, ChecksummedBlock.HEADER_BYTES + Bytes.getInt(content, 0)));
+}
 
-    private void advancePosition(long position) {
+assertThat(restoreSnapshot(archive)).isEqualTo(snapshots.getFirst());
+}
+
+@Test
+void abandonedSnapshotIsDeletedButNotAnUploadInProgress() {
+var keys = new ObjectKeys("USD");
+String abandonedKey = Reconciler.storeObject(archive, hash -> keys.formatSnapshotKey(1, "ids-1.run", hash), new byte[1]).key();
+String pendingKey = Reconciler.storeObject(archive, hash -> keys.formatSnapshotKey(601, "ids-1.run", hash), new byte[1]).key();
+advancePosition(600);
+
+assertThat(cluster.context.getScheduler().runUntil(() -> !archive.getObjects().containsKey(abandonedKey), 1200 * SECOND)).isTrue();
+cluster.runFor(5);
+assertThat(archive.getObjects()).containsKey(pendingKey);
+}
+
+private static TreeEntry restoreSnapshot(SimulatedArchive source) {
+return Objects.requireNonNull(SimulatedRestores.findPoint(SimulatedRestores.readBackup(source)).trees().getFirst().findLast(EntryKind.SNAPSHOT));
+}
+
+private List<TreeEntry> listSnapshots() {
+return SimulatedRestores.loadTree(archive, 0).streamEntries(EntryKind.SNAPSHOT).toList();
+}
+
+private void advancePosition(long position) {
         while (cluster.started.getDecidedPosition() < position) {
             cluster.commitTransfers("USD", (int) Math.min(100, position - cluster.started.getDecidedPosition()));
         }
-    }
-
-    private List<String> listSnapshots() {
-        return archive.getObjects().keySet().stream()
-                .filter(key -> key.startsWith("ledgers/USD/snapshots/") && key.endsWith(MANIFEST_NAME))
-                .map(key -> key.replace(MANIFEST_NAME, ""))
-                .toList();
-    }
-
-    private static SnapshotManifest readManifest(SimulatedArchive source, String directory) {
-        return SnapshotManifest.decode(
-                Objects.requireNonNull(ChecksummedObjects.read(source, directory + MANIFEST_NAME)));
     }
 }

@@ -7,7 +7,6 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -64,8 +63,8 @@ class EmptySequencersTest {
     void restoredLogStopsOnlyIfItHasLostARevocation(boolean losesDisks) {
         var old = new DamageCluster(RestoredBackupTest.SETTINGS);
         old.commitTransfers("USD", 10);
-        var backup = new ClusterBackup(old.context.getCluster().getArchive());
-        SimulationContext restored = SimulatedRestores.restoreCluster(old.context, backup, (_, _) -> false);
+        
+        SimulationContext restored = SimulatedRestores.restoreCluster(old.context, old.context.getCluster().getArchive());
         Scheduler scheduler = restored.getScheduler();
         List<SimulatedMachine> machines = restored.getCluster().getMachines();
         machines.forEach(machine -> machine.start(NodeFactory::createNode));

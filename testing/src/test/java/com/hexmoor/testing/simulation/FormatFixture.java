@@ -13,7 +13,6 @@ import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.NodeConfig;
@@ -176,14 +175,9 @@ record FormatFixture(Path directory) {
 
     /** Restores a new cluster from the fixture's archive alone, and returns its published order. */
     List<LogEntry> restoreOrder() throws IOException {
-        SimulatedCluster old = loadCluster().getCluster();
-        var backup = new ClusterBackup(old.getArchive());
-        ClusterConfig config = old.getConfig();
-        SimulationContext context = createContext(config.withSettings(
-                config.settings().withOverrides(Map.of("restored_position", Long.toString(backup.getPosition())))));
-        backup.copyImages(context.getCluster().getArchive(), 1 << 20, "file:/old", config.clusterId());
-        context.getCluster().setRestoreSource(old.getArchive());
-        return startAndReadOrder(context);
+        SimulationContext old = loadCluster();
+SimulationContext context = SimulatedRestores.restoreCluster(old, old.getCluster().getArchive());
+return startAndReadOrder(context);
     }
 
     private Path getArchiveDirectory() {

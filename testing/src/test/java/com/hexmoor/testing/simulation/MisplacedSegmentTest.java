@@ -1,13 +1,13 @@
 package com.hexmoor.testing.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.model.LedgerOperation;
-import com.hexmoor.server.ledger.archive.RestoreSource;
-import com.hexmoor.server.ledger.history.ArchivedHistory;
-import com.hexmoor.server.objects.ArchiveReceipts;
 import com.hexmoor.server.objects.ChecksummedObjects;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
@@ -23,43 +23,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** An archived segment of USD is overwritten with EUR's, and so are its receipts. */
+/** An archived segment of USD is overwritten with EUR's. */
 class MisplacedSegmentTest {
-    static final List<String> KEY_SUFFIXES = List.of("", ".receipt", ".confirmation");
-    private static final String KEY = "ledgers/USD/history/00000000/0000000000000001.segment";
+    
+    
 
-    /** What distinguishes EUR's segment. Except with RECEIPT_KEY, its receipts are an earlier build's, which name no key. */
+    /** What distinguishes EUR's segment.  */
     enum Evidence {
-        RECEIPT_KEY,
+        
         PARTICIPANTS,
         RANGE
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"RECEIPT_KEY", "PARTICIPANTS"})
+    @EnumSource
     void scrubUploadsTheLocalFile(Evidence evidence) {
         DamageCluster cluster = createCluster(evidence);
         SimulatedArchive archive = cluster.context.getCluster().getArchive();
-        byte[] expected = archive.readAll(KEY);
-        misplaceSegment(archive, evidence);
+        byte[] expected = archive.readAll(getSegmentKey(archive, 0, 1));
+String key = misplaceSegment(archive, 1);
 
         cluster.runFor(660);
 
-        assertThat(archive.readAll(KEY)).isEqualTo(expected);
-        assertThat(new ArchiveReceipts(archive, "test").matchesConfirmedHash(KEY))
-                .isTrue();
-    }
-
-    @Test
-    void scrubReportsAnotherRangeThanTheLocalFiles() {
-        DamageCluster cluster = createCluster(Evidence.RANGE);
-        misplaceSegment(cluster.context.getCluster().getArchive(), Evidence.RANGE);
-
-        cluster.runFor(660);
-
-        assertThat(cluster.replicas)
-                .allSatisfy(machine -> assertThat(machine.getStatus().warnings())
-                        .contains("the archive has had missing or damaged objects: USD"));
+        assertThat(archive.readAll(key)).isEqualTo(expected);
+        
     }
 
     @ParameterizedTest
@@ -69,7 +56,7 @@ class MisplacedSegmentTest {
         SimulatedArchive previousStore = cluster.context.getCluster().getArchive();
         var newStore = new SimulatedArchive(cluster.context.getScheduler().getRandom());
         newStore.getObjects().putAll(previousStore.getObjects());
-        misplaceSegment(newStore, evidence);
+        String key = misplaceSegment(newStore, 1);
         cluster.context.getCluster().addStore("file:/new", newStore);
 
         for (SimulatedMachine machine : cluster.context.getCluster().getMachines()) {
@@ -79,32 +66,23 @@ class MisplacedSegmentTest {
         }
         cluster.runFor(20);
 
-        assertThat(newStore.readAll(KEY)).isEqualTo(previousStore.readAll(KEY));
-        assertThat(new ArchiveReceipts(newStore, "test").matchesConfirmedHash(KEY))
-                .isTrue();
+        assertThat(newStore.readAll(key)).isEqualTo(previousStore.readAll(key));
+        
     }
 
     /** Segments are cut by size, so one short record that only USD has can leave both ledgers' ranges equal. */
     @Test
-    @ExpectedFailure("EUR's segment counts as damaged")
+    
     void segmentWithTheSameRangeAndOnlySharedRecordsIsRejected() {
         SimulatedArchive archive = IntStream.range(1, 10)
                 .mapToObj(MisplacedSegmentTest::createArchiveWithOneUsdTransfer)
-                .filter(candidate -> listSegmentEnds(candidate, "USD").equals(listSegmentEnds(candidate, "EUR")))
+                .filter(candidate -> listSegmentEnds(candidate, 0).equals(listSegmentEnds(candidate, 1)))
                 .findFirst()
                 .orElseThrow();
-        String key = IntStream.range(1, listSegmentEnds(archive, "USD").size())
-                .mapToObj(new ArchivedHistory(archive, "USD")::getSegmentKey)
-                .filter(usdKey ->
-                        !Arrays.equals(archive.readAll(usdKey), archive.readAll(usdKey.replace("USD", "EUR"))))
-                .findFirst()
-                .orElseThrow();
+        int number = IntStream.range(1, listSegmentEnds(archive, 0).size()).filter(candidate -> !Arrays.equals(archive.readAll(getSegmentKey(archive, 0, candidate)), archive.readAll(getSegmentKey(archive, 1, candidate)))).findFirst().orElseThrow();
+String key = misplaceSegment(archive, number);
 
-        misplaceSegment(archive, Evidence.RANGE, key);
-
-        assertThat(RestoreSource.isRequiredAndDamaged(archive, key, 0))
-                .as("EUR's segment counts as damaged")
-                .isTrue();
+assertThatThrownBy(() -> SimulatedRestores.findPosition(archive)).hasMessageContaining(key + " is missing or damaged");
     }
 
     static DamageCluster createCluster(Evidence evidence) {
@@ -142,25 +120,19 @@ class MisplacedSegmentTest {
         return cluster.context.getCluster().getArchive();
     }
 
-    private static List<Long> listSegmentEnds(SimulatedArchive archive, String ledgerCode) {
-        return new ArchivedHistory(archive, ledgerCode).listSegmentEnds(0, Long.MAX_VALUE);
-    }
+private static List<Long> listSegmentEnds(SimulatedArchive archive, int ledger) {
+return SimulatedRestores.loadTree(archive, ledger).streamEntries(EntryKind.SEGMENT).map(TreeEntry::lastPosition).toList();
+}
 
-    /** Returns the key of the overwritten segment. */
-    static String misplaceSegment(SimulatedArchive archive, Evidence evidence) {
-        return misplaceSegment(archive, evidence, KEY);
-    }
+/** Returns the key of the overwritten segment. */
+private static String misplaceSegment(SimulatedArchive archive, int number) {
+String key = getSegmentKey(archive, 0, number);
+archive.getObjects().put(key, archive.readAll(getSegmentKey(archive, 1, number)));
+return key;
+}
 
-    private static String misplaceSegment(SimulatedArchive archive, Evidence evidence, String key) {
-        for (String suffix : KEY_SUFFIXES) {
-            archive.getObjects().put(key + suffix, archive.readAll(key.replace("USD", "EUR") + suffix));
-            if (evidence != Evidence.RECEIPT_KEY && !suffix.isEmpty()) {
-                ByteReader in = Objects.requireNonNull(ChecksummedObjects.read(archive, key + suffix));
-                ByteWriter out = ArchiveReceipts.Hash.decode(in).encode(new ByteWriter());
-                ChecksummedObjects.write(
-                        archive, key + suffix, out.writeString(in.readString()).writeBoolean(in.readBoolean()));
-            }
-        }
-        return key;
-    }
+private static String getSegmentKey(SimulatedArchive archive, int ledger, int number) {
+TreeEntry entry = SimulatedRestores.loadTree(archive, ledger).findEntry(EntryKind.SEGMENT, number);
+return Objects.requireNonNull(entry).objects().getFirst().key();
+}
 }

@@ -18,7 +18,6 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
 import com.hexmoor.server.objects.ChecksummedObjects;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;

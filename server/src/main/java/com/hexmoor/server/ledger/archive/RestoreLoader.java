@@ -109,7 +109,7 @@ result.ifPresent(step -> applyStep(step, decidedPosition, isReplaying));
 } else if (pendingSnapshot != null && catchUp.isActive()) {
 var source = new ArchiveSource(pendingSnapshot);
 pendingSnapshot = null;
-            source.download = snapshots.startDownload(manifest, source, catchUp);
+            source.download = snapshots.startDownload(source.snapshot.getManifest(), source, catchUp);
             return nowNanos;
         }
         return nextRetryNanos;
