@@ -21,9 +21,9 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -50,9 +50,6 @@ public final class Membership implements Node {
 
     /** How long the open links of a removed node still carry its messages, so that it can finish its requests. */
     private static final long DRAIN_NANOS = 10_000_000_000L;
-
-    /** How long the status shows a refused link, and the least time between two log events for it. */
-    private static final long REFUSAL_INTERVAL_NANOS = 10_000_000_000L;
 
     private static final long MAX_HELD_BYTES = 16 << 20;
 
@@ -85,8 +82,6 @@ public final class Membership implements Node {
         }
     }
 
-    private record Refusal(String reason, long loggedNanos, long latestNanos) {}
-
     private final NodeRuntime runtime;
     private ClusterConfig fileConfig;
     private final FixedSettings fixedSettings;
@@ -94,7 +89,7 @@ public final class Membership implements Node {
     private final LayoutStore store;
     private final Consumer<ClusterConfig> onChanged;
     private final Map<Link, LinkState> links = new LinkedHashMap<>();
-    private final Map<Integer, Refusal> refusalsByPeer = new TreeMap<>();
+    private final LinkRefusals refusals;
     private final Map<Integer, Boolean> hasArchiveByPeer = new ConcurrentHashMap<>();
     private @Nullable BackgroundQueue storeQueue;
     private @Nullable Node node;
@@ -121,6 +116,7 @@ public final class Membership implements Node {
             String selfId,
             Consumer<ClusterConfig> onChanged) {
         this.runtime = runtime;
+        refusals = new LinkRefusals(runtime);
         this.fileConfig = fileConfig;
         fixedSettings = FixedSettings.of(fileConfig.settings());
         this.onChanged = onChanged;
@@ -203,7 +199,7 @@ public final class Membership implements Node {
             // A peer's edited file can have the version that the sequencers have now given to another layout.
             String conflict = state.peerHandshake == null ? null : handshake.findConflict(state.peerHandshake);
             if (conflict != null) {
-                refuseLink(link, conflict);
+                refusals.refuseLink(link, conflict);
             }
             if (next.isRemoved(link.getPeer())) {
                 state.expiryNanos = Math.min(state.expiryNanos, runtime.getNanoTime() + DRAIN_NANOS);
@@ -241,12 +237,10 @@ public final class Membership implements Node {
     public NodeStatus getStatus() {
         NodeStatus status = getNode().getStatus();
         boolean lacksArchive = !hasArchive() && links.values().stream().anyMatch(state -> state.peerHasArchive);
-        refusalsByPeer
-                .values()
-                .removeIf(refusal -> runtime.getNanoTime() - refusal.latestNanos > REFUSAL_INTERVAL_NANOS);
+        List<String> refusalProblems = refusals.listProblems();
         boolean isDisputed = isLayoutDisputed();
 
-        if (refusalsByPeer.isEmpty() && !isDisputed && !lacksArchive) {
+        if (refusalProblems.isEmpty() && !isDisputed && !lacksArchive) {
             return status;
         }
         var problems = new ArrayList<String>();
@@ -254,8 +248,7 @@ public final class Membership implements Node {
             problems.add("its cluster.toml has layout_version=" + layout.version()
                     + ", which no peer knows to be committed; if the file was edited, undo the edit");
         }
-        refusalsByPeer.forEach(
-                (peer, refusal) -> problems.add("it refuses links with " + getNodeId(peer) + ": " + refusal.reason));
+        problems.addAll(refusalProblems);
         if (lacksArchive) {
             problems.add("it has no archive_url although other nodes have one, so it takes no part in the backup");
         }
@@ -415,13 +408,13 @@ public final class Membership implements Node {
         Handshake peer = Handshake.decode(message);
         String conflict = handshake.findConflict(peer);
         if (conflict != null) {
-            refuseLink(link, conflict);
+            refusals.refuseLink(link, conflict);
             return;
         }
         boolean isPeerConfirmed = message.readBoolean();
         String difference = FixedSettings.decode(message).findDifference(fixedSettings);
         if (difference != null) {
-            refuseLink(
+            refusals.refuseLink(
                     link,
                     "it has " + difference + ", but that setting must be the same on every node and cannot change");
             return;
@@ -436,14 +429,14 @@ public final class Membership implements Node {
         if (peer.layoutVersion() > layout.version()) {
             link.send(new ByteWriter(1).writeByte(FETCH_LAYOUT));
         } else {
-            refusalsByPeer.remove(link.getPeer());
+            refusals.removeRefusal(link.getPeer());
         }
     }
 
     private void onLayout(Link source, Layout next) {
         if (next.version() > layout.version()) {
             if (!next.isExtensionOf(layout)) {
-                refuseLink(source, handshake.describeDifference(Handshake.createFor(next)));
+                refusals.refuseLink(source, handshake.describeDifference(Handshake.createFor(next)));
                 return;
             }
             ClusterConfig previous = cluster;
@@ -462,22 +455,6 @@ public final class Membership implements Node {
                 deliverMessage(link, state, state.heldMessages.removeFirst());
             }
         });
-    }
-
-    private void refuseLink(Link link, String reason) {
-        long nowNanos = runtime.getNanoTime();
-        Refusal earlier = refusalsByPeer.get(link.getPeer());
-        long loggedNanos = earlier == null ? nowNanos - REFUSAL_INTERVAL_NANOS : earlier.loggedNanos;
-        if (nowNanos - loggedNanos >= REFUSAL_INTERVAL_NANOS) {
-            loggedNanos = nowNanos;
-            runtime.log(Level.ERROR, "link_refused", "peer", getNodeId(link.getPeer()), "cause", reason);
-        }
-        refusalsByPeer.put(link.getPeer(), new Refusal(reason, loggedNanos, nowNanos));
-        link.close();
-    }
-
-    private String getNodeId(int nodeIndex) {
-        return layout.nodes().get(nodeIndex).id();
     }
 
     private static ByteReader skipType(ByteReader message) {

@@ -58,6 +58,7 @@ public final class SequencerState {
     private long logId;
     private long lastIndex;
     private long restartTerm;
+    private int clusterVersion = ClusterVersion.INITIAL;
     private LogCatalog catalog = LogCatalog.EMPTY;
     private LogLineage lineage = LogLineage.EMPTY;
 
@@ -178,8 +179,8 @@ public final class SequencerState {
 
     /**
      * Writes the payload of a no-op: long log id, varint restart term, a count of varints that are ignored,
-     * the fixed settings or NO_SETTINGS_TAG, hashes, the new {@link #getAdminTokenHashes}, and the lineage. The snapshot has only
-     * the first, because the previous release cannot read a longer one.
+     * the fixed settings or NO_SETTINGS_TAG, hashes, the new {@link #getAdminTokenHashes}, the lineage, and the varint
+     * {@link ClusterVersion}. The snapshot has only the first.
      */
     public ByteWriter encodeNoOp(
             ByteWriter out,
@@ -190,7 +191,7 @@ public final class SequencerState {
             List<String> hashes) {
         out.writeLong(newLogId).writeVarint(newRestartTerm).writeVarint(0);
         encodeHashes(hashes, settings == null ? out.writeByte(NO_SETTINGS_TAG) : settings.encode(out));
-        return newLineage.encode(out);
+        return newLineage.encode(out).writeVarint(clusterVersion);
     }
 
     public static ByteWriter encodeHashes(List<String> hashes, ByteWriter out) {
@@ -214,6 +215,7 @@ public final class SequencerState {
         copy.adminTokenHashes = adminTokenHashes;
         copy.restartTerm = restartTerm;
         copy.lineage = lineage;
+        copy.clusterVersion = clusterVersion;
         copy.lastIndex = lastIndex;
         return copy;
     }
@@ -231,6 +233,7 @@ public final class SequencerState {
         }
         adminTokenHashes = in.hasRemaining() ? decodeHashes(in) : adminTokenHashes;
         lineage = in.hasRemaining() ? LogLineage.decode(in) : lineage;
+        clusterVersion = in.hasRemaining() ? ClusterVersion.decode(in) : clusterVersion;
     }
 
     /** Returns whether the next byte of in is tag, and skips it if so. */
