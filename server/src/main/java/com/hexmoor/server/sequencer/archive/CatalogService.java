@@ -124,7 +124,7 @@ public final class CatalogService {
 
     /** Tells the peers what this sequencer has read. It precedes {@link #mayLogBeLost} in a duty cycle. */
     public void sendStoreReport(long nowNanos) {
-        rollbackCheck.sendReport(publisher.getReport(), nowNanos);
+        rollbackCheck.sendReport(publisher.getReport(), getNewestState(), nowNanos);
     }
 
     /** isVerifiedLeader is whether this sequencer leads, may append, and neither a replica nor a store contradicts its log. */

@@ -95,14 +95,17 @@ final class RollbackCheck {
     /** Records this sequencer's report, and sends it to the peers if it is new or due. */
     @SuppressWarnings(
             "ReferenceEquality") // A report is immutable, and comparing its fields in every duty cycle is slow.
-    void sendReport(StoreReport report, long nowNanos) {
+    void sendReport(StoreReport report, SequencerState state, long nowNanos) {
         if (report != ownReport || nowNanos >= nextReportNanos) {
             ownReport = report;
             reports.put(runtime.getSelf().index(), report);
             nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+            // A restarted peer must not inherit a pass that a later conflict contradicts.
             ByteWriter message = SchemaMessages.encodeMessage(
                     MessageType.STORE_REPORT,
-                    report.toBuilder().setHasPassed(hasPassed).build());
+                    report.toBuilder()
+                            .setHasPassed(hasPassed && findConflict(state) == null)
+                            .build());
             peers.forEach(peer -> links.getLink(peer).send(message));
         }
     }

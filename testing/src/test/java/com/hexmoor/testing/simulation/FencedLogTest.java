@@ -1,0 +1,97 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restored cluster has taken the next manifest number of its source. */
+class FencedLogTest {
+    private static final UUID SUCCESSOR = new UUID(7, 7);
+
+    private final DamageCluster cluster =
+            new DamageCluster(Map.of("archive_url", "file:/archive", "archive_interval_millis", "1500"));
+    private final SimulatedArchive store = cluster.context.getCluster().getArchive();
+    private final List<SimulatedMachine> sequencers =
+            cluster.context.findMachines(node -> node.role() == Role.SEQUENCER);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "sequencer-0,sequencer-1,sequencer-2"})
+    void restartedSourceAdmitsNothing(String trustedSequencers) {
+        sequencers.forEach(SimulatedMachine::crash);
+        ManifestStore.writeFence(store, SUCCESSOR);
+
+        for (SimulatedMachine sequencer : sequencers) {
+            ArchivedConfigurationTest.editSettings(sequencer, Map.of("trusted_sequencers", trustedSequencers));
+            sequencer.start(NodeFactory::createNode);
+        }
+
+        requireNoAdmission(SUCCESSOR.toString());
+    }
+
+    @Test
+    void runningSourceStopsAndStaysStoppedThroughARollingRestartInAnOutage() {
+        ManifestStore.writeFence(store, SUCCESSOR);
+        cluster.context.getScheduler().runFor(SECOND * 6 / 10);
+        requireNoAdmission(SUCCESSOR.toString());
+
+        store.setFailureProbability(1);
+        for (SimulatedMachine sequencer : sequencers) {
+            cluster.restartMachine(sequencer, _ -> {});
+            cluster.runFor(3);
+        }
+
+        requireNoAdmission("until the archive has answered");
+    }
+
+    @Test
+    void leaderWithoutItsStoreLearnsTheFenceFromAFollower() {
+        var unreachable = new SimulatedArchive(cluster.context.getRandom().source());
+        unreachable.setFailureProbability(1);
+        SimulatedMachine leader = sequencers.getFirst();
+        cluster.context.getCluster().setNodeArchive(leader.getConfig().index(), unreachable);
+        cluster.restartMachine(leader, _ -> {});
+        SequencerElections.electLeader(cluster.context, leader);
+
+        ManifestStore.writeFence(store, SUCCESSOR);
+        cluster.runFor(1);
+
+        requireNoAdmission(SUCCESSOR.toString());
+    }
+
+    @Test
+    void damagedFenceStillStopsTheSource() {
+        String key = ManifestStore.formatKey(
+                ManifestStore.writeFence(store, SUCCESSOR).getNumber());
+        store.getObjects().put(key, new byte[3]);
+        store.delete(ManifestStore.HINT_KEY);
+        cluster.runFor(1);
+
+        requireNoAdmission(key);
+    }
+
+    private void requireNoAdmission(String expectedProblem) {
+        long expectedPosition = cluster.started.getDecidedPosition();
+        var expectedObjects = new TreeMap<>(store.getObjects());
+        cluster.started.submitTransfers(5);
+        cluster.runFor(15);
+
+        assertThat(cluster.started.workload.isFinished()).isFalse();
+        assertThat(sequencers).allMatch(sequencer -> sequencer.getStatus().position() == expectedPosition);
+        assertThat(sequencers)
+                .flatMap(sequencer -> sequencer.getStatus().problems())
+                .anyMatch(problem -> problem.contains(expectedProblem));
+        assertThat(store.getObjects()).isEqualTo(expectedObjects);
+    }
+}
