@@ -1,0 +1,56 @@
+# The log is the archive's catalog
+
+## Problem
+
+The sequencers uploaded their state beside the ledgers' objects, and readers found objects by their keys. After a rollback of all disks, two logs wrote the same keys.
+Each fix added evidence by which a node could recognize an abandoned store: a log id, branch tags, the times of records, a scan of every kind of object. Four tests still
+showed stores with none of that evidence, whose backup mixed both logs.
+
+## Decision
+
+The log commits a manifest with the root of each ledger's tree, and a byte is used only if hashes lead to it from there. An abandoned object can then lie in the store without
+harm, so a store needs to be refused only if its head is foreign. The tests that required an unrecognizable store to stay unchanged now require a complete and unmixed restore from it.
+
+| Question | Options | Choice |
+|---|---|---|
+| What the log holds | The manifest's hash; or the whole manifest | The whole. With a hash, neither a follower nor the next leader can publish it, and a leader without its mount would stop the backup. The price is a second copy of the tokens in each snapshot. |
+| How two zones agree on a root | Both build it at a cut position from the log; or one proposes and another verifies | The second. The cut was my first design, and it wrongly assumed that marks and snapshots are equal on all replicas. |
+| How the head is found | Probing from the hint; listing; or both | Both. Once old manifests are deleted, a delayed publisher can recreate an old number and move the hint there, where probing stops. A listing alone can be damaged. |
+| Whether an older head is an ancestor | Walk the parent hashes; or compare its branch | The branch, since the manifests between may be in no store. |
+| The fence | An object of its own; or the next manifest number | The next number, so create-if-absent decides the race with the source. |
+| Answers needed after a start of all sequencers | The leader's; or two sequencers' | Two, because one store can be a bare mount point. |
+
+## Garbage collection
+
+My first rule deleted the difference between consecutive trees. It leaks every proposal that is not committed, so it was not built. The chosen rule gives each deletable key an epoch,
+and deletes unreferenced keys up to the epoch of a published tree. Segments and id files are never deleted.
+
+`model/garbage.pml` checks it with deletions that arrive arbitrarily late, and one rollback: no error in 6.2 million states for three generations. Each of its four rules is necessary.
+Four generations were stopped unfinished at 166 million states and 15 GB. Safety does not depend on the grace period.
+
+## An empty store, or a bare mount point
+
+Claim: a node cannot tell them apart. In one execution the directory is the intended, empty store. In the other a volume will later be mounted over it. Every call returns the same in both
+until that mount, so a node that ever deletes a local file in the first does so in the second.
+
+| Attempted refutation | Why it fails |
+|---|---|
+| Require another device than the parent directory's | A store on the root file system is legitimate, and an NFS server can export its own bare mount point. |
+| Read `fstab` and the mount units | It covers only declared volumes. |
+| Let the operator write a marker | On a new cluster the operator writes it to the same bare directory. |
+| Ask another zone | It works if that zone has another machine, and fails if all share the bare directory. |
+
+The claim stands for a new cluster whose zones all see the same bare directory. Otherwise a store has a random id, and a replica deletes nothing until two zones have verified a root in the store with its id.
+
+I expected the id to replace `MountTable` and provisional stores. It does not: a cluster on one machine whose volume is unmounted would give the bare directory a new id, and all zones would read it. Both stay.
+
+## Replaced tests
+
+| Removed | Replacement |
+|---|---|
+| `LogBranchTest`: `abandonedStoreWithoutAnyStateIsRefused`, `eachKindOfObjectShowsTheAbandonedLog`, `returnBeforeTheFirstOperationIsRefused`, `abandonedRecordsThatAreNewerThanTheRollbackAreRefused` | The same faults, after which a restore must equal the continued log: `abandonedStoreWithoutAnyManifestGetsAnUnmixedBackup`, `noKindOfAbandonedObjectEntersTheBackup`, `returnBeforeTheFirstOperationGetsAnUnmixedBackup`, `abandonedRecordsThatAreNewerThanTheRollbackDoNotEnterTheBackup` |
+| `LogBranchTest`: `abandonedStoreIsRefusedAfterARollingUpgrade`, `abandonedStoreWithTheStatesOfAnEarlierBuildIsRefused`, `storeThatWasAbandonedBeforeTheUpgradeIsRefused`, `storeThatWasAbandonedWithADowngradeIsRefused`, `ownStoreWithTheStatesOfAnEarlierBuildKeepsTheBackup` | An earlier build's store has no manifest: `abandonedStoreWithoutAnyManifestGetsAnUnmixedBackup`, `ownRecordsKeepTheBackupWhateverTheClocks` |
+| `LogBranchTest.alteredTimeInATailKeepsTheBackup` | None: no record's time is evidence any more. |
+| `LedgerObjectsRollbackTest`: a tail, segment, checkpoint or snapshot alone shows a rollback | A root alone shows it. An object that no root references can no longer be restored, and is no evidence. |
+| `ArchiveOwnershipTest`: another log's store is not read | `AbandonedStoreTest`; every read is verified by its hash. |
+| `LogLineageTest`: tags, fork positions and record times | `LogCatalogTest` |
