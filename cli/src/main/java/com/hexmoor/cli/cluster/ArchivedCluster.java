@@ -1,18 +1,18 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.server.backup.Backup;
-import java.nio.file.Path;
 import com.hexmoor.server.cluster.ArchiveUrl;
-import com.hexmoor.server.objects.manifest.Manifests;
-import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
 import com.hexmoor.server.objects.manifest.ManifestStore;
-import com.hexmoor.server.runtime.Archive;
-import java.util.Set;
-import com.hexmoor.server.process.archive.Archives;
-import java.util.UUID;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.objects.proto.RestoreOrigin;
+import com.hexmoor.server.process.archive.Archives;
+import com.hexmoor.server.runtime.Archive;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** One cluster's directory in the store at url. */
 record ArchivedCluster(String url, UUID id, Archive store) {
@@ -22,8 +22,9 @@ record ArchivedCluster(String url, UUID id, Archive store) {
 
     /** Returns whether the directory has a manifest, intact or not. */
     boolean isPresent() {
-        boolean hasDirectory = !(ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory directory) || Files.exists(Path.of(directory.path(), id.toString()));
-return hasDirectory && ManifestStore.findHead(store) != null;
+        boolean hasDirectory = !(ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory directory)
+                || Files.exists(Path.of(directory.path(), id.toString()));
+        return hasDirectory && ManifestStore.findHead(store) != null;
     }
 
     Backup readBackup() {
@@ -34,7 +35,9 @@ return hasDirectory && ManifestStore.findHead(store) != null;
     @Nullable
     UUID findSuccessorId() {
         Manifest manifest = findManifest();
-        return manifest != null && Manifests.isFence(manifest) ? UUID.fromString(manifest.getSuccessorClusterId()) : null;
+        return manifest != null && Manifests.isFence(manifest)
+                ? UUID.fromString(manifest.getSuccessorClusterId())
+                : null;
     }
 
     /** Returns whether this cluster was restored from one of ids, and certainly has the position and the tokens of that restore. */
@@ -58,7 +61,9 @@ return hasDirectory && ManifestStore.findHead(store) != null;
         }
         RestoreOrigin origin = manifest.getOrigin();
         return id + " (at position " + manifest.getPosition()
-                + (manifest.hasOrigin() ? ", restored from " + origin.getClusterId() + " at position " + origin.getPosition() : "")
+                + (manifest.hasOrigin()
+                        ? ", restored from " + origin.getClusterId() + " at position " + origin.getPosition()
+                        : "")
                 + (Manifests.isFence(manifest) ? ", replaced by " + manifest.getSuccessorClusterId() : "")
                 + ")";
     }

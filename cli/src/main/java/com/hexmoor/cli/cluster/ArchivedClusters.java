@@ -1,18 +1,19 @@
 package com.hexmoor.cli.cluster;
 
-import java.util.Optional;
 import com.hexmoor.server.cluster.ArchiveUrl;
+import com.hexmoor.server.process.archive.Archives;
+import com.hexmoor.server.runtime.Archive;
 import java.io.File;
 import java.util.ArrayDeque;
-import java.util.stream.Collectors;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.hexmoor.server.runtime.Archive;
-import java.util.regex.Pattern;
-import com.hexmoor.server.process.archive.Archives;
-import java.util.UUID;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Selects the cluster to restore among those in the store at url. */
 record ArchivedClusters(String url) {
     private static final int ID_LENGTH = 36;
@@ -29,27 +30,29 @@ record ArchivedClusters(String url) {
         var pendingIds = new ArrayDeque<>(requestedId == null ? listIds(root) : List.of(requestedId));
         while (!pendingIds.isEmpty()) {
             var cluster = ArchivedCluster.open(url, pendingIds.remove());
-            if ( cluster.isPresent()
-                    && clustersById.putIfAbsent(cluster.id(), cluster) == null
-                    && requestedId == null) {
+            if (cluster.isPresent() && clustersById.putIfAbsent(cluster.id(), cluster) == null && requestedId == null) {
                 // A fence names its successor, so no listing can hide that.
                 Optional.ofNullable(cluster.findSuccessorId()).ifPresent(pendingIds::add);
             }
         }
         if (clustersById.isEmpty()) {
-            throw new IllegalArgumentException("the archive " + url + " holds no cluster" + (requestedId == null ? "" : " with id " + requestedId));
+            throw new IllegalArgumentException("the archive " + url + " holds no cluster"
+                    + (requestedId == null ? "" : " with id " + requestedId));
         }
         List<ArchivedCluster> candidates = clustersById.values().stream()
                 .filter(cluster -> !cluster.isUnusedCopy(clustersById.keySet()))
                 .toList();
         if (candidates.size() != 1) {
             throw new IllegalArgumentException("the archive " + url + " holds the clusters "
-                    + clustersById.values().stream().map(ArchivedCluster::describeCluster).collect(Collectors.joining(", "))
+                    + clustersById.values().stream()
+                            .map(ArchivedCluster::describeCluster)
+                            .collect(Collectors.joining(", "))
                     + "; choose one with --cluster");
         }
         clustersById.values().stream()
                 .filter(cluster -> !candidates.contains(cluster))
-                .forEach(cluster -> onSkipped.accept("skipping cluster " + cluster.describeCluster() + ", which has archived no change since"));
+                .forEach(cluster -> onSkipped.accept(
+                        "skipping cluster " + cluster.describeCluster() + ", which has archived no change since"));
         return candidates.getFirst();
     }
 
@@ -58,7 +61,9 @@ record ArchivedClusters(String url) {
         List<String> absentNames = List.of();
         for (int count = 0; count < Archive.MAX_LISTING_COUNT; count++) {
             List<String> names = root.listConfirmed("");
-            absentNames = names.stream().filter(name -> name.length() == ID_LENGTH + 1 && !hasEntry(root, name)).toList();
+            absentNames = names.stream()
+                    .filter(name -> name.length() == ID_LENGTH + 1 && !hasEntry(root, name))
+                    .toList();
             if (absentNames.isEmpty()) {
                 return names.stream()
                         .filter(DIRECTORY_NAME.asMatchPredicate())

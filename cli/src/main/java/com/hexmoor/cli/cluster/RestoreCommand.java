@@ -1,15 +1,10 @@
 package com.hexmoor.cli.cluster;
 
-import java.io.UncheckedIOException;
-import com.hexmoor.server.cluster.SettingKeys;
-import com.hexmoor.server.backup.Backup;
-import com.hexmoor.server.objects.tree.LedgerTree;
-import com.hexmoor.server.backup.Restore;
-import com.hexmoor.server.backup.HistoryCopy;
-import java.util.Objects;
-import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.cli.ClusterDirectory;
-
+import com.hexmoor.server.backup.Backup;
+import com.hexmoor.server.backup.HistoryCopy;
+import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.server.bootstrap.ClusterInitializer;
 import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.cluster.ClusterConfig;
@@ -18,22 +13,24 @@ import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.ClusterValidator;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.ledger.input.HeapBudget;
+import com.hexmoor.server.objects.proto.RestoreOrigin;
+import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
 import java.io.IOException;
-import com.hexmoor.server.objects.proto.RestoreOrigin;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -62,10 +59,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     ClusterDirectory directory;
 
-    @Option(
-            names = "--from",
-            paramLabel = "ARCHIVE_URL",
-            description = "The archive_url of the old cluster.")
+    @Option(names = "--from", paramLabel = "ARCHIVE_URL", description = "The archive_url of the old cluster.")
     String sourceUrl = "";
 
     @Option(names = "--cluster", paramLabel = "ID", description = "The old cluster's id, if the archive holds several.")
@@ -118,7 +112,12 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        boolean describesCluster = !sourceUrl.isEmpty() || sourceId != null || hostsFile != null || !overrides.isEmpty() || defersCopy || takesOver;
+        boolean describesCluster = !sourceUrl.isEmpty()
+                || sourceId != null
+                || hostsFile != null
+                || !overrides.isEmpty()
+                || defersCopy
+                || takesOver;
         if (resumesCopy ? describesCluster : sourceUrl.isEmpty()) {
             throw new ParameterException(
                     command.commandLine(),
@@ -135,7 +134,10 @@ public final class RestoreCommand implements Callable<Integer> {
         if (origin.getClusterId().isEmpty()) {
             throw new IllegalArgumentException("the archive of " + directory.getPath() + " has no record of a restore");
         }
-        String sourceUrls = origin.getPendingSourcesList().stream().map(RestoreOrigin.Source::getUrl).distinct().collect(Collectors.joining(" and "));
+        String sourceUrls = origin.getPendingSourcesList().stream()
+                .map(RestoreOrigin.Source::getUrl)
+                .distinct()
+                .collect(Collectors.joining(" and "));
         String resumeCommand = "hexmoor restore --resume -d " + directory.getPath();
         if (defersCopy) {
             printProgress("the new cluster needs " + sourceUrls + " until " + resumeCommand + " has succeeded");
@@ -144,10 +146,12 @@ public final class RestoreCommand implements Callable<Integer> {
         if (!sourceUrls.isEmpty()) {
             printProgress("copying the older history, while the cluster can already run; keep " + sourceUrls
                     + " until this ends, and run " + resumeCommand + " if it fails");
-            reportLostObjects(HistoryCopy.copyInheritedObjects(target, openStore, RestoreCommand::mapConcurrently), sourceUrls);
+            reportLostObjects(
+                    HistoryCopy.copyInheritedObjects(target, openStore, RestoreCommand::mapConcurrently), sourceUrls);
             HistoryCopy.recordCompletion(target);
         }
-        printProgress("the new cluster no longer needs the old cluster's objects" + (sourceUrls.isEmpty() ? "" : " in " + sourceUrls));
+        printProgress("the new cluster no longer needs the old cluster's objects"
+                + (sourceUrls.isEmpty() ? "" : " in " + sourceUrls));
         return 0;
     }
 
@@ -156,17 +160,21 @@ public final class RestoreCommand implements Callable<Integer> {
         ArchivedCluster source = new ArchivedClusters(sourceUrl).selectCluster(sourceId, this::printProgress);
         ClusterConfig old = source.readBackup().parseConfiguration();
         checkOverrides(old);
-if (source.store().getStoreState() == Archive.StoreState.PROVISIONAL) {
-printProgress("warning: the old cluster wrote this archive after its directory had disappeared;" + " a volume that is not mounted may hold a later position");
-}
-        var files = new ClusterFiles(Files.createDirectories(directory.getPath()).toRealPath());
+        if (source.store().getStoreState() == Archive.StoreState.PROVISIONAL) {
+            printProgress("warning: the old cluster wrote this archive after its directory had disappeared;"
+                    + " a volume that is not mounted may hold a later position");
+        }
+        var files =
+                new ClusterFiles(Files.createDirectories(directory.getPath()).toRealPath());
         // The initializer writes cluster.toml last, so an interrupted restore leaves no cluster that could start.
         ClusterConfig cluster = ClusterInitializer.initialize(files, (randomId, tokenHash) -> {
             // The low half of a cluster's id salts the hashes in its id index.
             var id = new UUID(randomId.getMostSignificantBits(), old.clusterId().getLeastSignificantBits());
             return writeArchive(source, old, files, id, tokenHash);
         });
-        command.commandLine().getOut().println("restored at position " + cluster.settings().get(SettingKeys.RESTORED_POSITION));
+        command.commandLine()
+                .getOut()
+                .println("restored at position " + cluster.settings().get(SettingKeys.RESTORED_POSITION));
         command.commandLine().getOut().flush();
         printProgress("wrote " + directory.getPath()
                 + (hostsFile == null && isOnOneMachine(cluster.nodes())
@@ -175,7 +183,8 @@ printProgress("warning: the old cluster wrote this archive after its directory h
     }
 
     /** Writes the new cluster's archive, and returns its configuration. Every check that can fail precedes the fence. */
-    private ClusterConfig writeArchive(ArchivedCluster source, ClusterConfig old, ClusterFiles files, UUID id, String tokenHash) {
+    private ClusterConfig writeArchive(
+            ArchivedCluster source, ClusterConfig old, ClusterFiles files, UUID id, String tokenHash) {
         var fence = new SourceFence(source, old, this::printProgress);
         List<NodeConfig> draftNodes = hostsFile == null ? old.findActiveNodes() : planNodes(hostsFile, old.ledgers());
         Destination destination = selectDestination(fence, isOnOneMachine(draftNodes));
@@ -183,16 +192,19 @@ printProgress("warning: the old cluster wrote this archive after its directory h
         var draft = new ClusterConfig(id, old.ledgers(), old.nodes(), tokenHash, settings);
         Archives.prepareStore(draft, files.directory());
         Archive target = openTarget(draft, files);
-        printProgress("copying the latest state of the ledgers to the new cluster's archive, " + settings.get(SettingKeys.ARCHIVE_URL));
+        printProgress("copying the latest state of the ledgers to the new cluster's archive, "
+                + settings.get(SettingKeys.ARCHIVE_URL));
         var options = new Restore.Options(acceptsDataLoss, TAIL_BYTES, RestoreCommand::mapConcurrently);
         RestorePoint point = Restore.copyStartObjects(source.readBackup(), target, options);
         ClusterConfig cluster = createConfiguration(draft, point, files);
-        if (hostsFile != null || overrides.containsKey("heap_mebibytes") || overrides.containsKey("id_memory_percent")) {
+        if (hostsFile != null
+                || overrides.containsKey("heap_mebibytes")
+                || overrides.containsKey("id_memory_percent")) {
             checkHeaps(cluster, point, target);
         }
         if (!destination.isRehearsal) {
             fence.writeFences(id);
-fence.waitIfRunning();
+            fence.waitIfRunning();
         }
         if (!destination.isRehearsal && Restore.hasAdvanced(source.readBackup(), point, options.mapper())) {
             point = Restore.copyStartObjects(source.readBackup(), target, options);
@@ -219,16 +231,19 @@ fence.waitIfRunning();
                 return new Destination(url, false);
             }
             if (explicitUrl != null || !isOnOneMachine) {
-                throw new IllegalArgumentException(cause + "; give --set archive_url=SPARE_URL to rehearse, or --take-over to stop it");
+                throw new IllegalArgumentException(
+                        cause + "; give --set archive_url=SPARE_URL to rehearse, or --take-over to stop it");
             }
             url = "";
         }
-        printProgress("this is a rehearsal, because " + cause + "; a restore with --take-over would stop the old cluster");
+        printProgress(
+                "this is a rehearsal, because " + cause + "; a restore with --take-over would stop the old cluster");
         return new Destination(url, true);
     }
 
     private boolean isSourceStore(String url) {
-        if (ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory target && ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory source) {
+        if (ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory target
+                && ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory source) {
             try {
                 return Files.isSameFile(directory.getPath().resolve(target.path()), Path.of(source.path()));
             } catch (IOException missingTarget) {
@@ -239,7 +254,8 @@ fence.waitIfRunning();
     }
 
     private ClusterConfig createConfiguration(ClusterConfig draft, RestorePoint point, ClusterFiles files) {
-        List<String> ledgers = point.trees().stream().map(LedgerTree::getLedgerCode).toList();
+        List<String> ledgers =
+                point.trees().stream().map(LedgerTree::getLedgerCode).toList();
         List<NodeConfig> nodes = hostsFile == null ? point.listSettledNodes() : planNodes(hostsFile, ledgers);
         var cluster = new ClusterConfig(
                 draft.clusterId(),
@@ -252,7 +268,11 @@ fence.waitIfRunning();
     }
 
     private List<NodeConfig> planNodes(Path hosts, List<String> ledgers) {
-        try { return HostPlanner.planNodes(HostsFile.read(hosts), ledgers, basePort); } catch (IOException cause) { throw new UncheckedIOException(cause); }
+        try {
+            return HostPlanner.planNodes(HostsFile.read(hosts), ledgers, basePort);
+        } catch (IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
     }
 
     private static boolean isOnOneMachine(List<NodeConfig> nodes) {
@@ -260,12 +280,15 @@ fence.waitIfRunning();
     }
 
     private void checkOverrides(ClusterConfig old) {
-        String difference = FixedSettings.of(old.settings().withOverrides(overrides)).findDifference(FixedSettings.of(old.settings()));
+        String difference = FixedSettings.of(old.settings().withOverrides(overrides))
+                .findDifference(FixedSettings.of(old.settings()));
         if (difference != null) {
-            throw new IllegalArgumentException("a restore cannot set " + difference + ", because the archived data was written with the old value");
+            throw new IllegalArgumentException("a restore cannot set " + difference
+                    + ", because the archived data was written with the old value");
         }
         if (overrides.containsKey("hash_secret")) {
-            throw new IllegalArgumentException("a restore keeps hash_secret, because the archived ids are hashed with it");
+            throw new IllegalArgumentException(
+                    "a restore keeps hash_secret, because the archived ids are hashed with it");
         }
         if (Objects.equals(overrides.get("archive_url"), "")) {
             throw new IllegalArgumentException("a restored cluster needs an archive_url");
@@ -284,7 +307,11 @@ fence.waitIfRunning();
         // With --hosts, each node can have a cluster directory of its own.
         return hostsFile == null || !destination.url.isEmpty()
                 ? settings
-                : settings.withOverrides(Map.of("archive_url", new ArchiveUrl.Directory(files.directory().resolve("archive").toString()).formatAbsoluteUrl()));
+                : settings.withOverrides(Map.of(
+                        "archive_url",
+                        new ArchiveUrl.Directory(
+                                        files.directory().resolve("archive").toString())
+                                .formatAbsoluteUrl()));
     }
 
     private void reportLostObjects(List<String> lostKeys, String sourceUrls) {
@@ -292,14 +319,16 @@ fence.waitIfRunning();
             return;
         }
         int omittedCount = lostKeys.size() - MAX_PRINTED_KEY_COUNT;
-        String loss = "the objects " + lostKeys.stream().limit(MAX_PRINTED_KEY_COUNT).toList()
-                + (omittedCount > 0 ? " and " + omittedCount + " more" : "") + " of " + sourceUrls + " are missing or damaged";
+        String loss =
+                "the objects " + lostKeys.stream().limit(MAX_PRINTED_KEY_COUNT).toList()
+                        + (omittedCount > 0 ? " and " + omittedCount + " more" : "") + " of " + sourceUrls
+                        + " are missing or damaged";
         if (!acceptsDataLoss) {
-            throw new IllegalArgumentException(loss + "; recover them and run restore --resume, or give it --accept-data-loss");
+            throw new IllegalArgumentException(
+                    loss + "; recover them and run restore --resume, or give it --accept-data-loss");
         }
         printProgress(loss + ", so retries and queries that need them will fail");
     }
-
 
     private static <T, R> List<R> mapConcurrently(List<T> items, Function<T, R> function) {
         return items.stream()
@@ -320,7 +349,8 @@ fence.waitIfRunning();
         command.commandLine().getErr().flush();
     }
 
-    private static String formatAbsoluteUrl(String url) { return ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory store ? store.formatAbsoluteUrl() : url;
+    private static String formatAbsoluteUrl(String url) {
+        return ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory store ? store.formatAbsoluteUrl() : url;
     }
 
     /** Throws if a node's accounts do not fit heap_mebibytes. Without that setting, only each machine knows its heap. */
@@ -329,8 +359,8 @@ fence.waitIfRunning();
         if (heapMebibytes == 0) {
             return;
         }
-        List<Long> accountCounts =
-                mapConcurrently(cluster.ledgers(), code -> point.countAccounts(cluster.ledgers().indexOf(code), target));
+        List<Long> accountCounts = mapConcurrently(
+                cluster.ledgers(), code -> point.countAccounts(cluster.ledgers().indexOf(code), target));
         for (NodeConfig node : cluster.nodes()) {
             long accountCount =
                     node.ledgers().stream().mapToLong(accountCounts::get).sum();

@@ -1,14 +1,15 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.server.runtime.ArchiveException;
-import com.hexmoor.server.cluster.SettingKeys;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.runtime.ArchiveException;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Observes and stops the cluster that a restore replaces, through its store. */
 final class SourceFence {
     /** An election must not pass for a lost cluster, however short archive_interval_millis is. */
@@ -18,16 +19,17 @@ final class SourceFence {
 
     private final ArchivedCluster source;
     private final Duration silence;
-private final byte[] firstHeartbeat;
-private final long startNanos;
+    private final byte[] firstHeartbeat;
+    private final long startNanos;
     private final Consumer<String> onProgress;
 
     SourceFence(ArchivedCluster source, ClusterConfig configuration, Consumer<String> onProgress) {
         this.source = source;
         this.onProgress = onProgress;
-firstHeartbeat = readHeartbeat();
-startNanos = System.nanoTime();
-        silence = Duration.ofMillis(Math.max(MIN_SILENCE.toMillis(), configuration.settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS)));
+        firstHeartbeat = readHeartbeat();
+        startNanos = System.nanoTime();
+        silence = Duration.ofMillis(
+                Math.max(MIN_SILENCE.toMillis(), configuration.settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS)));
     }
 
     /** Returns why the source or its successor may be in service, or null if it has stopped. It waits for the source's heartbeat. */
@@ -42,20 +44,26 @@ startNanos = System.nanoTime();
     }
 
     /** Gives a running source the time to read its fence, and to archive what it has admitted until then. */
-void waitIfRunning() { if (waitForHeartbeat()) { sleepFor(silence.multipliedBy(2)); }
+    void waitIfRunning() {
+        if (waitForHeartbeat()) {
+            sleepFor(silence.multipliedBy(2));
+        }
     }
 
     /** Fences the source, and each earlier successor in the same store. */
     void writeFences(UUID successorId) {
         for (ArchivedCluster cluster = source; ; ) {
-            UUID fencingId = UUID.fromString(ManifestStore.writeFence(cluster.store(), successorId).getSuccessorClusterId());
+            UUID fencingId = UUID.fromString(
+                    ManifestStore.writeFence(cluster.store(), successorId).getSuccessorClusterId());
             if (fencingId.equals(successorId)) {
-                onProgress.accept("fenced cluster " + cluster.id() + ", which admits nothing once it reaches its archive");
+                onProgress.accept(
+                        "fenced cluster " + cluster.id() + ", which admits nothing once it reaches its archive");
                 return;
             }
             cluster = ArchivedCluster.open(source.url(), fencingId);
             if (!cluster.isPresent()) {
-                onProgress.accept("warning: cluster " + fencingId + " took over earlier, and is not in this store; stop it if it runs");
+                onProgress.accept("warning: cluster " + fencingId
+                        + " took over earlier, and is not in this store; stop it if it runs");
                 return;
             }
         }

@@ -1,8 +1,8 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.server.objects.manifest.ManifestStore;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
 import java.io.IOException;

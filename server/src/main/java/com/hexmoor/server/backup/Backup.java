@@ -1,15 +1,15 @@
 package com.hexmoor.server.backup;
 
-import com.hexmoor.server.objects.manifest.RestoreOrigins;
-import java.util.List;
 import com.hexmoor.server.cluster.ClusterConfig;
-import com.hexmoor.server.objects.manifest.ManifestStore;
-import com.hexmoor.server.runtime.Archive;
-import java.util.stream.Stream;
-import java.util.function.Function;
 import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.RestoreOrigins;
 import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.objects.proto.RestoreOrigin;
+import com.hexmoor.server.runtime.Archive;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The source of a restore.
@@ -26,21 +26,24 @@ public record Backup(Manifest manifest, List<Archive> stores, List<String> damag
             throw new IllegalArgumentException("the archive has no intact manifest in " + ManifestStore.DIRECTORY);
         }
         // The copy may have ended after the last manifest.
-RestoreOrigin origin = RestoreOrigins.refreshOrigin(manifest.getOrigin(), store);
-Stream<Archive> inheritedStores = RestoreOrigins.listSourceUrls(origin).stream().map(openStore);
-        return new Backup(manifest.toBuilder().setOrigin(origin).build(),
+        RestoreOrigin origin = RestoreOrigins.refreshOrigin(manifest.getOrigin(), store);
+        Stream<Archive> inheritedStores =
+                RestoreOrigins.listSourceUrls(origin).stream().map(openStore);
+        return new Backup(
+                manifest.toBuilder().setOrigin(origin).build(),
                 Stream.concat(Stream.of(store), inheritedStores).toList(),
                 head.isDamaged()
-                        ? List.of("archive object " + ManifestStore.formatKey(head.number()) + ", the newest manifest, is damaged")
+                        ? List.of("archive object " + ManifestStore.formatKey(head.number())
+                                + ", the newest manifest, is damaged")
                         : List.of());
     }
 
     /** Returns the old cluster's configuration, which may list ledgers that were added after the restored position. */
     public ClusterConfig parseConfiguration() {
-return parseConfiguration(manifest);
-}
+        return parseConfiguration(manifest);
+    }
 
-static ClusterConfig parseConfiguration(Manifest manifest) {
+    static ClusterConfig parseConfiguration(Manifest manifest) {
         return ClusterToml.parseUnvalidated(manifest.getConfiguration(), ManifestStore.formatKey(manifest.getNumber()));
     }
 }

@@ -1,29 +1,30 @@
 package com.hexmoor.server.backup;
 
-import java.util.Optional;
-import java.util.stream.IntStream;
-import com.hexmoor.server.objects.tree.TreeEntry;
-import com.hexmoor.server.objects.ObjectReader;
-import com.hexmoor.server.objects.manifest.RestoreOrigins;
-import java.util.List;
-import com.hexmoor.server.objects.ObjectSource;
-import java.util.stream.Stream;
-import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.objects.Reconciler;
-import com.hexmoor.server.objects.tree.EntryKind;
-import com.hexmoor.server.objects.ObjectRef;
-import java.util.function.Function;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.ChecksummedObjects;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.ObjectSource;
+import com.hexmoor.server.objects.Reconciler;
+import com.hexmoor.server.objects.manifest.RestoreOrigins;
 import com.hexmoor.server.objects.proto.LedgerRoot;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.Archive;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Copies the objects that a restored cluster inherits to its own store. The cluster may be running. */
 public final class HistoryCopy {
     private HistoryCopy() {}
 
     /** Returns the keys of the segments and id files that stay lost. openStore is as in {@link Backup#readHead}. */
-    public static List<String> copyInheritedObjects(Archive target, Function<String, Archive> openStore, ItemMapper mapper) {
+    public static List<String> copyInheritedObjects(
+            Archive target, Function<String, Archive> openStore, ItemMapper mapper) {
         // Each ledger reads the head again, because a running cluster deletes the nodes of old trees.
         return IntStream.range(0, Backup.readHead(target, openStore).manifest().getRootsCount())
                 .mapToObj(ledger -> copyLedger(Backup.readHead(target, openStore), ledger, mapper))
@@ -50,9 +51,12 @@ public final class HistoryCopy {
         var reconciler = new Reconciler(restored.stores().getFirst(), sources);
         List<TreeEntry> entries = Stream.of(EntryKind.ID_FILE, EntryKind.SEGMENT, EntryKind.CHECKPOINT)
                 .flatMap(tree::streamEntries)
-                .filter(entry -> entry.lastPosition() <= restored.manifest().getOrigin().getPosition())
+                .filter(entry ->
+                        entry.lastPosition() <= restored.manifest().getOrigin().getPosition())
                 .toList();
-        return mapper.mapItems(entries, entry -> copyEntry(entry, reconciler)).stream().flatMap(Optional::stream).toList();
+        return mapper.mapItems(entries, entry -> copyEntry(entry, reconciler)).stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** Returns the key of a lost segment or id file. Readers tolerate the loss of marks, summaries and checkpoints. */

@@ -2,6 +2,7 @@ package com.hexmoor.server.backup;
 
 import java.util.List;
 import java.util.function.Function;
+
 /** Applies a blocking function to independent items, in parallel if it can, and returns the results in order. */
 public interface ItemMapper {
     <T, R> List<R> mapItems(List<T> items, Function<T, R> function);

@@ -1,30 +1,30 @@
 package com.hexmoor.server.backup;
 
-import com.hexmoor.server.objects.ObjectReader;
-import java.util.List;
-import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.ledger.history.HistoryRecord;
-import java.util.Map;
-import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.protocol.codec.ByteWriter;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import com.hexmoor.server.objects.tree.LedgerTree;
-import com.hexmoor.server.objects.tree.ProposedRoots;
-import com.hexmoor.server.runtime.ArchiveException;
-import java.util.HashMap;
 import com.hexmoor.server.ledger.history.ArchivedRecords;
-import java.util.Objects;
+import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.LogCursor;
-import com.hexmoor.server.objects.manifest.ManifestStore;
-import java.util.stream.Stream;
+import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
-import java.util.function.Consumer;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.proto.LedgerRoot;
 import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.ProposedRoots;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One ledger of a {@link Backup}.
@@ -46,26 +46,29 @@ record LedgerSource(
     /** If the manifest's root is lost, it takes that of an earlier manifest, and passes a description to onDamage. */
     static LedgerSource load(Backup backup, int ledger, String code, Consumer<String> onDamage) {
         var reader = new ObjectReader(backup.stores());
-        
+
         Archive store = backup.stores().getFirst();
         for (Manifest manifest = backup.manifest(); ; ) {
             LedgerRoot root = Manifests.getLedgerRoot(manifest, ledger);
             try {
-                LedgerTree tree = root.hasRoot()
-                        ? loadWholeTree(root, reader)
-                        : LedgerTree.createEmpty(code);
-                
-                List<LedgerTree> proposals = ProposedRoots.findDescendants(store, tree, backup.manifest().getBranchId()).stream()
-                        .filter(proposal -> getEndPosition(proposal) > root.getCompletePosition())
-                        .sorted(Comparator.<LedgerTree>comparingLong(LedgerSource::getEndPosition).reversed())
-                        .toList();
+                LedgerTree tree = root.hasRoot() ? loadWholeTree(root, reader) : LedgerTree.createEmpty(code);
+
+                List<LedgerTree> proposals =
+                        ProposedRoots.findDescendants(
+                                        store, tree, backup.manifest().getBranchId())
+                                .stream()
+                                .filter(proposal -> getEndPosition(proposal) > root.getCompletePosition())
+                                .sorted(Comparator.<LedgerTree>comparingLong(LedgerSource::getEndPosition)
+                                        .reversed())
+                                .toList();
                 return new LedgerSource(ledger, tree, root.getCompletePosition(), proposals, reader);
             } catch (ArchiveException | CorruptDataException failure) {
                 ArchiveException.rethrowIfUnavailable(failure);
                 String loss = "the tree of ledger " + code + " is unreadable: " + failure.getMessage();
                 Manifest parent = ManifestStore.readManifest(store, manifest.getNumber() - 1);
                 if (parent == null || !Manifests.computeHash(parent).bytes().equals(manifest.getParentHash())) {
-                    throw new IllegalArgumentException(loss + "; no position is complete until that object is recovered", failure);
+                    throw new IllegalArgumentException(
+                            loss + "; no position is complete until that object is recovered", failure);
                 }
                 onDamage.accept(loss);
                 manifest = parent;
@@ -76,7 +79,8 @@ record LedgerSource(
     /** Returns a tree whose nodes are all in memory. */
     static LedgerTree loadWholeTree(LedgerRoot root, ObjectReader reader) {
         var nodesByRef = new ConcurrentHashMap<ObjectRef, byte[]>();
-        LedgerTree tree = LedgerTree.load(ObjectRef.fromProto(root.getRoot()), ref -> nodesByRef.computeIfAbsent(ref, reader::readAll));
+        LedgerTree tree = LedgerTree.load(
+                ObjectRef.fromProto(root.getRoot()), ref -> nodesByRef.computeIfAbsent(ref, reader::readAll));
         tree.streamNodes().forEach(tree::readNode);
         return tree;
     }
@@ -128,12 +132,17 @@ record LedgerSource(
     }
 
     private long readPiece(
-            Map<LedgerTree, ArchivedRecords> readersByTree, long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
+            Map<LedgerTree, ArchivedRecords> readersByTree,
+            long afterPosition,
+            long throughPosition,
+            int maxBytes,
+            ByteWriter out) {
         if (afterPosition >= getEndPosition(tree) && afterPosition < committedPosition) {
             return Math.min(committedPosition, throughPosition);
         }
         RuntimeException firstFailure = null;
-        for (LedgerTree candidate : Stream.concat(Stream.of(tree), proposals.stream()).toList()) {
+        for (LedgerTree candidate :
+                Stream.concat(Stream.of(tree), proposals.stream()).toList()) {
             long endPosition = Math.min(getEndPosition(candidate), throughPosition);
             try {
                 if (endPosition > afterPosition) {
@@ -147,7 +156,9 @@ record LedgerSource(
             }
         }
         throw new LostHistoryException(
-                this, afterPosition, Objects.requireNonNull(firstFailure, "throughPosition is after the reachable position"));
+                this,
+                afterPosition,
+                Objects.requireNonNull(firstFailure, "throughPosition is after the reachable position"));
     }
 
     private static long getEndPosition(LedgerTree tree) {

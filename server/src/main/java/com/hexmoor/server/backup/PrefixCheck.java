@@ -1,13 +1,14 @@
 package com.hexmoor.server.backup;
 
-import java.util.List;
-import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.protocol.codec.Operation;
-import java.util.zip.CRC32C;
-import java.util.BitSet;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Checks that records which no manifest covers form a prefix of one log: each position has an operation of a known principal,
  * which each of its ledgers has with the same content, time and outcome. The creation of an unknown ledger leaves a gap.
@@ -62,7 +63,10 @@ final class PrefixCheck {
                 addRecord(
                         Math.toIntExact(record.position - afterPosition - 1),
                         // One ledger can store a repeat where another stores a conflict.
-Objects.hash(checksum.getValue(), record.timeMillis, Outcome.isFirstUse(record.outcome) ? record.outcome : Outcome.REPEAT),
+                        Objects.hash(
+                                checksum.getValue(),
+                                record.timeMillis,
+                                Outcome.isFirstUse(record.outcome) ? record.outcome : Outcome.REPEAT),
                         operation.participantCount,
                         isPrincipalKnown);
             }
@@ -88,7 +92,8 @@ Objects.hash(checksum.getValue(), record.timeMillis, Outcome.isFirstUse(record.o
                 return new End(position, "the next operation is of a ledger whose history the archive lacks", false);
             }
             if (differingRecords.get(index) || recordCounts[index] != participantCounts[index]) {
-                return new End(position, "the ledgers' archived records of position " + (position + 1) + " differ", true);
+                return new End(
+                        position, "the ledgers' archived records of position " + (position + 1) + " differ", true);
             }
             if (unknownPrincipals.get(index)) {
                 return new End(position, "the next operation is of a principal that the archived tokens lack", false);

@@ -1,24 +1,25 @@
 package com.hexmoor.server.backup;
 
-import java.util.Optional;
-import com.hexmoor.server.objects.tree.TreeEntry;
-import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.server.ledger.ids.IdPartitionBuilder;
-import com.hexmoor.server.runtime.DiskFile;
-import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.objects.ByteArrayFile;
-import com.hexmoor.server.ledger.ids.IdKey;
-import java.util.concurrent.atomic.AtomicLong;
-import com.hexmoor.server.scheduling.rules.IdKeys;
-import java.util.function.Predicate;
-import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
-import com.hexmoor.server.objects.ObjectSource;
-import com.hexmoor.protocol.codec.Outcome;
-import java.util.stream.Stream;
-import com.hexmoor.server.objects.tree.EntryKind;
-import com.hexmoor.server.objects.ObjectRef;
-import com.hexmoor.server.ledger.ids.SnapshotIds;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
+import com.hexmoor.server.ledger.ids.IdKey;
+import com.hexmoor.server.ledger.ids.IdPartitionBuilder;
+import com.hexmoor.server.ledger.ids.SnapshotIds;
+import com.hexmoor.server.objects.ByteArrayFile;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.ObjectSource;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.scheduling.rules.IdKeys;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /** Supplies a lost id file from the newest snapshot of a tree, or builds a lost partition again from its records. */
 record RebuiltIdFiles(LedgerSource source) implements ObjectSource {
     @Override
@@ -28,12 +29,14 @@ record RebuiltIdFiles(LedgerSource source) implements ObjectSource {
         if (snapshot == null || !(SnapshotIds.isPartition(name) || SnapshotIds.isSummary(name))) {
             return false;
         }
-        Optional<ObjectRef> snapshotFile = snapshot.objects().stream().filter(ref::hasSameContent).findFirst();
+        Optional<ObjectRef> snapshotFile =
+                snapshot.objects().stream().filter(ref::hasSameContent).findFirst();
         if (snapshotFile.isPresent()) {
             return consumer.test(source.reader().open(snapshotFile.orElseThrow()));
         }
         try {
-            IdPartitionBuilder builder = new SnapshotIds(new ArchivedSnapshot(snapshot, source.reader()).readIdManifest())
+            IdPartitionBuilder builder = new SnapshotIds(
+                            new ArchivedSnapshot(snapshot, source.reader()).readIdManifest())
                     .createPartitionBuilder(name, summaryName -> readSummary(snapshot, summaryName));
             if (builder == null) {
                 return false;
@@ -47,7 +50,8 @@ record RebuiltIdFiles(LedgerSource source) implements ObjectSource {
     }
 
     private byte[] readSummary(TreeEntry snapshot, String name) {
-        Stream<ObjectRef> archivedFiles = source.tree().streamEntries(EntryKind.ID_FILE).flatMap(entry -> entry.objects().stream());
+        Stream<ObjectRef> archivedFiles =
+                source.tree().streamEntries(EntryKind.ID_FILE).flatMap(entry -> entry.objects().stream());
         return Stream.concat(snapshot.objects().stream(), archivedFiles)
                 .filter(ref -> ref.key().contains(name))
                 .findFirst()
@@ -64,7 +68,8 @@ record RebuiltIdFiles(LedgerSource source) implements ObjectSource {
             }
             // An operation whose id is in use only on another ledger claims it on this one.
             if (record.isMark() ? record.getIdResult().isEmpty() : Outcome.isFirstUse(record.outcome)) {
-                builder.addClaim(new IdKey(0, space.getPlain(), operation.idHigh, IdKeys.getLow(operation)), record.position);
+                builder.addClaim(
+                        new IdKey(0, space.getPlain(), operation.idHigh, IdKeys.getLow(operation)), record.position);
             }
         });
     }

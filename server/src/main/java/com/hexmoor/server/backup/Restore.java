@@ -1,21 +1,22 @@
 package com.hexmoor.server.backup;
 
 import com.hexmoor.server.cluster.Layout;
-import java.util.List;
-import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.runtime.Archive;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.TreeSet;
 import com.hexmoor.server.objects.ObjectSource;
-import java.time.Instant;
-import com.hexmoor.server.objects.tree.TreeEntry;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.stream.Collectors;
 import com.hexmoor.server.objects.Reconciler;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Finds the last complete position of a backup, and makes a target store sufficient for a cluster that starts there. */
 public final class Restore {
     /**
@@ -42,11 +43,12 @@ public final class Restore {
         this.backup = backup;
         this.options = options;
         mapper = options.mapper();
-        reconciler = new Reconciler(target, backup.stores().stream().map(ObjectSource::ofStore).toList());
+        reconciler = new Reconciler(
+                target, backup.stores().stream().map(ObjectSource::ofStore).toList());
         layout = Manifests.decodeLayout(backup.manifest());
         damage.addAll(backup.damage());
         allLedgers = loadLedgers(backup, mapper, damage::add);
-maxLedgerCount = allLedgers.size();
+        maxLedgerCount = allLedgers.size();
     }
 
     /**
@@ -65,17 +67,18 @@ maxLedgerCount = allLedgers.size();
     }
 
     /** Returns whether backup may give a later position or newer tokens than point has. */
-public static boolean hasAdvanced(Backup backup, RestorePoint point, ItemMapper mapper) {
-return !backup.manifest().getTokens().equals(point.source().getTokens())
-|| loadLedgers(backup, mapper, _ -> {}).stream().allMatch(ledger -> ledger.getReachablePosition() > point.position());
-}
+    public static boolean hasAdvanced(Backup backup, RestorePoint point, ItemMapper mapper) {
+        return !backup.manifest().getTokens().equals(point.source().getTokens())
+                || loadLedgers(backup, mapper, _ -> {}).stream()
+                        .allMatch(ledger -> ledger.getReachablePosition() > point.position());
+    }
 
-private static List<LedgerSource> loadLedgers(Backup backup, ItemMapper mapper, Consumer<String> onDamage) {
-List<String> codes = Manifests.decodeLayout(backup.manifest()).ledgers();
-return mapper.mapItems(codes, code -> LedgerSource.load(backup, codes.indexOf(code), code, onDamage));
-}
+    private static List<LedgerSource> loadLedgers(Backup backup, ItemMapper mapper, Consumer<String> onDamage) {
+        List<String> codes = Manifests.decodeLayout(backup.manifest()).ledgers();
+        return mapper.mapItems(codes, code -> LedgerSource.load(backup, codes.indexOf(code), code, onDamage));
+    }
 
-private void lowerLimits(LostHistoryException loss) {
+    private void lowerLimits(LostHistoryException loss) {
         damage.add(String.valueOf(loss.getMessage()));
         if (loss.lastPosition > 0) {
             maxPosition = loss.lastPosition;
@@ -83,7 +86,9 @@ private void lowerLimits(LostHistoryException loss) {
             maxLedgerCount = loss.ledger;
         } else {
             throw new IllegalArgumentException(
-                    loss.getMessage() + "; the ledger has no usable snapshot, so no position is complete until that object is recovered", loss);
+                    loss.getMessage()
+                            + "; the ledger has no usable snapshot, so no position is complete until that object is recovered",
+                    loss);
         }
     }
 
@@ -91,10 +96,12 @@ private void lowerLimits(LostHistoryException loss) {
         List<LedgerSource> ledgers = allLedgers.subList(0, maxLedgerCount);
         var notes = new ArrayList<String>();
         long position = selectPosition(ledgers, notes);
-        int firstAbsentIndex = mapper.mapItems(ledgers, ledger -> ledger.existsAt(position)).indexOf(false);
+        int firstAbsentIndex =
+                mapper.mapItems(ledgers, ledger -> ledger.existsAt(position)).indexOf(false);
         if (firstAbsentIndex == 0) {
-            throw new IllegalArgumentException(Stream.concat(Stream.of("the archive has no complete position yet"), damage.stream())
-                    .collect(Collectors.joining("; ")));
+            throw new IllegalArgumentException(
+                    Stream.concat(Stream.of("the archive has no complete position yet"), damage.stream())
+                            .collect(Collectors.joining("; ")));
         }
         List<TreeTruncation.Result> results = mapper.mapItems(
                 firstAbsentIndex < 0 ? ledgers : ledgers.subList(0, firstAbsentIndex),
@@ -102,7 +109,8 @@ private void lowerLimits(LostHistoryException loss) {
         copyStartSegments(results);
         if (!damage.isEmpty() && !options.acceptsDataLoss()) {
             throw new IllegalArgumentException(String.join("; ", damage)
-                    + "; recover the objects and try again, or give --accept-data-loss to restore position " + position);
+                    + "; recover the objects and try again, or give --accept-data-loss to restore position "
+                    + position);
         }
         notes.addAll(0, damage);
         results.forEach(result -> notes.addAll(result.notes()));
@@ -113,18 +121,24 @@ private void lowerLimits(LostHistoryException loss) {
         return new RestorePoint(
                 backup.manifest(),
                 position,
-                results.stream().mapToLong(TreeTruncation.Result::timeMillis).max().orElseThrow(),
+                results.stream()
+                        .mapToLong(TreeTruncation.Result::timeMillis)
+                        .max()
+                        .orElseThrow(),
                 results.stream().map(TreeTruncation.Result::tree).toList(),
                 notes);
     }
 
     /** Adds to notes why the position is before the last one that the archive names. */
     private long selectPosition(List<LedgerSource> ledgers, List<String> notes) {
-        long reachablePosition = ledgers.stream().mapToLong(LedgerSource::getReachablePosition).reduce(maxPosition, Math::min);
+        long reachablePosition =
+                ledgers.stream().mapToLong(LedgerSource::getReachablePosition).reduce(maxPosition, Math::min);
         // Only the gap in the other ledgers' records shows where a ledger without its first records was created.
         long committedPosition = ledgers.size() < allLedgers.size()
                 ? 0
-                : ledgers.stream().mapToLong(LedgerSource::committedPosition).reduce(backup.manifest().getPosition(), Math::min);
+                : ledgers.stream()
+                        .mapToLong(LedgerSource::committedPosition)
+                        .reduce(backup.manifest().getPosition(), Math::min);
         PrefixCheck.End end = PrefixCheck.findEnd(
                 ledgers, Manifests.decodeTokens(backup.manifest()), committedPosition, reachablePosition, mapper);
         long position = end == null ? reachablePosition : end.position();
@@ -141,29 +155,38 @@ private void lowerLimits(LostHistoryException loss) {
         } else if (end != null) {
             notes.add(shortfall + ", but after position " + position + " " + end.cause());
         } else if (position < lastKnownPosition) {
-            notes.add(limitingCodes.isEmpty()
-                    ? shortfall
-                    : shortfall + ", but the archived history of " + String.join(", ", limitingCodes) + " ends at position " + position);
+            notes.add(
+                    limitingCodes.isEmpty()
+                            ? shortfall
+                            : shortfall + ", but the archived history of " + String.join(", ", limitingCodes)
+                                    + " ends at position " + position);
         }
         if (position > backup.manifest().getPosition()) {
             notes.add("the tokens are those of position %d and time %s; revoke again every token that was revoked later"
-                    .formatted(backup.manifest().getPosition(), Instant.ofEpochMilli(backup.manifest().getTimeMillis())));
+                    .formatted(
+                            backup.manifest().getPosition(),
+                            Instant.ofEpochMilli(backup.manifest().getTimeMillis())));
         }
         return position;
     }
 
     private void copyStartSegments(List<TreeTruncation.Result> results) {
         List<StartSegment> segments = results.stream()
-                .flatMap(result -> result.startSegments().stream().map(entry -> new StartSegment(result.source(), entry)))
+                .flatMap(result ->
+                        result.startSegments().stream().map(entry -> new StartSegment(result.source(), entry)))
                 .toList();
-        int lostIndex = mapper.mapItems(segments, segment -> reconciler.reconcileObject(segment.entry.objects().getFirst()))
+        int lostIndex = mapper.mapItems(
+                        segments,
+                        segment -> reconciler.reconcileObject(
+                                segment.entry.objects().getFirst()))
                 .indexOf(Reconciler.Result.LOST);
         if (lostIndex >= 0) {
             StartSegment lost = segments.get(lostIndex);
             throw new LostHistoryException(
                     lost.source,
                     lost.entry.afterPosition(),
-                    new CorruptDataException("archive object " + lost.entry.objects().getFirst().key() + " is missing or damaged"));
+                    new CorruptDataException(
+                            "archive object " + lost.entry.objects().getFirst().key() + " is missing or damaged"));
         }
     }
 }

@@ -1,25 +1,25 @@
 package com.hexmoor.server.backup;
 
-import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.server.objects.ObjectReader;
-import java.util.List;
-import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
-import com.hexmoor.server.cluster.tokens.TokenTable;
-import com.hexmoor.server.cluster.ClusterConfig;
-import com.hexmoor.server.objects.manifest.ManifestStore;
-import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
-import java.util.ArrayList;
-import java.util.stream.LongStream;
-import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.proto.LedgerRoot;
 import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.objects.proto.RestoreOrigin;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The state with which a restored cluster starts.
@@ -28,7 +28,8 @@ import com.hexmoor.server.objects.proto.RestoreOrigin;
  * @param trees those of the ledgers that exist at position, by index
  * @param notes tells the operator what is lost or left out
  */
-public record RestorePoint(Manifest source, long position, long timeMillis, List<LedgerTree> trees, List<String> notes) {
+public record RestorePoint(
+        Manifest source, long position, long timeMillis, List<LedgerTree> trees, List<String> notes) {
     /** Writes the manifest from which the log of cluster starts. sourceUrl is the store of source. */
     public void publishInitialManifest(Archive target, ClusterConfig cluster, String sourceUrl, boolean isRehearsal) {
         TokenTable tokens = Manifests.decodeTokens(source).retainLedgers(trees.size());
@@ -39,7 +40,9 @@ public record RestorePoint(Manifest source, long position, long timeMillis, List
                 .setOrigin(RestoreOrigin.newBuilder()
                         .setClusterId(source.getClusterId())
                         .setPosition(position)
-                        .addPendingSources(RestoreOrigin.Source.newBuilder().setUrl(sourceUrl).setClusterId(source.getClusterId()))
+                        .addPendingSources(RestoreOrigin.Source.newBuilder()
+                                .setUrl(sourceUrl)
+                                .setClusterId(source.getClusterId()))
                         .addAllPendingSources(source.getOrigin().getPendingSourcesList())
                         .setIsRehearsal(isRehearsal)
                         .setTokenVersion(tokens.getVersion()));
@@ -48,7 +51,8 @@ public record RestorePoint(Manifest source, long position, long timeMillis, List
                 .setPosition(position)
                 .setCompletePosition(position)));
         if (!ManifestStore.publish(target, manifest.build())) {
-            throw new CorruptDataException("the new archive has another object at " + ManifestStore.formatKey(Manifests.FIRST_NUMBER));
+            throw new CorruptDataException(
+                    "the new archive has another object at " + ManifestStore.formatKey(Manifests.FIRST_NUMBER));
         }
     }
 
@@ -78,14 +82,22 @@ public record RestorePoint(Manifest source, long position, long timeMillis, List
 
     /** Returns the old nodes that are not removed, with new indexes, and as if no unfinished move had started. */
     public List<NodeConfig> listSettledNodes() {
-ClusterConfig old = Backup.parseConfiguration(source);
+        ClusterConfig old = Backup.parseConfiguration(source);
         var nodes = new ArrayList<NodeConfig>();
         for (NodeConfig node : old.findActiveNodes()) {
             List<Integer> ledgers = node.ledgers().stream()
                     .filter(ledger -> ledger < trees.size() && !old.layout().isMoveTarget(node.index(), ledger))
                     .toList();
             nodes.add(new NodeConfig(
-                    nodes.size(), node.id(), node.role(), node.zone(), node.host(), node.port(), node.httpPort(), node.clientPort(), ledgers));
+                    nodes.size(),
+                    node.id(),
+                    node.role(),
+                    node.zone(),
+                    node.host(),
+                    node.port(),
+                    node.httpPort(),
+                    node.clientPort(),
+                    ledgers));
         }
         return nodes;
     }

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A machine for every node of a configuration, on one simulated clock and network. No machine runs until the test
@@ -19,7 +18,7 @@ public final class SimulatedCluster {
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final SimulatedArchive archive;
-    
+
     private final Map<Integer, Archive> nodeArchives = new HashMap<>();
     private final Map<String, Archive> storesByUrl = new HashMap<>();
     private final List<SimulatedMachine> machines = new ArrayList<>();

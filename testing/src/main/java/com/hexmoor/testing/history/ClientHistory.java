@@ -40,7 +40,9 @@ public final class ClientHistory {
         submissions.stream()
                 .filter(submission -> !submission.isRefused())
                 .forEach(submission -> continuation.recordSubmission(
-                        UNORDERED, submission.getPrincipal(), submission.getContent().operation()));
+                        UNORDERED,
+                        submission.getPrincipal(),
+                        submission.getContent().operation()));
         return continuation;
     }
 

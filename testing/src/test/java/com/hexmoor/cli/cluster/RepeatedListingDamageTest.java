@@ -1,10 +1,9 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.server.objects.manifest.ManifestStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,21 +29,23 @@ class RepeatedListingDamageTest {
     }
 
     @Test
-    
     void twoEquallyDamagedListingsHideNoCluster() throws IOException {
         requireAmbiguousSelection(2);
     }
 
     @Test
-void permanentlyDamagedListingSelectsNoCluster() throws IOException {
-assertThat(selectCluster(Integer.MAX_VALUE)).hasMessageContainingAll("may hide a cluster", "--cluster");
-}
+    void permanentlyDamagedListingSelectsNoCluster() throws IOException {
+        assertThat(selectCluster(Integer.MAX_VALUE)).hasMessageContainingAll("may hide a cluster", "--cluster");
+    }
 
-private void requireAmbiguousSelection(int damagedListingCount) throws IOException {
-assertThat(selectCluster(damagedListingCount)).as(PROMISE).isNotNull().hasMessageContainingAll(SECOND_ID.toString(), "--cluster");
-}
+    private void requireAmbiguousSelection(int damagedListingCount) throws IOException {
+        assertThat(selectCluster(damagedListingCount))
+                .as(PROMISE)
+                .isNotNull()
+                .hasMessageContainingAll(SECOND_ID.toString(), "--cluster");
+    }
 
-private Throwable selectCluster(int damagedListingCount) throws IOException {
+    private Throwable selectCluster(int damagedListingCount) throws IOException {
         SimulatedArchive root = new SimulatedArchive(new Random(1));
         for (UUID id : List.of(new UUID(0, 1), SECOND_ID)) {
             String key = id + "/" + ManifestStore.formatKey(1);
@@ -60,7 +61,5 @@ private Throwable selectCluster(int damagedListingCount) throws IOException {
         ArchivedClusters clusters = new ArchivedClusters(directory.toUri().toString());
 
         return catchThrowable(() -> clusters.selectCluster(root, null, _ -> {}));
-
-        
     }
 }

@@ -1,10 +1,9 @@
 package com.hexmoor.testing.audit;
 
-import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.objects.manifest.ManifestStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
+import com.hexmoor.cli.cluster.ArchivedCheckpoints;
 import com.hexmoor.cli.cluster.LocalCluster;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.HexmoorClient;
@@ -16,7 +15,8 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Topology;
-import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.S3Server;
@@ -110,20 +110,18 @@ class RestoreFaultTest {
                 }
                 cluster.waitUntil("a snapshot and a common checkpoint are uploaded", () -> {
                     commitTransfers(cluster, client, firstResults);
-                    long checkpointPosition = new CommonCheckpoints(archive, "USD").findAtOrBefore(Long.MAX_VALUE);
+                    var checkpoints = new ArchivedCheckpoints(archive, config.clusterId());
+                    long checkpointPosition = checkpoints.findAtOrBefore("USD", Long.MAX_VALUE);
                     return !archive.list("ledgers/USD/snapshots/", "", 1).isEmpty()
                             && checkpointPosition > 0
-                            && new CommonCheckpoints(archive, "EUR").findAtOrBefore(checkpointPosition)
-                                    == checkpointPosition;
+                            && checkpoints.findAtOrBefore("EUR", checkpointPosition) == checkpointPosition;
                 });
                 cluster.killNodes(List.of("ledger-0-1"));
                 FileDamage.deleteTree(cluster.getDataDirectory("ledger-0-1"));
                 cluster.startAllNodes();
                 commitTransfers(cluster, client, firstResults);
                 long position = client.readPosition().join();
-                cluster.waitUntil(
-                        "the archive is complete",
-                        () -> readRestorablePosition(archive) >= position);
+                cluster.waitUntil("the archive is complete", () -> readRestorablePosition(archive) >= position);
                 var report = new StringWriter();
                 assertThat(Main.createCommandLine()
                                 .setOut(new PrintWriter(report))
@@ -202,5 +200,9 @@ class RestoreFaultTest {
         }
     }
 
-static long readRestorablePosition(Archive archive) { return Optional.ofNullable(ManifestStore.readHint(archive)).map(Manifests::getRestorablePosition).orElse(0L); }
+    static long readRestorablePosition(Archive archive) {
+        return Optional.ofNullable(ManifestStore.readHint(archive))
+                .map(Manifests::getRestorablePosition)
+                .orElse(0L);
+    }
 }

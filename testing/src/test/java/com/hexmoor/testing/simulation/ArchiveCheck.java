@@ -1,13 +1,5 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.objects.ObjectReader;
-import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.objects.tree.EntryKind;
-import com.hexmoor.server.objects.tree.LedgerTree;
-import com.hexmoor.server.ledger.history.ArchivedRecords;
-import com.hexmoor.server.objects.manifest.ManifestStore;
-import com.hexmoor.server.objects.ObjectRef;
-import com.hexmoor.server.simulation.SimulatedArchive;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
@@ -15,16 +7,24 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.ledger.history.ArchivedRecords;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.proto.LedgerRoot;
+import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.simulation.LogEvent;
+import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.List;
-import com.hexmoor.server.objects.proto.LedgerRoot;
-import com.hexmoor.server.objects.proto.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /** On a healed cluster: requires the archive alone to hold every ledger's part of the published order. */
@@ -66,19 +66,21 @@ final class ArchiveCheck {
 
     /** Returns why the archive is not complete yet, or null. Wrong records are a violation at once. */
     private @Nullable String compareHistory(int ledger, List<LogEntry> log) {
-ManifestStore.Head head = ManifestStore.findHead(store);
-Manifest manifest = head == null || head.isDamaged() ? null : head.manifest();
-LedgerRoot root = manifest == null ? LedgerRoot.getDefaultInstance() : Manifests.getLedgerRoot(manifest, ledger);
-if (!root.hasRoot() || root.getCompletePosition() < log.size()) {
-return "ledger=" + ledger + " ends at position=" + root.getCompletePosition() + " of " + log.size();
-}
-var reader = new ObjectReader(List.of(store));
-var records = new ByteWriter();
-try {
-LedgerTree tree = LedgerTree.load(ObjectRef.fromProto(root.getRoot()), reader::readAll);
-tree.streamEntries(EntryKind.ID_FILE).forEach(entry -> reader.readAll(entry.objects().getFirst()));
-var archived = new ArchivedRecords(tree, reader);
-var end = new LogCursor(Math.min(log.size(), tree.getEnd().position()), 0);
+        ManifestStore.Head head = ManifestStore.findHead(store);
+        Manifest manifest = head == null || head.isDamaged() ? null : head.manifest();
+        LedgerRoot root =
+                manifest == null ? LedgerRoot.getDefaultInstance() : Manifests.getLedgerRoot(manifest, ledger);
+        if (!root.hasRoot() || root.getCompletePosition() < log.size()) {
+            return "ledger=" + ledger + " ends at position=" + root.getCompletePosition() + " of " + log.size();
+        }
+        var reader = new ObjectReader(List.of(store));
+        var records = new ByteWriter();
+        try {
+            LedgerTree tree = LedgerTree.load(ObjectRef.fromProto(root.getRoot()), reader::readAll);
+            tree.streamEntries(EntryKind.ID_FILE)
+                    .forEach(entry -> reader.readAll(entry.objects().getFirst()));
+            var archived = new ArchivedRecords(tree, reader);
+            var end = new LogCursor(Math.min(log.size(), tree.getEnd().position()), 0);
             for (long position = 0; position < end.position(); ) {
                 position = archived.readRecords(position, end, 1 << 12, records);
             }

@@ -1,15 +1,13 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.cluster.Role;
-import java.util.HashMap;
-import com.hexmoor.server.objects.manifest.ManifestStore;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.files.ChecksummedBlock;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,10 +38,10 @@ final class ArchiveFaults {
     private final List<Runnable> pendingRepairs = new ArrayList<>();
     private final Set<String> temporarilyDamagedKeys = new HashSet<>();
     private final Map<String, byte[]> originalsByDamagedKey = new HashMap<>();
-private final Set<String> writtenKeys = new HashSet<>();
+    private final Set<String> writtenKeys = new HashSet<>();
 
-/** The segments whose first upload has followed the last manifest, so that no replica can have deleted them. */
-private final List<String> unpublishedKeys = new ArrayList<>();
+    /** The segments whose first upload has followed the last manifest, so that no replica can have deleted them. */
+    private final List<String> unpublishedKeys = new ArrayList<>();
 
     ArchiveFaults(SimulationContext context, SimulatedArchive archive, RandomChoices random) {
         this.context = context;
@@ -84,13 +82,13 @@ private final List<String> unpublishedKeys = new ArrayList<>();
     }
 
     /** Returns the objects that the store would have without the damage. */
-Map<String, byte[]> copyUndamagedObjects() {
-var undamaged = new TreeMap<>(objects);
-undamaged.putAll(originalsByDamagedKey);
-return undamaged;
-}
+    Map<String, byte[]> copyUndamagedObjects() {
+        var undamaged = new TreeMap<>(objects);
+        undamaged.putAll(originalsByDamagedKey);
+        return undamaged;
+    }
 
-void healFaults() {
+    void healFaults() {
         archive.setWriteListener(_ -> {});
         pendingRepairs.forEach(Runnable::run);
         pendingRepairs.clear();
@@ -135,34 +133,38 @@ void healFaults() {
     }
 
     /** Damages a segment right after its first upload, or as the next manifest is published. */
-private void damageNewSegment(String writtenKey) {
-if (writtenKey.endsWith(SEGMENT_SUFFIX) && writtenKeys.add(writtenKey) && isOnEveryReplica(writtenKey)) {
-unpublishedKeys.add(writtenKey);
-damageSegmentIfDrawn(writtenKey);
-} else if (writtenKey.startsWith(ManifestStore.DIRECTORY)) {
-unpublishedKeys.stream().filter(this::isOnEveryReplica).forEach(this::damageSegmentIfDrawn);
-unpublishedKeys.clear();
-}
-}
+    private void damageNewSegment(String writtenKey) {
+        if (writtenKey.endsWith(SEGMENT_SUFFIX) && writtenKeys.add(writtenKey) && isOnEveryReplica(writtenKey)) {
+            unpublishedKeys.add(writtenKey);
+            damageSegmentIfDrawn(writtenKey);
+        } else if (writtenKey.startsWith(ManifestStore.DIRECTORY)) {
+            unpublishedKeys.stream().filter(this::isOnEveryReplica).forEach(this::damageSegmentIfDrawn);
+            unpublishedKeys.clear();
+        }
+    }
 
-/** A store change or a restore also writes segments of which the archive has the only copy. */
-private boolean isOnEveryReplica(String segmentKey) {
-String code = segmentKey.split("/", 3)[1];
-String fileName = segmentKey.substring(segmentKey.lastIndexOf('/')).replaceFirst("-.*", SEGMENT_SUFFIX);
-int ledger = context.getLedgers().getIndex(code);
-return context.findMachines(node -> node.role() == Role.LEDGER && node.ledgers().contains(ledger)).stream()
-.allMatch(machine -> machine.getDisk().listPaths().stream().anyMatch(path -> path.startsWith("ledgers/" + code + "/") && path.endsWith(fileName)));
-}
+    /** A store change or a restore also writes segments of which the archive has the only copy. */
+    private boolean isOnEveryReplica(String segmentKey) {
+        String code = segmentKey.split("/", 3)[1];
+        String fileName = segmentKey.substring(segmentKey.lastIndexOf('/')).replaceFirst("-.*", SEGMENT_SUFFIX);
+        int ledger = context.getLedgers().getIndex(code);
+        return context
+                .findMachines(
+                        node -> node.role() == Role.LEDGER && node.ledgers().contains(ledger))
+                .stream()
+                .allMatch(machine -> machine.getDisk().listPaths().stream()
+                        .anyMatch(path -> path.startsWith("ledgers/" + code + "/") && path.endsWith(fileName)));
+    }
 
-private void damageSegmentIfDrawn(String key) {
-if (objects.containsKey(key) && !temporarilyDamagedKeys.contains(key) && random.drawChance(0.1)) {
-context.getStatistics().addCount("fault.ARCHIVE_LOST_SEGMENT", 1);
-damageObject(key);
-}
-}
+    private void damageSegmentIfDrawn(String key) {
+        if (objects.containsKey(key) && !temporarilyDamagedKeys.contains(key) && random.drawChance(0.1)) {
+            context.getStatistics().addCount("fault.ARCHIVE_LOST_SEGMENT", 1);
+            damageObject(key);
+        }
+    }
 
-private void damageObject(String key) {
-originalsByDamagedKey.putIfAbsent(key, objects.get(key));
+    private void damageObject(String key) {
+        originalsByDamagedKey.putIfAbsent(key, objects.get(key));
         context.getScheduler().trace(() -> "damage archive object " + key);
         byte[] bytes = objects.remove(key).clone();
         if (bytes.length > 0 && random.drawChance(0.6)) {

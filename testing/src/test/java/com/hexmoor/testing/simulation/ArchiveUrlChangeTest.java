@@ -1,11 +1,11 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.objects.tree.EntryKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.Arrays;

@@ -1,13 +1,12 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.objects.tree.LedgerTree;
-import com.hexmoor.server.backup.RestorePoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.server.cluster.ClusterConfig;
-import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
@@ -122,25 +121,26 @@ class ArchivedConfigurationTest {
     }
 
     @Test
-void restoreEndsBeforeALedgerThatHasUploadedNothing() {
-cluster.commitTransfers("USD", 10);
-long expectedPosition = cluster.started.getDecidedPosition() + 20;
-// The last manifest without the ledger is then older than its creation.
-archive.setFailureProbability(1);
-cluster.commitTransfers("EUR", 10);
-cluster.commitTransfers("USD", 10);
-new Reconfiguration(cluster.context, cluster.started.workload, 1).changeLayout(layout -> LayoutChanges.addLedger(layout, "CHF", List.of()), () -> {});
-cluster.runFor(5);
-archive.setWriteListener(_ -> archive.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/CHF/")));
-archive.setFailureProbability(0);
-cluster.commitTransfers("USD", 10);
+    void restoreEndsBeforeALedgerThatHasUploadedNothing() {
+        cluster.commitTransfers("USD", 10);
+        long expectedPosition = cluster.started.getDecidedPosition() + 20;
+        // The last manifest without the ledger is then older than its creation.
+        archive.setFailureProbability(1);
+        cluster.commitTransfers("EUR", 10);
+        cluster.commitTransfers("USD", 10);
+        new Reconfiguration(cluster.context, cluster.started.workload, 1)
+                .changeLayout(layout -> LayoutChanges.addLedger(layout, "CHF", List.of()), () -> {});
+        cluster.runFor(5);
+        archive.setWriteListener(_ -> archive.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/CHF/")));
+        archive.setFailureProbability(0);
+        cluster.commitTransfers("USD", 10);
 
-RestorePoint point = SimulatedRestores.findPoint(SimulatedRestores.readBackup(archive));
-assertThat(point.position()).isEqualTo(expectedPosition);
-assertThat(point.trees()).map(LedgerTree::getLedgerCode).containsExactly("USD", "EUR");
-}
+        RestorePoint point = SimulatedRestores.findPoint(SimulatedRestores.readBackup(archive));
+        assertThat(point.position()).isEqualTo(expectedPosition);
+        assertThat(point.trees()).map(LedgerTree::getLedgerCode).containsExactly("USD", "EUR");
+    }
 
-static void editSettings(SimulatedMachine machine, Map<String, String> values) {
+    static void editSettings(SimulatedMachine machine, Map<String, String> values) {
         ClusterConfig config = machine.getFileConfig();
         machine.setFileConfig(config.withSettings(config.settings().withOverrides(values)));
     }

@@ -1,31 +1,27 @@
 package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
-import com.hexmoor.server.objects.ObjectReader;
-import com.hexmoor.server.objects.tree.EntryKind;
-import com.hexmoor.server.objects.tree.TreeEntry;
-import com.hexmoor.server.objects.Reconciler;
-import java.util.TreeMap;
-import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
-import com.hexmoor.server.objects.tree.ObjectKeys;
-import com.hexmoor.server.objects.ObjectRef;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.files.ChecksummedBlock;
-import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
-import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
-import com.hexmoor.server.objects.ChecksummedObjects;
+import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.Reconciler;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.ObjectKeys;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +29,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Snapshots from which no replica could start. */
 class ArchivedSnapshotTest {
-    
 
     private final DamageCluster cluster = new DamageCluster(Map.of(
             "archive_url",
@@ -56,8 +51,10 @@ class ArchivedSnapshotTest {
                     .forEach(path -> replica.getDisk().truncateFile(path, 0));
         }
         cluster.commitTransfers("EUR", 2);
-        
-        assertThat(new ArchivedSnapshot(listSnapshots().getLast(), new ObjectReader(List.of(archive))).getManifest().files())
+
+        assertThat(new ArchivedSnapshot(listSnapshots().getLast(), new ObjectReader(List.of(archive)))
+                        .getManifest()
+                        .files())
                 .filteredOn(entry -> entry.name().endsWith(".full"))
                 .singleElement()
                 .matches(entry -> entry.byteCount() > 0);
@@ -89,7 +86,7 @@ class ArchivedSnapshotTest {
         }
         SimulatedArchive source = old.context.getCluster().getArchive();
         assertThat(restoreSnapshot(source).ordinal()).isGreaterThan(2000);
-Map<String, byte[]> lostObjects = new TreeMap<>(source.getObjects());
+        Map<String, byte[]> lostObjects = new TreeMap<>(source.getObjects());
 
         assertThat(source.getObjects()
                         .keySet()
@@ -97,49 +94,68 @@ Map<String, byte[]> lostObjects = new TreeMap<>(source.getObjects());
                 .isTrue();
 
         lostObjects.keySet().removeAll(source.getObjects().keySet());
-SimulatedArchive target = SimulatedRestores.restoreCluster(old.context, source).getCluster().getArchive();
-assertThat(SimulatedRestores.copyHistory(source, target)).isEmpty();
-assertThat(target.getObjects()).containsAllEntriesOf(lostObjects);
+        SimulatedArchive target = SimulatedRestores.restoreCluster(old.context, source)
+                .getCluster()
+                .getArchive();
+        assertThat(SimulatedRestores.copyHistory(source, target)).isEmpty();
+        assertThat(target.getObjects()).containsAllEntriesOf(lostObjects);
     }
 
     @ParameterizedTest
-@CsvSource({"full, true", "full, false", "journal, false", "run, false", "segment, false"})
-void restoreUsesTheOlderSnapshot(String nameSuffix, boolean keepsFirstBlock) {
-advancePosition(1300);
-List<TreeEntry> snapshots = listSnapshots();
-assertThat(snapshots).hasSize(2);
-assertThat(restoreSnapshot(archive)).isEqualTo(snapshots.getLast());
+    @CsvSource({"full, true", "full, false", "journal, false", "run, false", "segment, false"})
+    void restoreUsesTheOlderSnapshot(String nameSuffix, boolean keepsFirstBlock) {
+        advancePosition(1300);
+        List<TreeEntry> snapshots = listSnapshots();
+        assertThat(snapshots).hasSize(2);
+        assertThat(restoreSnapshot(archive)).isEqualTo(snapshots.getLast());
 
-String key = snapshots.getLast().objects().stream().map(ObjectRef::key).filter(name -> name.contains(nameSuffix + "-")).findFirst().orElseThrow();
-byte[] content = archive.getObjects().remove(key);
-if (keepsFirstBlock) {
-archive.getObjects().put(key, Arrays.copyOf(content, ChecksummedBlock.HEADER_BYTES + Bytes.getInt(content, 0)));
-}
+        String key = snapshots.getLast().objects().stream()
+                .map(ObjectRef::key)
+                .filter(name -> name.contains(nameSuffix + "-"))
+                .findFirst()
+                .orElseThrow();
+        byte[] content = archive.getObjects().remove(key);
+        if (keepsFirstBlock) {
+            archive.getObjects()
+                    .put(key, Arrays.copyOf(content, ChecksummedBlock.HEADER_BYTES + Bytes.getInt(content, 0)));
+        }
 
-assertThat(restoreSnapshot(archive)).isEqualTo(snapshots.getFirst());
-}
+        assertThat(restoreSnapshot(archive)).isEqualTo(snapshots.getFirst());
+    }
 
-@Test
-void abandonedSnapshotIsDeletedButNotAnUploadInProgress() {
-var keys = new ObjectKeys("USD");
-String abandonedKey = Reconciler.storeObject(archive, hash -> keys.formatSnapshotKey(1, "ids-1.run", hash), new byte[1]).key();
-String pendingKey = Reconciler.storeObject(archive, hash -> keys.formatSnapshotKey(601, "ids-1.run", hash), new byte[1]).key();
-advancePosition(600);
+    @Test
+    void abandonedSnapshotIsDeletedButNotAnUploadInProgress() {
+        var keys = new ObjectKeys("USD");
+        String abandonedKey = Reconciler.storeObject(
+                        archive, hash -> keys.formatSnapshotKey(1, "ids-1.run", hash), new byte[1])
+                .key();
+        String pendingKey = Reconciler.storeObject(
+                        archive, hash -> keys.formatSnapshotKey(601, "ids-1.run", hash), new byte[1])
+                .key();
+        advancePosition(600);
 
-assertThat(cluster.context.getScheduler().runUntil(() -> !archive.getObjects().containsKey(abandonedKey), 1200 * SECOND)).isTrue();
-cluster.runFor(5);
-assertThat(archive.getObjects()).containsKey(pendingKey);
-}
+        assertThat(cluster.context
+                        .getScheduler()
+                        .runUntil(() -> !archive.getObjects().containsKey(abandonedKey), 1200 * SECOND))
+                .isTrue();
+        cluster.runFor(5);
+        assertThat(archive.getObjects()).containsKey(pendingKey);
+    }
 
-private static TreeEntry restoreSnapshot(SimulatedArchive source) {
-return Objects.requireNonNull(SimulatedRestores.findPoint(SimulatedRestores.readBackup(source)).trees().getFirst().findLast(EntryKind.SNAPSHOT));
-}
+    private static TreeEntry restoreSnapshot(SimulatedArchive source) {
+        return Objects.requireNonNull(SimulatedRestores.findPoint(SimulatedRestores.readBackup(source))
+                .trees()
+                .getFirst()
+                .findLast(EntryKind.SNAPSHOT));
+    }
 
-private List<TreeEntry> listSnapshots() {
-return SimulatedRestores.loadTree(archive, 0).streamEntries(EntryKind.SNAPSHOT).toList();
-}
+    private List<TreeEntry> listSnapshots() {
+        return SimulatedRestores.loadTree(archive, 0)
+                .streamEntries(EntryKind.SNAPSHOT)
+                .toList();
+    }
 
-private void advancePosition(long position) {
+    private void advancePosition(long position) {
         while (cluster.started.getDecidedPosition() < position) {
             cluster.commitTransfers("USD", (int) Math.min(100, position - cluster.started.getDecidedPosition()));
         }

@@ -1,20 +1,20 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.simulation.SimulatedArchive;
-import java.util.LinkedHashMap;
-import java.util.List;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
-import java.util.Map;
-import com.hexmoor.protocol.model.Transfer;
-import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.protocol.model.LogEntry;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
+
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Result;
 import com.hexmoor.server.cluster.Role;
-import java.util.stream.Collectors;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.PromiseViolation;
-import com.hexmoor.protocol.model.Result;
-import com.hexmoor.server.simulation.SimulatedDisk;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /** Returns every disk to a copy that is older than the archive, and continues as an operator who abandons that archive. */
 final class ClusterRollback {
     /** Longer than any client's timeout, so that no read of the abandoned log is pending. */
@@ -69,7 +69,7 @@ final class ClusterRollback {
         long trafficNanos = run.drawTrafficNanos();
         run.scheduleWithin(trafficNanos, this::copyDisks);
         run.runTrafficUnderFaults(trafficNanos);
-run.submitNewTransfer();
+        run.submitNewTransfer();
         run.requireFinished("a healed cluster finishes every operation");
         context.getScheduler().runFor(DRAIN_NANOS);
         List<LogEntry> log = run.auditCluster("a healed cluster finishes every operation");

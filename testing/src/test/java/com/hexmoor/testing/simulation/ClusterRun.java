@@ -1,15 +1,17 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.protocol.model.Transfer;
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+
 import com.hexmoor.protocol.model.LedgerCreation;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
-import com.hexmoor.protocol.model.LogEntry;
-import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import java.util.Map;
 import java.util.stream.Gatherers;
-import static com.hexmoor.server.simulation.Scheduler.SECOND;
+
 /** One cluster with an archive, and its current clients, as the subject of {@link RecoveryProcedures}. */
 final class ClusterRun {
     private static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
@@ -22,10 +24,14 @@ final class ClusterRun {
     private final RandomChoices random;
     private Workload workload;
     private FaultInjector faults;
-private ArchiveFaults archiveFaults;
+    private ArchiveFaults archiveFaults;
 
     ClusterRun(
-            SimulationContext context, Supervisor supervisor, Workload workload, FaultInjector faults, IdGenerator ids) {
+            SimulationContext context,
+            Supervisor supervisor,
+            Workload workload,
+            FaultInjector faults,
+            IdGenerator ids) {
         this.context = context;
         this.supervisor = supervisor;
         this.workload = workload;
@@ -33,7 +39,7 @@ private ArchiveFaults archiveFaults;
         this.ids = ids;
         random = context.getRandom();
         stores = new SimulatedStores(context.getCluster());
-archiveFaults = new ArchiveFaults(context, stores.getCurrentStore(), random);
+        archiveFaults = new ArchiveFaults(context, stores.getCurrentStore(), random);
     }
 
     /** Starts the nodes of context, and restarts each that stops. */
@@ -90,16 +96,21 @@ archiveFaults = new ArchiveFaults(context, stores.getCurrentStore(), random);
     }
 
     SimulatedClient.Call submitNewTransfer() {
-Transfer transfer = Transfer.of(new TransferId(random.source().nextLong(), random.source().nextLong()), context.getLedgers().getCode(0), AccountUniverse.FUNDED_ACCOUNTS.getFirst(), AccountUniverse.FUNDED_ACCOUNTS.getLast(), 1);
-return workload.submitOperations(workload.getAdmin(), List.of(transfer)).getFirst();
-}
+        Transfer transfer = Transfer.of(
+                new TransferId(random.source().nextLong(), random.source().nextLong()),
+                context.getLedgers().getCode(0),
+                AccountUniverse.FUNDED_ACCOUNTS.getFirst(),
+                AccountUniverse.FUNDED_ACCOUNTS.getLast(),
+                1);
+        return workload.submitOperations(workload.getAdmin(), List.of(transfer)).getFirst();
+    }
 
-/** See {@link ArchiveFaults#copyUndamagedObjects}. */
-Map<String, byte[]> copyUndamagedObjects() {
-return archiveFaults.copyUndamagedObjects();
-}
+    /** See {@link ArchiveFaults#copyUndamagedObjects}. */
+    Map<String, byte[]> copyUndamagedObjects() {
+        return archiveFaults.copyUndamagedObjects();
+    }
 
-/** Submits a sample of the operations of log again. The audit's serial execution fails if one executes twice. */
+    /** Submits a sample of the operations of log again. The audit's serial execution fails if one executes twice. */
     void submitRetries(List<LogEntry> log) {
         random.shuffleElements(log).stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))

@@ -1,9 +1,9 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.cli.cluster.ArchivedCheckpoints;
 import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountPage;
 import com.hexmoor.protocol.model.AccountState;
-import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.testing.history.Observation;
@@ -21,7 +21,9 @@ final class CommonCheckpointReader {
         var archive = new SimulatedArchive(context.getRandom().source());
         archive.getObjects().putAll(context.getCluster().getArchive().getObjects());
         for (String ledger : context.getCluster().getConfig().ledgers()) {
-            var checkpoints = new CommonCheckpoints(archive, ledger);
+            var checkpoints = new ArchivedCheckpoints(
+                            archive, context.getCluster().getConfig().clusterId())
+                    .openLedger(ledger);
             for (long position = checkpoints.findAtOrBefore(Long.MAX_VALUE);
                     position > 0;
                     position = checkpoints.findAtOrBefore(position - 1)) {

@@ -63,8 +63,9 @@ class EmptySequencersTest {
     void restoredLogStopsOnlyIfItHasLostARevocation(boolean losesDisks) {
         var old = new DamageCluster(RestoredBackupTest.SETTINGS);
         old.commitTransfers("USD", 10);
-        
-        SimulationContext restored = SimulatedRestores.restoreCluster(old.context, old.context.getCluster().getArchive());
+
+        SimulationContext restored = SimulatedRestores.restoreCluster(
+                old.context, old.context.getCluster().getArchive());
         Scheduler scheduler = restored.getScheduler();
         List<SimulatedMachine> machines = restored.getCluster().getMachines();
         machines.forEach(machine -> machine.start(NodeFactory::createNode));

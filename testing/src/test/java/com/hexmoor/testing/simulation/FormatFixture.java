@@ -176,8 +176,9 @@ record FormatFixture(Path directory) {
     /** Restores a new cluster from the fixture's archive alone, and returns its published order. */
     List<LogEntry> restoreOrder() throws IOException {
         SimulationContext old = loadCluster();
-SimulationContext context = SimulatedRestores.restoreCluster(old, old.getCluster().getArchive());
-return startAndReadOrder(context);
+        SimulationContext context =
+                SimulatedRestores.restoreCluster(old, old.getCluster().getArchive());
+        return startAndReadOrder(context);
     }
 
     private Path getArchiveDirectory() {

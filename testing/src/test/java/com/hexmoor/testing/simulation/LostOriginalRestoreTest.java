@@ -1,32 +1,27 @@
 package com.hexmoor.testing.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.hexmoor.server.objects.tree.TreeEntry;
-import java.util.Objects;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.backup.LostHistoryException;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.simulation.SimulatedArchive;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A tail has a duplicate and a conflict, and the archive has lost objects that their id checks need. */
 class LostOriginalRestoreTest {
     private final DamageCluster old = new DamageCluster(RestoredBackupTest.SETTINGS);
     private final SimulatedArchive oldArchive = old.context.getCluster().getArchive();
-    
+
     private final long originalPosition = old.started.getDecidedPosition() + 301;
     private final long duplicatePosition = old.started.getDecidedPosition() + 2201;
     private List<LogEntry> expectedLog = List.of();
@@ -46,34 +41,33 @@ class LostOriginalRestoreTest {
         commitTransfer(old.context, old.started.workload);
         expectedLog = new FinalAudit(old.context, old.started.workload.getAdmin()).readLog();
         assertThat(expectedLog).hasSize(Math.toIntExact(duplicatePosition + 2));
-        
     }
 
     @ParameterizedTest
-@CsvSource({"true, false", "false, true", "true, true"})
-void ledgerLoadsWithoutTheOriginalsObjects(boolean isSegmentLost, boolean areIdFilesLost) {
-Map<String, byte[]> objects = Map.copyOf(oldArchive.getObjects());
-if (isSegmentLost) {
-TreeEntry segment = Objects.requireNonNull(SimulatedRestores.loadTree(oldArchive, 0).findSegmentAt(originalPosition));
-oldArchive.delete(segment.objects().getFirst().key());
-}
-if (areIdFilesLost) {
-deleteIdFiles();
-}
-SimulationContext restored = startRestoredCluster();
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void ledgerLoadsWithoutTheOriginalsObjects(boolean isSegmentLost, boolean areIdFilesLost) {
+        Map<String, byte[]> objects = Map.copyOf(oldArchive.getObjects());
+        if (isSegmentLost) {
+            TreeEntry segment = Objects.requireNonNull(
+                    SimulatedRestores.loadTree(oldArchive, 0).findSegmentAt(originalPosition));
+            oldArchive.delete(segment.objects().getFirst().key());
+        }
+        if (areIdFilesLost) {
+            deleteIdFiles();
+        }
+        SimulationContext restored = startRestoredCluster();
 
-oldArchive.getObjects().putAll(objects);
-requireSameLogAndProgress(restored);
-}
+        oldArchive.getObjects().putAll(objects);
+        requireSameLogAndProgress(restored);
+    }
 
-private void deleteIdFiles() {
+    private void deleteIdFiles() {
         assertThat(oldArchive.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/USD/ids/")))
                 .isTrue();
     }
 
     private SimulationContext startRestoredCluster() {
-        SimulationContext restored =
-                SimulatedRestores.restoreCluster(old.context, oldArchive, true);
+        SimulationContext restored = SimulatedRestores.restoreCluster(old.context, oldArchive, true);
         restored.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
         restored.getScheduler().runFor(20 * SECOND);
         assertThat(restored.findMachines(node -> node.ledgers().contains(0)))

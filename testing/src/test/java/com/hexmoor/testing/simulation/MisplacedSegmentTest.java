@@ -1,15 +1,11 @@
 package com.hexmoor.testing.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.TreeEntry;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.model.LedgerOperation;
-import com.hexmoor.server.objects.ChecksummedObjects;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.Arrays;
@@ -25,12 +21,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** An archived segment of USD is overwritten with EUR's. */
 class MisplacedSegmentTest {
-    
-    
 
     /** What distinguishes EUR's segment.  */
     enum Evidence {
-        
         PARTICIPANTS,
         RANGE
     }
@@ -41,12 +34,11 @@ class MisplacedSegmentTest {
         DamageCluster cluster = createCluster(evidence);
         SimulatedArchive archive = cluster.context.getCluster().getArchive();
         byte[] expected = archive.readAll(getSegmentKey(archive, 0, 1));
-String key = misplaceSegment(archive, 1);
+        String key = misplaceSegment(archive, 1);
 
         cluster.runFor(660);
 
         assertThat(archive.readAll(key)).isEqualTo(expected);
-        
     }
 
     @ParameterizedTest
@@ -67,22 +59,26 @@ String key = misplaceSegment(archive, 1);
         cluster.runFor(20);
 
         assertThat(newStore.readAll(key)).isEqualTo(previousStore.readAll(key));
-        
     }
 
     /** Segments are cut by size, so one short record that only USD has can leave both ledgers' ranges equal. */
     @Test
-    
     void segmentWithTheSameRangeAndOnlySharedRecordsIsRejected() {
         SimulatedArchive archive = IntStream.range(1, 10)
                 .mapToObj(MisplacedSegmentTest::createArchiveWithOneUsdTransfer)
                 .filter(candidate -> listSegmentEnds(candidate, 0).equals(listSegmentEnds(candidate, 1)))
                 .findFirst()
                 .orElseThrow();
-        int number = IntStream.range(1, listSegmentEnds(archive, 0).size()).filter(candidate -> !Arrays.equals(archive.readAll(getSegmentKey(archive, 0, candidate)), archive.readAll(getSegmentKey(archive, 1, candidate)))).findFirst().orElseThrow();
-String key = misplaceSegment(archive, number);
+        int number = IntStream.range(1, listSegmentEnds(archive, 0).size())
+                .filter(candidate -> !Arrays.equals(
+                        archive.readAll(getSegmentKey(archive, 0, candidate)),
+                        archive.readAll(getSegmentKey(archive, 1, candidate))))
+                .findFirst()
+                .orElseThrow();
+        String key = misplaceSegment(archive, number);
 
-assertThatThrownBy(() -> SimulatedRestores.findPosition(archive)).hasMessageContaining(key + " is missing or damaged");
+        assertThatThrownBy(() -> SimulatedRestores.findPosition(archive))
+                .hasMessageContaining(key + " is missing or damaged");
     }
 
     static DamageCluster createCluster(Evidence evidence) {
@@ -120,19 +116,22 @@ assertThatThrownBy(() -> SimulatedRestores.findPosition(archive)).hasMessageCont
         return cluster.context.getCluster().getArchive();
     }
 
-private static List<Long> listSegmentEnds(SimulatedArchive archive, int ledger) {
-return SimulatedRestores.loadTree(archive, ledger).streamEntries(EntryKind.SEGMENT).map(TreeEntry::lastPosition).toList();
-}
+    private static List<Long> listSegmentEnds(SimulatedArchive archive, int ledger) {
+        return SimulatedRestores.loadTree(archive, ledger)
+                .streamEntries(EntryKind.SEGMENT)
+                .map(TreeEntry::lastPosition)
+                .toList();
+    }
 
-/** Returns the key of the overwritten segment. */
-private static String misplaceSegment(SimulatedArchive archive, int number) {
-String key = getSegmentKey(archive, 0, number);
-archive.getObjects().put(key, archive.readAll(getSegmentKey(archive, 1, number)));
-return key;
-}
+    /** Returns the key of the overwritten segment. */
+    private static String misplaceSegment(SimulatedArchive archive, int number) {
+        String key = getSegmentKey(archive, 0, number);
+        archive.getObjects().put(key, archive.readAll(getSegmentKey(archive, 1, number)));
+        return key;
+    }
 
-private static String getSegmentKey(SimulatedArchive archive, int ledger, int number) {
-TreeEntry entry = SimulatedRestores.loadTree(archive, ledger).findEntry(EntryKind.SEGMENT, number);
-return Objects.requireNonNull(entry).objects().getFirst().key();
-}
+    private static String getSegmentKey(SimulatedArchive archive, int ledger, int number) {
+        TreeEntry entry = SimulatedRestores.loadTree(archive, ledger).findEntry(EntryKind.SEGMENT, number);
+        return Objects.requireNonNull(entry).objects().getFirst().key();
+    }
 }

@@ -1,6 +1,7 @@
 package com.hexmoor.testing.simulation;
 
 import java.util.List;
+
 /** Ends a run with a random sequence of store changes, rollbacks of every disk and restores, each under random faults. */
 final class RecoveryProcedures {
     private enum Procedure {

@@ -1,23 +1,25 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.backup.Restore;
-import com.hexmoor.server.simulation.Scheduler;
-import com.hexmoor.server.cluster.SettingKeys;
-import com.hexmoor.protocol.model.LogEntry;
-import com.hexmoor.server.simulation.SimulatedCluster;
-import com.hexmoor.server.simulation.SimulatedArchive;
-import com.hexmoor.testing.history.PromiseViolation;
-import com.hexmoor.server.simulation.SimulatedProcess;
-import java.util.List;
-import com.hexmoor.server.backup.ItemMapper;
-import com.hexmoor.server.simulation.SimulatedMachine;
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
+
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.backup.ItemMapper;
+import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedProcess;
+import com.hexmoor.testing.history.PromiseViolation;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Arrays;
-import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
-import com.hexmoor.server.objects.manifest.ManifestStore;
 import java.util.UUID;
+
 /** Restores what the archive held at a random moment, and checks the new cluster before and after the copy of its history. */
 final class RestoreCheck {
     private final ClusterRun old;
@@ -42,11 +44,14 @@ final class RestoreCheck {
         }
 
         double damageRate = random.drawRate(0.2);
-        source.getObjects().replaceAll((key, bytes) ->
-                key.contains("/snapshots/") && random.drawChance(damageRate) ? Arrays.copyOf(bytes, bytes.length / 2) : bytes);
+        source.getObjects()
+                .replaceAll((key, bytes) -> key.contains("/snapshots/") && random.drawChance(damageRate)
+                        ? Arrays.copyOf(bytes, bytes.length / 2)
+                        : bytes);
         Map<String, byte[]> expectedObjects = Map.copyOf(source.getObjects());
         ClusterRun restored = ClusterRun.startCluster(old.context.createContinuation(createCluster(oldLog)), old.ids);
-        int position = Math.toIntExact(restored.context.getCluster().getConfig().settings().get(SettingKeys.RESTORED_POSITION));
+        int position = Math.toIntExact(
+                restored.context.getCluster().getConfig().settings().get(SettingKeys.RESTORED_POSITION));
         PromiseViolation.require(
                 position >= archivedPosition,
                 "a restore reaches the archived position",
@@ -63,7 +68,10 @@ final class RestoreCheck {
         source.setFailureProbability(1);
         List<LogEntry> log = restored.auditCluster("operations finish after a restore");
         PromiseViolation.requireEqual(
-                oldLog.subList(0, position), log.subList(0, position), "a restore is a prefix", () -> "position=" + position);
+                oldLog.subList(0, position),
+                log.subList(0, position),
+                "a restore is a prefix",
+                () -> "position=" + position);
         restored.requireBackup(log);
         return restored;
     }
@@ -76,8 +84,13 @@ final class RestoreCheck {
         Scheduler oldScheduler = old.context.getScheduler();
         // Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
         long aheadMillis = oldLog.stream()
-                        .mapToLong(entry -> Objects.requireNonNull(entry.result().time()).toEpochMilli())
-                        .reduce(SimulatedRestores.readBackup(cluster.getArchive()).manifest().getTimeMillis(), Math::max)
+                        .mapToLong(entry ->
+                                Objects.requireNonNull(entry.result().time()).toEpochMilli())
+                        .reduce(
+                                SimulatedRestores.readBackup(cluster.getArchive())
+                                        .manifest()
+                                        .getTimeMillis(),
+                                Math::max)
                 - SimulatedProcess.getTrueEpochMillis(oldScheduler);
         cluster.getScheduler().runFor(oldScheduler.getNowNanos() + Math.max(0, aheadMillis) * MILLISECOND);
         cluster.getScheduler().setMaxEventCount(Simulation.MAX_EVENT_COUNT);
@@ -94,7 +107,8 @@ final class RestoreCheck {
         if (random.drawChance(0.5)) {
             old.context.getCluster().getMachines().forEach(SimulatedMachine::losePower);
         } else {
-            long intervalMillis = old.context.getCluster().getConfig().settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS);
+            long intervalMillis =
+                    old.context.getCluster().getConfig().settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS);
             old.context.getScheduler().runFor(intervalMillis * MILLISECOND + 3 * SECOND);
         }
         SimulatedClient.Call call = old.submitNewTransfer();

@@ -1,58 +1,51 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.objects.tree.LedgerTree;
-import java.util.concurrent.Executors;
-import com.hexmoor.server.objects.manifest.ManifestStore;
-import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
-import com.hexmoor.server.objects.ObjectReader;
-import org.jspecify.annotations.Nullable;
-import com.hexmoor.server.objects.tree.EntryKind;
-import com.hexmoor.server.objects.ObjectRef;
-import java.util.concurrent.ScheduledExecutorService;
-import com.hexmoor.server.objects.tree.TreeEntry;
-import com.hexmoor.server.objects.manifest.Manifests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.LayoutChanges;
-import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
+import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
 import com.hexmoor.server.objects.ChecksummedObjects;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.simulation.ExpectedFailure;
-import com.hexmoor.server.simulation.SimulatedArchive;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The restore command, on the archive of a simulated cluster. All of that cluster's nodes have the same address. */
@@ -213,7 +206,6 @@ class RestoreCommandTest {
     }
 
     @Test
-    
     void rehearsalWithoutAnArchiveUrlLeavesTheSourceStoreUnchanged() {
         Path store = directory.resolve("old");
         runCommand(
@@ -257,7 +249,7 @@ class RestoreCommandTest {
     @CsvSource({"1, 40, false", "2, 40, false", "1, -1, false", "2, -1, false", "1, -1, true", "2, -1, true"})
     void damagedSegmentAfterTheSnapshotNeedsConsent(int distanceFromEnd, int byteOffset, boolean keepsInnerSnapshot)
             throws IOException {
-        
+
         String key = listSegmentKeys().reversed().get(distanceFromEnd - 1);
         List<Long> segmentEnds = listSegmentEnds().reversed();
         removeSnapshotsAfter(
@@ -287,7 +279,9 @@ class RestoreCommandTest {
                         .<LedgerOperation>mapToObj(account -> new AccountOpening("CHF", account, 0, 0))
                         .toList());
         Map<String, byte[]> objects = cluster.context.getCluster().getArchive().getObjects();
-        String key = getKey(SimulatedRestores.loadTree(cluster.context.getCluster().getArchive(), 2).findEntry(EntryKind.SEGMENT, 0));
+        String key =
+                getKey(SimulatedRestores.loadTree(cluster.context.getCluster().getArchive(), 2)
+                        .findEntry(EntryKind.SEGMENT, 0));
         assertThat(objects.remove(key)).isNotNull();
         objects.keySet().removeIf(name -> name.startsWith("ledgers/CHF/snapshots/"));
         writeArchive("added", objects);
@@ -332,182 +326,220 @@ class RestoreCommandTest {
     }
 
     @Test
-void damagedIdSummaryIsRebuiltFromOlderHistory() throws IOException {
-String key = listKeys("ledgers/USD/ids/.*\\.summary").getFirst();
-flipBit(getOldPath(key));
+    void damagedIdSummaryIsRebuiltFromOlderHistory() throws IOException {
+        String key = listKeys("ledgers/USD/ids/.*\\.summary").getFirst();
+        flipBit(getOldPath(key));
 
-assertThat(runRestore(0, "old", "first")).contains("restored at position " + position, key, "rebuilds it", "no longer needs");
-assertThat(loadNewTree("first").streamObjects().map(ObjectRef::key)).doesNotContain(key);
-}
+        assertThat(runRestore(0, "old", "first"))
+                .contains("restored at position " + position, key, "rebuilds it", "no longer needs");
+        assertThat(loadNewTree("first").streamObjects().map(ObjectRef::key)).doesNotContain(key);
+    }
 
-@Test
-void idSummaryThatBothStoresLoseNeedsConsent() throws IOException {
-runRestore(0, "old", "first", "--defer-copy");
-String key = listKeys("ledgers/USD/ids/.*\\.summary").getFirst();
-flipBit(getOldPath(key));
-flipBit(getNewPath("first", key));
+    @Test
+    void idSummaryThatBothStoresLoseNeedsConsent() throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        String key = listKeys("ledgers/USD/ids/.*\\.summary").getFirst();
+        flipBit(getOldPath(key));
+        flipBit(getNewPath("first", key));
 
-assertThat(runCommand(1, "first", List.of("--resume"))).contains("the objects [" + key + "]").doesNotContain("no longer needs");
-assertThat(runCommand(0, "first", List.of("--resume", "--accept-data-loss"))).contains(key, "no longer needs");
-}
+        assertThat(runCommand(1, "first", List.of("--resume")))
+                .contains("the objects [" + key + "]")
+                .doesNotContain("no longer needs");
+        assertThat(runCommand(0, "first", List.of("--resume", "--accept-data-loss")))
+                .contains(key, "no longer needs");
+    }
 
-@Test
-void damagedPartitionThatIsOpenInTheSnapshotNeedsNoConsent() throws IOException {
-String key = listKeys("ledgers/USD/ids/.*\\.partition").getLast();
-flipBit(getOldPath(key));
+    @Test
+    void damagedPartitionThatIsOpenInTheSnapshotNeedsNoConsent() throws IOException {
+        String key = listKeys("ledgers/USD/ids/.*\\.partition").getLast();
+        flipBit(getOldPath(key));
 
-assertThat(runRestore(0, "old", "first")).contains("no longer needs");
-assertThat(getNewPath("first", key)).doesNotExist();
-}
+        assertThat(runRestore(0, "old", "first")).contains("no longer needs");
+        assertThat(getNewPath("first", key)).doesNotExist();
+    }
 
-@ParameterizedTest
-@ValueSource(ints = {0, -2})
-void segmentWithAnothersContentIsRefused(int index) throws IOException {
-List<String> keys = listSegmentKeys();
-String key = keys.get(Math.floorMod(index, keys.size()));
-Files.write(getOldPath(key), OBJECTS.get(keys.get(1)));
+    @ParameterizedTest
+    @ValueSource(ints = {0, -2})
+    void segmentWithAnothersContentIsRefused(int index) throws IOException {
+        List<String> keys = listSegmentKeys();
+        String key = keys.get(Math.floorMod(index, keys.size()));
+        Files.write(getOldPath(key), OBJECTS.get(keys.get(1)));
 
-assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss").doesNotContain("no longer needs");
-}
+        assertThat(runRestore(1, "old", "first"))
+                .contains(key, "--accept-data-loss")
+                .doesNotContain("no longer needs");
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void lostLastTailNeedsConsent(boolean isReplacedByAnotherLedgers) throws IOException {
-String key = getKey(loadOldTree().findLast(EntryKind.TAIL));
-Files.delete(getOldPath(key));
-if (isReplacedByAnotherLedgers) {
-Files.copy(getOldPath(listKeys("ledgers/EUR/tails/.*").getFirst()), getOldPath(key));
-}
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostLastTailNeedsConsent(boolean isReplacedByAnotherLedgers) throws IOException {
+        String key = getKey(loadOldTree().findLast(EntryKind.TAIL));
+        Files.delete(getOldPath(key));
+        if (isReplacedByAnotherLedgers) {
+            Files.copy(getOldPath(listKeys("ledgers/EUR/tails/.*").getFirst()), getOldPath(key));
+        }
 
-assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss");
-assertThat(runRestore(0, "old", "first", "--accept-data-loss")).contains("the old log reached at least position " + position).doesNotContain("restored at position " + position);
-}
+        assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss");
+        assertThat(runRestore(0, "old", "first", "--accept-data-loss"))
+                .contains("the old log reached at least position " + position)
+                .doesNotContain("restored at position " + position);
+    }
 
-@Test
-void damagedNewestManifestNeedsConsent() throws IOException {
-String key = listKeys("manifests/.*").getLast();
-flipBit(getOldPath(key));
-assertThat(runRestore(0, "old", "first")).contains("restored at position " + position);
+    @Test
+    void damagedNewestManifestNeedsConsent() throws IOException {
+        String key = listKeys("manifests/.*").getLast();
+        flipBit(getOldPath(key));
+        assertThat(runRestore(0, "old", "first")).contains("restored at position " + position);
 
-flipBit(getOldPath(ManifestStore.HINT_KEY));
-assertThat(runRestore(1, "old", "second")).contains(key, "--accept-data-loss");
-}
+        flipBit(getOldPath(ManifestStore.HINT_KEY));
+        assertThat(runRestore(1, "old", "second")).contains(key, "--accept-data-loss");
+    }
 
-@Test
-void missingSegmentsBeforeTheSnapshotDoNotLimitThePosition() throws IOException {
-runRestore(0, "old", "first", "--defer-copy");
-List<String> keys = listSegmentKeys().stream().filter(key -> Files.notExists(getNewPath("first", key))).toList();
-assertThat(keys).hasSizeGreaterThan(listSegmentKeys().size() / 2);
-for (String key : keys) {
-Files.delete(getOldPath(key));
-}
+    @Test
+    void missingSegmentsBeforeTheSnapshotDoNotLimitThePosition() throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        List<String> keys = listSegmentKeys().stream()
+                .filter(key -> Files.notExists(getNewPath("first", key)))
+                .toList();
+        assertThat(keys).hasSizeGreaterThan(listSegmentKeys().size() / 2);
+        for (String key : keys) {
+            Files.delete(getOldPath(key));
+        }
 
-assertThat(runRestore(1, "old", "second")).contains("restored at position " + position, keys.getFirst());
-assertThat(runCommand(0, "second", List.of("--resume", "--accept-data-loss"))).contains(keys.getFirst(), "no longer needs");
-}
+        assertThat(runRestore(1, "old", "second")).contains("restored at position " + position, keys.getFirst());
+        assertThat(runCommand(0, "second", List.of("--resume", "--accept-data-loss")))
+                .contains(keys.getFirst(), "no longer needs");
+    }
 
-/** Nothing else in the archive determines the balances and ids after the lost records. */
-@Test
-void lostFirstSegmentWithoutASnapshotFailsUntilItIsRecovered() throws IOException {
-for (String key : listKeys("ledgers/USD/snapshots/.*")) {
-Files.delete(getOldPath(key));
-}
-String key = listSegmentKeys().getFirst();
-Files.delete(getOldPath(key));
+    /** Nothing else in the archive determines the balances and ids after the lost records. */
+    @Test
+    void lostFirstSegmentWithoutASnapshotFailsUntilItIsRecovered() throws IOException {
+        for (String key : listKeys("ledgers/USD/snapshots/.*")) {
+            Files.delete(getOldPath(key));
+        }
+        String key = listSegmentKeys().getFirst();
+        Files.delete(getOldPath(key));
 
-assertThat(runRestore(1, "old", "first", "--accept-data-loss", "--take-over")).contains(key, "no position is complete").doesNotContain("restored at position");
-assertThat(directory.resolve("first-cluster/cluster.toml")).doesNotExist();
-assertThat(isSourceFenced()).isFalse();
+        assertThat(runRestore(1, "old", "first", "--accept-data-loss", "--take-over"))
+                .contains(key, "no position is complete")
+                .doesNotContain("restored at position");
+        assertThat(directory.resolve("first-cluster/cluster.toml")).doesNotExist();
+        assertThat(isSourceFenced()).isFalse();
 
-Files.write(getOldPath(key), OBJECTS.get(key));
-assertThat(runRestore(0, "old", "first")).contains("restored at position " + position);
-}
+        Files.write(getOldPath(key), OBJECTS.get(key));
+        assertThat(runRestore(0, "old", "first")).contains("restored at position " + position);
+    }
 
-@Test
-void lostLastRecordsOfAClusterThatNeverStartedNeedConsent() throws IOException {
-runRestore(0, "old", "first");
-String key = getKey(loadNewTree("first").findLast(EntryKind.TAIL));
-Files.delete(getNewPath("first", key));
+    @Test
+    void lostLastRecordsOfAClusterThatNeverStartedNeedConsent() throws IOException {
+        runRestore(0, "old", "first");
+        String key = getKey(loadNewTree("first").findLast(EntryKind.TAIL));
+        Files.delete(getNewPath("first", key));
 
-assertThat(runRestore(1, "first", "second")).contains(key, "--accept-data-loss");
-assertThat(runRestore(0, "first", "second", "--accept-data-loss")).contains("no longer needs").doesNotContain("restored at position " + position + "\n");
-}
+        assertThat(runRestore(1, "first", "second")).contains(key, "--accept-data-loss");
+        assertThat(runRestore(0, "first", "second", "--accept-data-loss"))
+                .contains("no longer needs")
+                .doesNotContain("restored at position " + position + "\n");
+    }
 
-@ParameterizedTest
-@CsvSource({"old, false, true", "first, true, true", "first, false, false"})
-void stoppedSourceIsFencedUnlessTheRestoreIsARehearsal(String targetName, boolean takesOver, boolean isFenceExpected) throws IOException {
-String output = runRestore(0, "old", targetName, takesOver ? "--take-over" : "--defer-copy");
+    @ParameterizedTest
+    @CsvSource({"old, false, true", "first, true, true", "first, false, false"})
+    void stoppedSourceIsFencedUnlessTheRestoreIsARehearsal(
+            String targetName, boolean takesOver, boolean isFenceExpected) throws IOException {
+        String output = runRestore(0, "old", targetName, takesOver ? "--take-over" : "--defer-copy");
 
-assertThat(isSourceFenced()).isEqualTo(isFenceExpected);
-assertThat(output).contains(isFenceExpected ? "fenced cluster " + OLD_ID : "this is a rehearsal");
-assertThat(SimulatedRestores.readBackup(openNewArchive(targetName)).manifest().getOrigin().getIsRehearsal()).isNotEqualTo(isFenceExpected);
-}
+        assertThat(isSourceFenced()).isEqualTo(isFenceExpected);
+        assertThat(output).contains(isFenceExpected ? "fenced cluster " + OLD_ID : "this is a rehearsal");
+        assertThat(SimulatedRestores.readBackup(openNewArchive(targetName))
+                        .manifest()
+                        .getOrigin()
+                        .getIsRehearsal())
+                .isNotEqualTo(isFenceExpected);
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void restoreWithoutAnArchiveUrlLeavesTheStoreOfARunningSourceUnchanged(boolean hasRemoteHosts) throws IOException {
-Path hosts = directory.resolve("hosts");
-if (hasRemoteHosts) {
-Files.writeString(hosts, Files.readString(hosts).replace("127.0.0.", "192.0.2."));
-}
-Archive store = openOldArchive();
-var heartbeatCount = new AtomicLong();
-String output;
-try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
-var _ = executor.scheduleAtFixedRate(() -> ChecksummedObjects.write(store, ManifestStore.HEARTBEAT_KEY, new ByteWriter().writeLong(heartbeatCount.incrementAndGet())), 0, 100, TimeUnit.MILLISECONDS);
-output = runCommand(hasRemoteHosts ? 1 : 0, "first", List.of("--from", directory.resolve("old").toUri().toString(), "--hosts", hosts.toString()));
-}
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreWithoutAnArchiveUrlLeavesTheStoreOfARunningSourceUnchanged(boolean hasRemoteHosts) throws IOException {
+        Path hosts = directory.resolve("hosts");
+        if (hasRemoteHosts) {
+            Files.writeString(hosts, Files.readString(hosts).replace("127.0.0.", "192.0.2."));
+        }
+        Archive store = openOldArchive();
+        var heartbeatCount = new AtomicLong();
+        String output;
+        try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = executor.scheduleAtFixedRate(
+                    () -> ChecksummedObjects.write(
+                            store,
+                            ManifestStore.HEARTBEAT_KEY,
+                            new ByteWriter().writeLong(heartbeatCount.incrementAndGet())),
+                    0,
+                    100,
+                    TimeUnit.MILLISECONDS);
+            output = runCommand(
+                    hasRemoteHosts ? 1 : 0,
+                    "first",
+                    List.of("--from", directory.resolve("old").toUri().toString(), "--hosts", hosts.toString()));
+        }
 
-assertThat(output).contains("is still running", "--take-over");
-assertThat(directory.resolve("old").toFile().list()).containsExactly(OLD_ID.toString());
-assertThat(isSourceFenced()).isFalse();
-}
+        assertThat(output).contains("is still running", "--take-over");
+        assertThat(directory.resolve("old").toFile().list()).containsExactly(OLD_ID.toString());
+        assertThat(isSourceFenced()).isFalse();
+    }
 
-@Test
-void secondRestoreNeedsTakeOverAndThenFencesTheFirst() throws IOException {
-runRestore(0, "old", "old");
-Archive first = openNewArchive("old");
-Files.move(directory.resolve("old-cluster"), directory.resolve("first-cluster"));
+    @Test
+    void secondRestoreNeedsTakeOverAndThenFencesTheFirst() throws IOException {
+        runRestore(0, "old", "old");
+        Archive first = openNewArchive("old");
+        Files.move(directory.resolve("old-cluster"), directory.resolve("first-cluster"));
 
-assertThat(runRestore(1, "old", "old")).contains("has already been replaced", "--take-over");
-runRestore(0, "old", "old", "--take-over");
-assertThat(SimulatedRestores.readBackup(first).manifest()).matches(Manifests::isFence);
-}
+        assertThat(runRestore(1, "old", "old")).contains("has already been replaced", "--take-over");
+        runRestore(0, "old", "old", "--take-over");
+        assertThat(SimulatedRestores.readBackup(first).manifest()).matches(Manifests::isFence);
+    }
 
-private boolean isSourceFenced() {
-return Manifests.isFence(SimulatedRestores.readBackup(openOldArchive()).manifest());
-}
+    private boolean isSourceFenced() {
+        return Manifests.isFence(SimulatedRestores.readBackup(openOldArchive()).manifest());
+    }
 
-/** Leaves only those of USD's snapshots from which a restore needs every record after maxDecidedPosition. */
-private void removeSnapshotsAfter(long maxDecidedPosition) {
-Archive archive = openOldArchive();
-Map<Boolean, List<TreeEntry>> snapshotsByRemoval = loadOldTree().streamEntries(EntryKind.SNAPSHOT)
-.collect(Collectors.partitioningBy(entry -> new ArchivedSnapshot(entry, new ObjectReader(List.of(archive))).getManifest().decidedPosition() > maxDecidedPosition));
-assertThat(snapshotsByRemoval.get(false)).as("the remaining snapshots").isNotEmpty();
-snapshotsByRemoval.getOrDefault(true, List.of()).forEach(entry -> archive.delete(getKey(entry)));
-}
+    /** Leaves only those of USD's snapshots from which a restore needs every record after maxDecidedPosition. */
+    private void removeSnapshotsAfter(long maxDecidedPosition) {
+        Archive archive = openOldArchive();
+        Map<Boolean, List<TreeEntry>> snapshotsByRemoval = loadOldTree()
+                .streamEntries(EntryKind.SNAPSHOT)
+                .collect(Collectors.partitioningBy(
+                        entry -> new ArchivedSnapshot(entry, new ObjectReader(List.of(archive)))
+                                        .getManifest()
+                                        .decidedPosition()
+                                > maxDecidedPosition));
+        assertThat(snapshotsByRemoval.get(false)).as("the remaining snapshots").isNotEmpty();
+        snapshotsByRemoval.getOrDefault(true, List.of()).forEach(entry -> archive.delete(getKey(entry)));
+    }
 
-private List<Long> listSegmentEnds() {
-return loadOldTree().streamEntries(EntryKind.SEGMENT).map(TreeEntry::lastPosition).toList();
-}
+    private List<Long> listSegmentEnds() {
+        return loadOldTree()
+                .streamEntries(EntryKind.SEGMENT)
+                .map(TreeEntry::lastPosition)
+                .toList();
+    }
 
-private LedgerTree loadOldTree() {
-return SimulatedRestores.loadTree(openOldArchive(), 0);
-}
+    private LedgerTree loadOldTree() {
+        return SimulatedRestores.loadTree(openOldArchive(), 0);
+    }
 
-private LedgerTree loadNewTree(String storeName) {
-return SimulatedRestores.loadTree(openNewArchive(storeName), 0);
-}
+    private LedgerTree loadNewTree(String storeName) {
+        return SimulatedRestores.loadTree(openNewArchive(storeName), 0);
+    }
 
-private Archive openNewArchive(String storeName) {
-return Archives.openRoot(getNewPath(storeName, "").toUri().toString());
-}
+    private Archive openNewArchive(String storeName) {
+        return Archives.openRoot(getNewPath(storeName, "").toUri().toString());
+    }
 
-private static String getKey(@Nullable TreeEntry entry) {
-return Objects.requireNonNull(entry).objects().getFirst().key();
-}
+    private static String getKey(@Nullable TreeEntry entry) {
+        return Objects.requireNonNull(entry).objects().getFirst().key();
+    }
 
-private void writeArchive(String storeName, Map<String, byte[]> objects) throws IOException {
+    private void writeArchive(String storeName, Map<String, byte[]> objects) throws IOException {
         for (Map.Entry<String, byte[]> object : objects.entrySet()) {
             Path file = directory.resolve(storeName + "/" + OLD_ID + "/" + object.getKey());
             Files.createDirectories(file.getParent());

@@ -1,8 +1,5 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.backup.Restore;
-import com.hexmoor.server.backup.ItemMapper;
-import com.hexmoor.server.cluster.SettingKeys;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,8 +9,10 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.backup.ItemMapper;
+import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedProcess;
@@ -74,9 +73,12 @@ class RestoreTest {
                         ? Arrays.copyOf(bytes, bytes.length / 2)
                         : bytes);
         Map<String, byte[]> oldObjects = new TreeMap<>(backup.getObjects());
-SimulatedCluster cluster = SimulatedRestores.createCluster(seed, SimulatedRestores.readBackup(backup), new Restore.Options(false, (int) random.drawLogUniform(200, 20_000), ItemMapper::mapSerially));
-int position = Math.toIntExact(cluster.getConfig().settings().get(SettingKeys.RESTORED_POSITION));
-List<LogEntry> prefix = oldLog.subList(0, position);
+        SimulatedCluster cluster = SimulatedRestores.createCluster(
+                seed,
+                SimulatedRestores.readBackup(backup),
+                new Restore.Options(false, (int) random.drawLogUniform(200, 20_000), ItemMapper::mapSerially));
+        int position = Math.toIntExact(cluster.getConfig().settings().get(SettingKeys.RESTORED_POSITION));
+        List<LogEntry> prefix = oldLog.subList(0, position);
         // Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
         long aheadMillis = oldLog.stream()
                         .mapToLong(entry ->
@@ -86,7 +88,7 @@ List<LogEntry> prefix = oldLog.subList(0, position);
                 - SimulatedProcess.getTrueEpochMillis(old.context.getScheduler());
         long startNanos = old.context.getScheduler().getNowNanos() + Math.max(0, aheadMillis) * MILLISECOND;
         var restored = new Run(cluster, random, startNanos);
-List<LogEntry> submitted = prefix.stream()
+        List<LogEntry> submitted = prefix.stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))
                 .toList();
         submitted.forEach(entry -> restored.context
@@ -109,7 +111,7 @@ List<LogEntry> submitted = prefix.stream()
                 .anyMatch(warning -> warning.contains("file:/old"));
 
         assertThat(SimulatedRestores.copyHistory(backup, cluster.getArchive())).isEmpty();
-assertThat(backup.getObjects()).isEqualTo(oldObjects);
+        assertThat(backup.getObjects()).isEqualTo(oldObjects);
         backup.setFailureProbability(1);
         restored.createAudit().auditCluster();
         assertThat(restored.createAudit().readLog().subList(0, position)).isEqualTo(prefix);
@@ -144,9 +146,14 @@ assertThat(backup.getObjects()).isEqualTo(oldObjects);
         old.commitTransfers("USD", 1);
 
         long position = SimulatedRestores.findPosition(backup);
-var restored = new Run(SimulatedRestores.createCluster(1, SimulatedRestores.readBackup(backup), SimulatedRestores.createOptions(false)), random, old.context.getScheduler().getNowNanos());
-assertThat(restored.context.getCluster().getArchive().getObjects().keySet()).anyMatch(key -> key.matches(".*\\.run.*\\.part-1"));
-transfers.forEach(
+        var restored = new Run(
+                SimulatedRestores.createCluster(
+                        1, SimulatedRestores.readBackup(backup), SimulatedRestores.createOptions(false)),
+                random,
+                old.context.getScheduler().getNowNanos());
+        assertThat(restored.context.getCluster().getArchive().getObjects().keySet())
+                .anyMatch(key -> key.matches(".*\\.run.*\\.part-1"));
+        transfers.forEach(
                 transfer -> restored.context.getHistory().recordSubmission(ClientHistory.UNORDERED, "admin", transfer));
         transfers.stream()
                 .gather(Gatherers.windowFixed(100))

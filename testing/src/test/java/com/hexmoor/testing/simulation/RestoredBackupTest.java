@@ -1,8 +1,5 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.objects.tree.LedgerTree;
-import com.hexmoor.server.objects.manifest.ManifestStore;
-import com.hexmoor.server.objects.tree.EntryKind;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -15,9 +12,9 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
-import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
-import com.hexmoor.server.objects.ChecksummedObjects;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -25,14 +22,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore's image, and a restored cluster whose nodes cannot reach the old archive. */
@@ -48,57 +42,61 @@ class RestoredBackupTest {
     private long nextId = 1_000_000;
 
     @Test
-void backupAdvancesWithoutTheOldArchive() {
-commitOperations(old.context, old.started.workload, createTransfers(2200));
-long restoredPosition = old.started.getDecidedPosition();
-SimulationContext restored = restoreCluster();
-startWithoutOldArchive(restored);
-commitOperations(restored, new Workload(restored), createTransfers(1500));
+    void backupAdvancesWithoutTheOldArchive() {
+        commitOperations(old.context, old.started.workload, createTransfers(2200));
+        long restoredPosition = old.started.getDecidedPosition();
+        SimulationContext restored = restoreCluster();
+        startWithoutOldArchive(restored);
+        commitOperations(restored, new Workload(restored), createTransfers(1500));
 
-SimulatedArchive archive = restored.getCluster().getArchive();
-assertThat(SimulatedRestores.loadTree(archive, 0).getLastPosition(EntryKind.CHECKPOINT)).isGreaterThan(restoredPosition);
-assertThat(SimulatedRestores.findPosition(archive)).isEqualTo(restoredPosition + 1500);
-}
+        SimulatedArchive archive = restored.getCluster().getArchive();
+        assertThat(SimulatedRestores.loadTree(archive, 0).getLastPosition(EntryKind.CHECKPOINT))
+                .isGreaterThan(restoredPosition);
+        assertThat(SimulatedRestores.findPosition(archive)).isEqualTo(restoredPosition + 1500);
+    }
 
-@ParameterizedTest
-@ValueSource(ints = {100, 1500})
-void copyNeedsNoListingOfTheOldArchive(int laterCount) {
-commitOperations(old.context, old.started.workload, createTransfers(2400));
-List<String> expectedKeys = oldArchive.getObjects().keySet().stream().filter(key -> key.matches("ledgers/USD/(ids/.*|history/.*segment)")).toList();
-assertThat(expectedKeys).anyMatch(key -> key.endsWith(".segment")).anyMatch(key -> key.endsWith(".partition"));
-oldArchive.setListingDamage(name -> "p" + name);
-SimulationContext restored = restoreCluster();
-SimulatedArchive target = restored.getCluster().getArchive();
-startWithoutOldArchive(restored);
-commitOperations(restored, new Workload(restored), createTransfers(laterCount));
-oldArchive.setFailureProbability(0);
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1500})
+    void copyNeedsNoListingOfTheOldArchive(int laterCount) {
+        commitOperations(old.context, old.started.workload, createTransfers(2400));
+        List<String> expectedKeys = oldArchive.getObjects().keySet().stream()
+                .filter(key -> key.matches("ledgers/USD/(ids/.*|history/.*segment)"))
+                .toList();
+        assertThat(expectedKeys).anyMatch(key -> key.endsWith(".segment")).anyMatch(key -> key.endsWith(".partition"));
+        oldArchive.setListingDamage(name -> "p" + name);
+        SimulationContext restored = restoreCluster();
+        SimulatedArchive target = restored.getCluster().getArchive();
+        startWithoutOldArchive(restored);
+        commitOperations(restored, new Workload(restored), createTransfers(laterCount));
+        oldArchive.setFailureProbability(0);
 
-assertThat(SimulatedRestores.copyHistory(oldArchive, target)).isEmpty();
-assertThat(target.getObjects().keySet()).containsAll(expectedKeys);
-}
+        assertThat(SimulatedRestores.copyHistory(oldArchive, target)).isEmpty();
+        assertThat(target.getObjects().keySet()).containsAll(expectedKeys);
+    }
 
-/** The damage raises the positions and numbers in each name, or hides it. */
-@ParameterizedTest
-@ValueSource(strings = {"1", "p"})
-void damagedListingsDoNotChangeThePosition(String replacement) {
-commitOperations(old.context, old.started.workload, createTransfers(500));
-oldArchive.setListingDamage(name -> name.replaceAll("\\b0", replacement));
+    /** The damage raises the positions and numbers in each name, or hides it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "p"})
+    void damagedListingsDoNotChangeThePosition(String replacement) {
+        commitOperations(old.context, old.started.workload, createTransfers(500));
+        oldArchive.setListingDamage(name -> name.replaceAll("\\b0", replacement));
 
-assertThat(SimulatedRestores.findPosition(oldArchive)).isEqualTo(old.started.getDecidedPosition());
-}
+        assertThat(SimulatedRestores.findPosition(oldArchive)).isEqualTo(old.started.getDecidedPosition());
+    }
 
-@Test
-void copyNeedsNoSnapshot() {
-commitOperations(old.context, old.started.workload, createTransfers(2400));
-SimulatedArchive target = restoreCluster().getCluster().getArchive();
-for (SimulatedArchive store : List.of(oldArchive, target)) {
-assertThat(store.getObjects().keySet().removeIf(key -> key.contains("/snapshots/"))).isTrue();
-}
+    @Test
+    void copyNeedsNoSnapshot() {
+        commitOperations(old.context, old.started.workload, createTransfers(2400));
+        SimulatedArchive target = restoreCluster().getCluster().getArchive();
+        for (SimulatedArchive store : List.of(oldArchive, target)) {
+            assertThat(store.getObjects().keySet().removeIf(key -> key.contains("/snapshots/")))
+                    .isTrue();
+        }
 
-assertThat(SimulatedRestores.copyHistory(oldArchive, target)).isEmpty();
-}
+        assertThat(SimulatedRestores.copyHistory(oldArchive, target)).isEmpty();
+    }
 
-/** With many later transfers the duplicate is in a segment, and with one in a tail. */
+    /** With many later transfers the duplicate is in a segment, and with one in a tail. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 400})
     void duplicateWithAnOldOriginalIsLoadedWithoutTheOldArchive(int laterCount) {
@@ -127,8 +125,11 @@ assertThat(SimulatedRestores.copyHistory(oldArchive, target)).isEmpty();
         commitOperations(old.context, old.started.workload, transfers);
         old.runFor(10);
         LedgerTree tree = SimulatedRestores.loadTree(oldArchive, 0);
-assertThat(tree.getLastPosition(EntryKind.SNAPSHOT)).isEqualTo(2048);
-        String key = Objects.requireNonNull(tree.findSegmentAt(1500)).objects().getFirst().key();
+        assertThat(tree.getLastPosition(EntryKind.SNAPSHOT)).isEqualTo(2048);
+        String key = Objects.requireNonNull(tree.findSegmentAt(1500))
+                .objects()
+                .getFirst()
+                .key();
         byte[] segment = oldArchive.getObjects().remove(key);
 
         assertThatCode(this::restoreCluster).doesNotThrowAnyException();
@@ -175,7 +176,9 @@ assertThat(tree.getLastPosition(EntryKind.SNAPSHOT)).isEqualTo(2048);
         List<LogEntry> expected = new FinalAudit(old.context, old.started.workload.getAdmin()).readLog();
 
         SimulationContext restored = restoreCluster();
-        assertThat(SimulatedRestores.loadTree(restored.getCluster().getArchive(), 0).getLastPosition(EntryKind.SNAPSHOT)).isEqualTo(2048);
+        assertThat(SimulatedRestores.loadTree(restored.getCluster().getArchive(), 0)
+                        .getLastPosition(EntryKind.SNAPSHOT))
+                .isEqualTo(2048);
         startWithoutOldArchive(restored);
         oldArchive.setFailureProbability(0);
         // One replica then loads its own files at that position, and another gets it from a sibling.
@@ -214,7 +217,9 @@ assertThat(tree.getLastPosition(EntryKind.SNAPSHOT)).isEqualTo(2048);
         assertThat(listOldArchiveWarnings(restored))
                 .hasSize(isCopied ? 0 : 1)
                 .allMatch(warning -> warning.contains("file:/old"));
-        assertThat(SimulatedRestores.readBackup(newStore).manifest().getOrigin()).isEqualTo(SimulatedRestores.readBackup(previousStore).manifest().getOrigin());
+        assertThat(SimulatedRestores.readBackup(newStore).manifest().getOrigin())
+                .isEqualTo(
+                        SimulatedRestores.readBackup(previousStore).manifest().getOrigin());
     }
 
     @Test
@@ -227,15 +232,13 @@ assertThat(tree.getLastPosition(EntryKind.SNAPSHOT)).isEqualTo(2048);
         restored.getCluster().addStore("file:/new", newStore);
         restartWithNewStore(restored, restored.getCluster().getMachines());
         commitOperations(restored, new Workload(restored), createTransfers(1500));
-        
+
         String partitionKey = Objects.requireNonNull(oldArchive.getObjects().ceilingKey("ledgers/USD/ids/"));
-        assertThat(partitionKey)
-                .endsWith(".partition")
-                ;newStore.delete(partitionKey);
+        assertThat(partitionKey).endsWith(".partition");
+        newStore.delete(partitionKey);
         byte[] expected = oldArchive.getObjects().remove(partitionKey);
 
-        assertThat(SimulatedRestores.copyHistory(oldArchive, newStore))
-                .isEmpty();
+        assertThat(SimulatedRestores.copyHistory(oldArchive, newStore)).isEmpty();
 
         assertThat(newStore.getObjects().get(partitionKey)).isEqualTo(expected);
     }
@@ -247,7 +250,7 @@ assertThat(tree.getLastPosition(EntryKind.SNAPSHOT)).isEqualTo(2048);
         commitOperations(old.context, old.started.workload, createTransfers(2200));
         SimulationContext restored = restoreCluster();
         SimulatedArchive previousStore = restored.getCluster().getArchive();
-        
+
         startWithoutOldArchive(restored);
         oldArchive.setFailureProbability(0);
         SimulatedArchive newStore = new SimulatedArchive(restored.getScheduler().getRandom());
@@ -266,12 +269,11 @@ assertThat(tree.getLastPosition(EntryKind.SNAPSHOT)).isEqualTo(2048);
         assertThat(SimulatedRestores.copyHistory(oldArchive, previousStore)).isEmpty();
         restartWithNewStore(restored, List.of(lastReplica));
 
-        
         assertThat(listOldArchiveWarnings(restored)).singleElement().asString().contains("file:/old");
 
-assertThat(SimulatedRestores.copyHistory(oldArchive, newStore)).isEmpty();
-restored.getScheduler().runFor(5 * SECOND);
-assertThat(listOldArchiveWarnings(restored)).isEmpty();
+        assertThat(SimulatedRestores.copyHistory(oldArchive, newStore)).isEmpty();
+        restored.getScheduler().runFor(5 * SECOND);
+        assertThat(listOldArchiveWarnings(restored)).isEmpty();
     }
 
     private static void restartWithNewStore(SimulationContext restored, List<SimulatedMachine> machines) {
@@ -333,8 +335,11 @@ assertThat(listOldArchiveWarnings(restored)).isEmpty();
             old.commitTransfers("USD", 1024);
         }
 
-        assertThat(SimulatedRestores.loadTree(restoreCluster().getCluster().getArchive(), 0).findLast(EntryKind.SNAPSHOT)).isNotNull();
-assertThat(SimulatedRestores.loadTree(oldArchive, 0).streamEntries(EntryKind.SNAPSHOT)).hasSize(3);
+        assertThat(SimulatedRestores.loadTree(restoreCluster().getCluster().getArchive(), 0)
+                        .findLast(EntryKind.SNAPSHOT))
+                .isNotNull();
+        assertThat(SimulatedRestores.loadTree(oldArchive, 0).streamEntries(EntryKind.SNAPSHOT))
+                .hasSize(3);
     }
 
     private List<LedgerOperation> createTransfers(int transferCount) {

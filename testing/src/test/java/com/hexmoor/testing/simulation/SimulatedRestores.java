@@ -1,21 +1,22 @@
 package com.hexmoor.testing.simulation;
 
 import com.hexmoor.server.backup.Backup;
-import com.hexmoor.server.backup.Restore;
-import com.hexmoor.server.simulation.SimulatedCluster;
-import com.hexmoor.server.simulation.SimulatedArchive;
-import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.backup.HistoryCopy;
-import java.util.List;
 import com.hexmoor.server.backup.ItemMapper;
+import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.backup.RestorePoint;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedCluster;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import com.hexmoor.server.cluster.ClusterConfig;
-import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.objects.ObjectRef;
 import java.util.UUID;
-import com.hexmoor.server.objects.tree.LedgerTree;
+
 /** Restores a simulated cluster from its archive. */
 final class SimulatedRestores {
     static final String SOURCE_URL = "file:/old";
@@ -59,15 +60,22 @@ final class SimulatedRestores {
         RestorePoint point = Restore.copyStartObjects(backup, target, options);
         ClusterConfig old = backup.parseConfiguration();
         var config = new ClusterConfig(
-                new UUID(old.clusterId().getMostSignificantBits() + 1, old.clusterId().getLeastSignificantBits()),
+                new UUID(
+                        old.clusterId().getMostSignificantBits() + 1,
+                        old.clusterId().getLeastSignificantBits()),
                 old.ledgers().subList(0, point.trees().size()),
                 point.listSettledNodes(),
                 old.adminTokenHash(),
-                old.settings().withOverrides(Map.of(
-                        "restored_position", Long.toString(point.position()),
-                        "hash_secret", old.getHashSecret(),
-                        "trusted_sequencers", "",
-                        "archive_url", "file:/archive")));
+                old.settings()
+                        .withOverrides(Map.of(
+                                "restored_position",
+                                Long.toString(point.position()),
+                                "hash_secret",
+                                old.getHashSecret(),
+                                "trusted_sequencers",
+                                "",
+                                "archive_url",
+                                "file:/archive")));
         point.publishInitialManifest(target, config, SOURCE_URL, false);
         var cluster = new SimulatedCluster(seed, config);
         cluster.getArchive().setMaxObjectBytes(target.getMaxObjectBytes());
@@ -88,6 +96,8 @@ final class SimulatedRestores {
     /** Returns the tree of ledger in the head manifest of store. */
     static LedgerTree loadTree(Archive store, int ledger) {
         return LedgerTree.load(
-                ObjectRef.fromProto(readBackup(store).manifest().getRoots(ledger).getRoot()), new ObjectReader(List.of(store))::readAll);
+                ObjectRef.fromProto(
+                        readBackup(store).manifest().getRoots(ledger).getRoot()),
+                new ObjectReader(List.of(store))::readAll);
     }
 }

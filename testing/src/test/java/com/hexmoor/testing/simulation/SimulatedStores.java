@@ -1,14 +1,15 @@
 package com.hexmoor.testing.simulation;
 
 import com.hexmoor.server.simulation.SimulatedArchive;
-import java.util.TreeSet;
-import java.util.List;
-import java.util.Map;
 import com.hexmoor.server.simulation.SimulatedCluster;
-import java.util.Objects;
-import java.util.TreeMap;
 import com.hexmoor.testing.history.PromiseViolation;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
 /** The stores that one cluster has had as its archive_url. A store is abandoned if it holds a log that was rolled back. */
 final class SimulatedStores {
     private final SimulatedCluster cluster;
@@ -66,14 +67,15 @@ final class SimulatedStores {
     }
 
     void requireAbandonedUnchanged() {
-        abandonedObjectsByUrl.forEach(
-                (url, expectedObjects) -> requireUnchanged(getStore(url), expectedObjects, "an abandoned store is unchanged"));
+        abandonedObjectsByUrl.forEach((url, expectedObjects) ->
+                requireUnchanged(getStore(url), expectedObjects, "an abandoned store is unchanged"));
     }
 
     static void requireUnchanged(SimulatedArchive store, Map<String, byte[]> expectedObjects, String promise) {
         var changedKeys = new TreeSet<>(expectedObjects.keySet());
         changedKeys.addAll(store.getObjects().keySet());
-        changedKeys.removeIf(key -> Arrays.equals(expectedObjects.get(key), store.getObjects().get(key)));
+        changedKeys.removeIf(key ->
+                Arrays.equals(expectedObjects.get(key), store.getObjects().get(key)));
         PromiseViolation.require(changedKeys.isEmpty(), promise, () -> "changedKeys=" + changedKeys);
     }
 }

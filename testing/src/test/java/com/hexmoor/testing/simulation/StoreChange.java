@@ -1,9 +1,11 @@
 package com.hexmoor.testing.simulation;
 
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+
+import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
-import static com.hexmoor.server.simulation.Scheduler.SECOND;
-import com.hexmoor.server.simulation.SimulatedMachine;
+
 /** An operator who changes archive_url, and restarts the nodes in a random order, under traffic and faults. */
 final class StoreChange {
     private StoreChange() {}

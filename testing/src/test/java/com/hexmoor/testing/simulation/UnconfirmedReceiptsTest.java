@@ -2,9 +2,9 @@ package com.hexmoor.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.cli.cluster.ArchivedCheckpoints;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,10 @@ class UnconfirmedReceiptsTest {
     void copyAndItsSourceConfirmNoCommonCheckpoint() {
         long alteredPosition = spreadAlteredRecord(cluster.replicas.getFirst(), cluster.replicas.getLast());
         cluster.commitTransfers("USD", 500);
-        var checkpoints = new CommonCheckpoints(cluster.context.getCluster().getArchive(), "USD");
+        var checkpoints = new ArchivedCheckpoints(
+                        cluster.context.getCluster().getArchive(),
+                        cluster.context.getCluster().getConfig().clusterId())
+                .openLedger("USD");
         assertThat(checkpoints.findAtOrBefore(Long.MAX_VALUE)).isLessThan(alteredPosition);
     }
 

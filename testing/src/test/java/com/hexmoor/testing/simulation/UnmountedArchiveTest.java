@@ -28,7 +28,10 @@ class UnmountedArchiveTest {
         mountVolume.run();
         commitTransfers();
 
-        new ArchiveCheck(cluster.context, new Supervisor(cluster.context), cluster.context.getCluster().getArchive())
+        new ArchiveCheck(
+                        cluster.context,
+                        new Supervisor(cluster.context),
+                        cluster.context.getCluster().getArchive())
                 .requireHistories(new FinalAudit(cluster.context, cluster.workload.getAdmin()).readLog());
         assertThat(cluster.getMachine("sequencer-0").getStatus().warnings()).isEmpty();
         assertThat(listLocalSegments()).hasSizeLessThan(3);

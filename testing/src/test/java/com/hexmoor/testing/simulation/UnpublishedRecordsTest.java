@@ -1,24 +1,26 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.objects.tree.LedgerTree;
-import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.backup.RestorePoint;
-import com.hexmoor.server.messages.LogCursor;
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
-import com.hexmoor.server.NodeFactory;
-import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.cluster.LayoutChanges;
-import com.hexmoor.protocol.frame.Reply;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.hexmoor.server.simulation.SimulatedArchive;
-import com.hexmoor.protocol.model.LogEntry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.backup.RestorePoint;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
 /** A restore takes the records that the replicas have archived after the last manifest, as far as they continue its log. */
 class UnpublishedRecordsTest {
     private final DamageCluster cluster = new DamageCluster(1, RestoredBackupTest.SETTINGS);
@@ -32,12 +34,14 @@ class UnpublishedRecordsTest {
         cluster.commitTransfers("USD", 400);
         List<LogEntry> expected = new FinalAudit(cluster.context, cluster.started.workload.getAdmin()).readLog();
         archiveWithOnlyTheStandby();
-        assertThat(SimulatedRestores.readBackup(archive).manifest().getPosition()).isLessThan(expected.size());
+        assertThat(SimulatedRestores.readBackup(archive).manifest().getPosition())
+                .isLessThan(expected.size());
 
         SimulationContext restored = SimulatedRestores.restoreCluster(cluster.context, archive);
         restored.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
 
-        assertThat(new FinalAudit(restored, new Workload(restored).getAdmin()).readLog()).isEqualTo(expected);
+        assertThat(new FinalAudit(restored, new Workload(restored).getAdmin()).readLog())
+                .isEqualTo(expected);
     }
 
     /** The restored cluster would give that principal's number, and so its ids, to the next new principal. */
@@ -45,10 +49,13 @@ class UnpublishedRecordsTest {
     void restoreEndsBeforeAnOperationOfAPrincipalThatTheManifestLacks() {
         long expectedPosition = commitDuringOutage();
         Workload workload = cluster.started.workload;
-        workload.getAdmin().sendRequestWithRetries(new Request.CreateToken("later", TokenRole.ADMIN, List.of()), reply ->
-                workload.submitOperations(
-                        new SimulatedClient(cluster.context, "later", ((Reply.CreatedToken) reply).secret(), 3000),
-                        RestoredBackupTest.createTransfers(1, () -> TransferId.of(1))));
+        workload.getAdmin()
+                .sendRequestWithRetries(
+                        new Request.CreateToken("later", TokenRole.ADMIN, List.of()),
+                        reply -> workload.submitOperations(
+                                new SimulatedClient(
+                                        cluster.context, "later", ((Reply.CreatedToken) reply).secret(), 3000),
+                                RestoredBackupTest.createTransfers(1, () -> TransferId.of(1))));
 
         requireRestoreAt(expectedPosition, "a principal");
     }
@@ -67,7 +74,8 @@ class UnpublishedRecordsTest {
         cluster.commitTransfers("USD", 10);
         long expectedPosition = cluster.started.getDecidedPosition();
         long branch = SimulatedRestores.readBackup(archive).manifest().getBranchId();
-        List<LedgerTree> published = List.of(SimulatedRestores.loadTree(archive, 0), SimulatedRestores.loadTree(archive, 1));
+        List<LedgerTree> published =
+                List.of(SimulatedRestores.loadTree(archive, 0), SimulatedRestores.loadTree(archive, 1));
         SimulatedArchive store = commitExchangesWithoutRoots();
         for (int ledger = 0; ledger < 2; ledger++) {
             writeProposal(store, SimulatedRestores.loadTree(archive, ledger), branch + 1, published.get(ledger));
@@ -110,7 +118,9 @@ class UnpublishedRecordsTest {
     }
 
     private void writeProposal(Archive store, LedgerTree entries, long branch, LedgerTree parent) {
-        entries.toBuilder().build(new LogCursor(cluster.started.getDecidedPosition(), 0), branch, parent).writeNodes(store);
+        entries.toBuilder()
+                .build(new LogCursor(cluster.started.getDecidedPosition(), 0), branch, parent)
+                .writeNodes(store);
     }
 
     private long commitDuringOutage() {

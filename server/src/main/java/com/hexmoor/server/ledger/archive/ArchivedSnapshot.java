@@ -1,6 +1,5 @@
 package com.hexmoor.server.ledger.archive;
 
-import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
 import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -9,6 +8,7 @@ import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.snapshot.OpenSnapshot;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
+import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.ledger.snapshot.SnapshotVerifier;
 import com.hexmoor.server.objects.FilePrefix;
 import com.hexmoor.server.objects.ObjectReader;

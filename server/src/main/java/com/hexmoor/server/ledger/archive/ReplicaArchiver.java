@@ -1,7 +1,6 @@
 package com.hexmoor.server.ledger.archive;
 
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.objects.manifest.StoreId;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.ArchiveContext;
 import com.hexmoor.server.ledger.history.HistoryVolume;
@@ -10,6 +9,7 @@ import com.hexmoor.server.ledger.snapshot.OpenSnapshot;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.manifest.LedgerRoots;
 import com.hexmoor.server.objects.manifest.RootReport;
+import com.hexmoor.server.objects.manifest.StoreId;
 import com.hexmoor.server.objects.tree.TreeKey;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import java.util.List;
@@ -31,7 +31,8 @@ public final class ReplicaArchiver {
 
     private @Nullable BackupUploader backups;
     private List<String> restoreSourceUrls = List.of();
-    private @Nullable LedgerRoots lastRoots; private int previousStoreCount;
+    private @Nullable LedgerRoots lastRoots;
+    private int previousStoreCount;
     /** The branch of the log that is known to contain this replica's history. */
     private OptionalLong verifiedBranch = OptionalLong.empty();
 
@@ -95,15 +96,15 @@ public final class ReplicaArchiver {
             pendingMark = endMark;
         }
         if (roots != null && !roots.equals(lastRoots)) {
-    lastRoots = roots;
-    context.objects.setDeletionCheck(() -> roots.allowsLocalDeletion(context.objects.getStore()));
-}
-updateFallbackStores(roots == null ? restoreSourceUrls : roots.restoreSourceUrls());
-if (NodeConfig.isShadow(context.runtime.getSelf().index())) {
-    // A shadow only reads the archive.
-    return agreement.doWork(nowNanos, roots, null, StoreId.NONE);
-}
-long deadline = backups == null ? Long.MAX_VALUE : backups.doWork(nowNanos, takesCheckpoints, roots);
+            lastRoots = roots;
+            context.objects.setDeletionCheck(() -> roots.allowsLocalDeletion(context.objects.getStore()));
+        }
+        updateFallbackStores(roots == null ? restoreSourceUrls : roots.restoreSourceUrls());
+        if (NodeConfig.isShadow(context.runtime.getSelf().index())) {
+            // A shadow only reads the archive.
+            return agreement.doWork(nowNanos, roots, null, StoreId.NONE);
+        }
+        long deadline = backups == null ? Long.MAX_VALUE : backups.doWork(nowNanos, takesCheckpoints, roots);
         deadline = Math.min(
                 deadline,
                 agreement.doWork(

@@ -1,51 +1,49 @@
 package com.hexmoor.server.ledger.archive;
 
-import com.hexmoor.server.ledger.history.ArchivedRecords;
-import com.hexmoor.server.runtime.DiskFile;
-import com.hexmoor.server.objects.tree.EntryKind;
-import java.util.HashMap;
-import com.hexmoor.server.objects.tree.LedgerTree;
-import com.hexmoor.server.messages.LogCursor;
-import com.hexmoor.server.objects.ObjectReader;
-import com.hexmoor.server.objects.ObjectRef;
-import java.util.function.Supplier;
-import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.StorageQueue;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.history.ArchivedRecords;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.ids.IdRecords.Original;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.recovery.CatchUp;
 import com.hexmoor.server.ledger.snapshot.SnapshotClient;
 import com.hexmoor.server.ledger.snapshot.SnapshotDownload;
-import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
+import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ResultStream;
-import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a replica of a restored cluster to the restored position from its committed tree, unless a sibling can. */
 public final class RestoreLoader {
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
-private static final int PIECE_BYTES = 1 << 20;
+    private static final int PIECE_BYTES = 1 << 20;
 
-/** What the replica needs next. */
-private sealed interface Step {}
+    /** What the replica needs next. */
+    private sealed interface Step {}
 
-private record SnapshotStep(ArchivedSnapshot snapshot) implements Step {}
+    private record SnapshotStep(ArchivedSnapshot snapshot) implements Step {}
 
-/** Records in the format of execution, and their id results by position. */
-private record RecordStep(ByteReader records, Map<Long, Optional<Original>> idResults) implements Step {}
+    /** Records in the format of execution, and their id results by position. */
+    private record RecordStep(ByteReader records, Map<Long, Optional<Original>> idResults) implements Step {}
 
     private final ObjectReader reader;
-private final Supplier<@Nullable ObjectRef> committedRoot;
+    private final Supplier<@Nullable ObjectRef> committedRoot;
     private final long restoredPosition;
     private final LedgerEngine engine;
     private final Inbox inbox;
@@ -62,7 +60,8 @@ private final Supplier<@Nullable ObjectRef> committedRoot;
 
     public RestoreLoader(
             NodeRuntime runtime,
-            ObjectReader reader, Supplier<@Nullable ObjectRef> committedRoot,
+            ObjectReader reader,
+            Supplier<@Nullable ObjectRef> committedRoot,
             long restoredPosition,
             LedgerEngine engine,
             Inbox inbox,
@@ -73,7 +72,7 @@ private final Supplier<@Nullable ObjectRef> committedRoot;
         this.inbox = inbox;
         this.catchUp = catchUp;
         this.reader = reader;
-this.committedRoot = committedRoot;
+        this.committedRoot = committedRoot;
         this.restoredPosition = restoredPosition;
         calls = new ArchiveCalls(new StorageQueue(runtime, "restore"));
     }
@@ -98,17 +97,17 @@ this.committedRoot = committedRoot;
         }
         lastDecidedPosition = decidedPosition;
         nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
-ObjectRef root = committedRoot.get();
-if (pendingSnapshot == null && root != null) {
-long executedPosition = engine.getCursor().position();
-isReading = true;
-calls.compute(() -> readStep(root, decidedPosition, executedPosition), result -> {
-isReading = false;
-result.ifPresent(step -> applyStep(step, decidedPosition, isReplaying));
-});
-} else if (pendingSnapshot != null && catchUp.isActive()) {
-var source = new ArchiveSource(pendingSnapshot);
-pendingSnapshot = null;
+        ObjectRef root = committedRoot.get();
+        if (pendingSnapshot == null && root != null) {
+            long executedPosition = engine.getCursor().position();
+            isReading = true;
+            calls.compute(() -> readStep(root, decidedPosition, executedPosition), result -> {
+                isReading = false;
+                result.ifPresent(step -> applyStep(step, decidedPosition, isReplaying));
+            });
+        } else if (pendingSnapshot != null && catchUp.isActive()) {
+            var source = new ArchiveSource(pendingSnapshot);
+            pendingSnapshot = null;
             source.download = snapshots.startDownload(source.snapshot.getManifest(), source, catchUp);
             return nowNanos;
         }
@@ -124,46 +123,47 @@ pendingSnapshot = null;
     }
 
     /** Blocks. The root changes once a sibling has loaded its state, so each step starts from the current one. */
-private Step readStep(ObjectRef root, long decidedPosition, long executedPosition) {
-LedgerTree tree = LedgerTree.load(root, reader::readAll);
-TreeEntry entry = tree.findLast(EntryKind.SNAPSHOT);
-ArchivedSnapshot snapshot = entry == null ? null : new ArchivedSnapshot(entry, reader);
-if (snapshot != null && executedPosition < snapshot.getManifest().decidedPosition()) {
-return new SnapshotStep(snapshot);
-}
-var stored = new ByteWriter();
-new ArchivedRecords(tree, reader).readRecords(decidedPosition, new LogCursor(restoredPosition, 0), PIECE_BYTES, stored);
-var records = new ByteWriter(stored.getLength());
-var idResults = new HashMap<Long, Optional<Original>>();
-var record = new HistoryRecord();
-for (int offset = 0; offset < stored.getLength(); ) {
-offset = record.parse(stored.getArray(), offset);
-if (record.isIdResult()) {
-idResults.put(record.position, record.getIdResult());
-} else {
-record.encode(records);
-}
-}
-return new RecordStep(new ByteReader(records.toByteArray()), idResults);
-}
+    private Step readStep(ObjectRef root, long decidedPosition, long executedPosition) {
+        LedgerTree tree = LedgerTree.load(root, reader::readAll);
+        TreeEntry entry = tree.findLast(EntryKind.SNAPSHOT);
+        ArchivedSnapshot snapshot = entry == null ? null : new ArchivedSnapshot(entry, reader);
+        if (snapshot != null && executedPosition < snapshot.getManifest().decidedPosition()) {
+            return new SnapshotStep(snapshot);
+        }
+        var stored = new ByteWriter();
+        new ArchivedRecords(tree, reader)
+                .readRecords(decidedPosition, new LogCursor(restoredPosition, 0), PIECE_BYTES, stored);
+        var records = new ByteWriter(stored.getLength());
+        var idResults = new HashMap<Long, Optional<Original>>();
+        var record = new HistoryRecord();
+        for (int offset = 0; offset < stored.getLength(); ) {
+            offset = record.parse(stored.getArray(), offset);
+            if (record.isIdResult()) {
+                idResults.put(record.position, record.getIdResult());
+            } else {
+                record.encode(records);
+            }
+        }
+        return new RecordStep(new ByteReader(records.toByteArray()), idResults);
+    }
 
-private void applyStep(Step step, long afterPosition, boolean isReplaying) {
-switch (step) {
-case SnapshotStep(ArchivedSnapshot snapshot) -> {
-pendingSnapshot = snapshot;
-nextRetryNanos = 0;
-}
-case RecordStep(ByteReader records, Map<Long, Optional<Original>> idResults) -> {
-onIdResults.accept(idResults);
-applyOutcomes(records);
-if (!isReplaying) {
-inbox.addHistory(afterPosition, records);
-}
-}
-}
-}
+    private void applyStep(Step step, long afterPosition, boolean isReplaying) {
+        switch (step) {
+            case SnapshotStep(ArchivedSnapshot snapshot) -> {
+                pendingSnapshot = snapshot;
+                nextRetryNanos = 0;
+            }
+            case RecordStep(ByteReader records, Map<Long, Optional<Original>> idResults) -> {
+                onIdResults.accept(idResults);
+                applyOutcomes(records);
+                if (!isReplaying) {
+                    inbox.addHistory(afterPosition, records);
+                }
+            }
+        }
+    }
 
-/** Decides the operations that were undecided in the snapshot. */
+    /** Decides the operations that were undecided in the snapshot. */
     private void applyOutcomes(ByteReader records) {
         var results = new ResultStream();
         var record = new HistoryRecord();
@@ -185,15 +185,15 @@ inbox.addHistory(afterPosition, records);
         SnapshotDownload download;
 
         private final ArchivedSnapshot snapshot;
-private boolean hasFailed;
+        private boolean hasFailed;
 
-// Only the queue's tasks use these.
-private @Nullable FileEntry openEntry;
-private @Nullable DiskFile openFile;
+        // Only the queue's tasks use these.
+        private @Nullable FileEntry openEntry;
+        private @Nullable DiskFile openFile;
 
-ArchiveSource(ArchivedSnapshot snapshot) {
-this.snapshot = snapshot;
-}
+        ArchiveSource(ArchivedSnapshot snapshot) {
+            this.snapshot = snapshot;
+        }
 
         @Override
         public boolean hasFile(FileEntry entry) {
@@ -211,10 +211,10 @@ this.snapshot = snapshot;
                     () -> {
                         var bytes = new byte[byteCount];
                         if (!entry.equals(openEntry)) {
-openFile = snapshot.openFile(entry);
-openEntry = entry;
-}
-Objects.requireNonNull(openFile).read(fileOffset, bytes, 0, byteCount);
+                            openFile = snapshot.openFile(entry);
+                            openEntry = entry;
+                        }
+                        Objects.requireNonNull(openFile).read(fileOffset, bytes, 0, byteCount);
                         return new ByteReader(bytes);
                     },
                     result -> {

@@ -1,9 +1,10 @@
 package com.hexmoor.server.ledger.ids;
 
-import org.jspecify.annotations.Nullable;
 import com.hexmoor.server.files.SipHash;
-import java.util.stream.Stream;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The sealed id files that the checkpoint of a snapshot lists. */
 public final class SnapshotIds {
     private final IdManifest manifest;
@@ -37,7 +38,8 @@ public final class SnapshotIds {
                 .orElse(null);
     }
 
-    private static Stream<IdSummary.Child> findPartitions(String summaryName, SealedName name, Function<String, byte[]> readSummary) {
+    private static Stream<IdSummary.Child> findPartitions(
+            String summaryName, SealedName name, Function<String, byte[]> readSummary) {
         return IdSummary.decode(readSummary.apply(summaryName), summaryName).children().stream()
                 .filter(child -> child.name().getFirstPosition() <= name.getFirstPosition()
                         && name.getLastPosition() <= child.name().getLastPosition())

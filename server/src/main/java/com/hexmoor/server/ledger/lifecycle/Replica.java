@@ -1,6 +1,5 @@
 package com.hexmoor.server.ledger.lifecycle;
 
-import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.archive.ReplicaArchiver;
@@ -30,6 +29,7 @@ import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.snapshot.SnapshotServer;
 import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.manifest.LedgerRoots;
 import com.hexmoor.server.objects.manifest.RootClient;
 import com.hexmoor.server.objects.tree.LedgerObjects;
@@ -190,7 +190,10 @@ public final class Replica implements ReplicaView {
         long restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
         restore = objects == null || restoredPosition == 0
                 ? null
-                : new RestoreLoader(runtime, objects.getReader(), this::findCommittedRoot,
+                : new RestoreLoader(
+                        runtime,
+                        objects.getReader(),
+                        this::findCommittedRoot,
                         restoredPosition,
                         engine,
                         inbox,
@@ -242,7 +245,10 @@ public final class Replica implements ReplicaView {
         return Math.min(deadline, Math.min(history.doWork(nowNanos, getDecidedPosition()), idIndex.doWork(nowNanos)));
     }
 
-    private @Nullable ObjectRef findCommittedRoot() { LedgerRoots current = roots.getRoots(ledger); return current == null ? null : current.root(); }
+    private @Nullable ObjectRef findCommittedRoot() {
+        LedgerRoots current = roots.getRoots(ledger);
+        return current == null ? null : current.root();
+    }
 
     /** Records that a relay feeds this replica, so that its history is a prefix of the current log. */
     void confirmBranch() {

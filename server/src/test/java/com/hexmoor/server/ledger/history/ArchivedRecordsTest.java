@@ -1,23 +1,24 @@
 package com.hexmoor.server.ledger.history;
 
-import com.hexmoor.server.runtime.ArchiveException;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
+import static com.hexmoor.server.ledger.history.ArchivingReplicas.RECORDS_PER_SEGMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
-import com.hexmoor.server.objects.tree.EntryKind;
-import java.util.HashSet;
-import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.messages.LogCursor;
-import java.util.stream.LongStream;
-import java.util.Map;
 import com.hexmoor.server.objects.ObjectRef;
-import java.util.Set;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.simulation.SimulatedArchive;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import static com.hexmoor.server.ledger.history.ArchivingReplicas.RECORDS_PER_SEGMENT;
 
 /** Reads of a tree whose tails are being replaced, or whose responses are damaged. */
 class ArchivedRecordsTest {
@@ -48,7 +49,8 @@ class ArchivedRecordsTest {
                 positions.add(Bytes.getLong(record.bytes, record.payloadOffset));
             }
         }
-        assertThat(positions).isEqualTo(LongStream.rangeClosed(1, LAST_POSITION).boxed().toList());
+        assertThat(positions)
+                .isEqualTo(LongStream.rangeClosed(1, LAST_POSITION).boxed().toList());
     }
 
     @Test
@@ -56,7 +58,9 @@ class ArchivedRecordsTest {
         replicas.appendToAll(LAST_POSITION + 1);
         replicas.runFor(5);
 
-        assertThat(replicas.loadCommittedTree().streamObjects()).map(ObjectRef::key).doesNotContain(tailKey);
+        assertThat(replicas.loadCommittedTree().streamObjects())
+                .map(ObjectRef::key)
+                .doesNotContain(tailKey);
         assertThat(readAllRecords()).isEqualTo(expectedRecords);
     }
 
@@ -73,7 +77,9 @@ class ArchivedRecordsTest {
     void failureNamesADamagedTail() {
         archive.setDamagedResponses(tailKey::equals);
 
-        assertThatThrownBy(this::readAllRecords).isInstanceOf(ArchiveException.class).hasMessageContaining(tailKey);
+        assertThatThrownBy(this::readAllRecords)
+                .isInstanceOf(ArchiveException.class)
+                .hasMessageContaining(tailKey);
     }
 
     @Test

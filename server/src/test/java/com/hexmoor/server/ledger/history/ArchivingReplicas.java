@@ -1,15 +1,5 @@
 package com.hexmoor.server.ledger.history;
 
-import java.util.Comparator;
-import com.hexmoor.server.objects.tree.EntryKind;
-import com.hexmoor.server.objects.tree.LedgerObjects;
-import com.hexmoor.server.objects.manifest.LedgerRoots;
-import com.hexmoor.server.objects.tree.LedgerTree;
-import com.hexmoor.server.objects.tree.LocalTree;
-import java.util.function.LongUnaryOperator;
-import com.hexmoor.server.objects.ObjectReader;
-import com.hexmoor.server.objects.tree.ProposedRoots;
-import com.hexmoor.server.objects.Reconciler;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,17 +10,27 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.Reconciler;
+import com.hexmoor.server.objects.manifest.LedgerRoots;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.LocalTree;
+import com.hexmoor.server.objects.tree.ProposedRoots;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Three nodes that each run a history with its maintenance. The record at a position is a function of that position. */
@@ -40,7 +40,8 @@ final class ArchivingReplicas {
 
     private static final int PAYLOAD_BYTES = 64;
 
-    final SimulatedCluster cluster; final ScriptedLeader leader;
+    final SimulatedCluster cluster;
+    final ScriptedLeader leader;
     final List<SimulatedMachine> machines;
     final History[] histories = new History[REPLICA_COUNT];
 
@@ -53,7 +54,8 @@ final class ArchivingReplicas {
         machines = cluster.getConfig().findReplicas(0).stream()
                 .map(node -> cluster.getMachine(node.index()))
                 .toList();
-        leader = new ScriptedLeader(cluster); IntStream.range(0, REPLICA_COUNT).forEach(this::startReplica);
+        leader = new ScriptedLeader(cluster);
+        IntStream.range(0, REPLICA_COUNT).forEach(this::startReplica);
     }
 
     void startReplica(int replica) {
@@ -63,17 +65,23 @@ final class ArchivingReplicas {
                     "history",
                     0,
                     runtime.getMemoryBytes(),
-                    runtime.getArchive() == null ? null : new LedgerObjects(cluster.getArchive(), "USD", new LocalTree(runtime.getDisk(), "history"))); var volume = new HistoryVolume(runtime);
+                    runtime.getArchive() == null
+                            ? null
+                            : new LedgerObjects(
+                                    cluster.getArchive(), "USD", new LocalTree(runtime.getDisk(), "history")));
+            var volume = new HistoryVolume(runtime);
             histories[replica] = history;
             history.retainAfter(Long.MAX_VALUE);
             var maintenance = new HistoryMaintenance(
                     runtime,
                     0,
                     history,
-                    null, volume,
+                    null,
+                    volume,
                     new PeerLinks(runtime),
                     (_, _, file) -> file.appendRootBlock(new ByteWriter()));
-            LongUnaryOperator archiver = leader.startArchiver(maintenance, volume); return new ScriptedNode(
+            LongUnaryOperator archiver = leader.startArchiver(maintenance, volume);
+            return new ScriptedNode(
                     (link, message) -> {
                         boolean isRequest = message.readByte() == MessageType.FETCH_SEGMENT;
                         message.readVarint();
@@ -84,7 +92,9 @@ final class ArchivingReplicas {
                         }
                     },
                     nowNanos -> Math.min(
-                            Math.min(archiver.applyAsLong(nowNanos), maintenance.doWork(nowNanos, history.getEndPosition())),
+                            Math.min(
+                                    archiver.applyAsLong(nowNanos),
+                                    maintenance.doWork(nowNanos, history.getEndPosition())),
                             history.doWork(nowNanos, history.getEndPosition())));
         });
     }
@@ -142,25 +152,39 @@ final class ArchivingReplicas {
         return machines.get(replica).getRunningProcess().sumMetric("hexmoor_" + name);
     }
 
-    ObjectReader createReader() { return new ObjectReader(List.of(cluster.getArchive())); }
+    ObjectReader createReader() {
+        return new ObjectReader(List.of(cluster.getArchive()));
+    }
 
-LedgerTree loadCommittedTree() {
-    LedgerRoots roots = leader.getRoots(0);
-    return roots == null || roots.root() == null ? LedgerTree.createEmpty("USD") : LedgerTree.load(roots.root(), createReader()::readAll);
-}
+    LedgerTree loadCommittedTree() {
+        LedgerRoots roots = leader.getRoots(0);
+        return roots == null || roots.root() == null
+                ? LedgerTree.createEmpty("USD")
+                : LedgerTree.load(roots.root(), createReader()::readAll);
+    }
 
-/** Returns the committed or proposed tree that reaches furthest, as a restore finds it. */
-LedgerTree findNewestTree() {
-    LedgerTree committed = loadCommittedTree();
-    return ProposedRoots.findDescendants(cluster.getArchive(), committed, ScriptedLeader.BRANCH).stream()
-            .max(Comparator.comparingLong(tree -> tree.getEnd().position())).orElse(committed);
-}
+    /** Returns the committed or proposed tree that reaches furthest, as a restore finds it. */
+    LedgerTree findNewestTree() {
+        LedgerTree committed = loadCommittedTree();
+        return ProposedRoots.findDescendants(cluster.getArchive(), committed, ScriptedLeader.BRANCH).stream()
+                .max(Comparator.comparingLong(tree -> tree.getEnd().position()))
+                .orElse(committed);
+    }
 
-/** Returns how many consecutive segments of the newest tree the store has, from fromNumber on. */
-long countStoredSegments(long fromNumber) {
-    return findNewestTree().streamEntries(EntryKind.SEGMENT, fromNumber)
-            .takeWhile(entry -> Reconciler.isPresent(cluster.getArchive(), entry.objects().getFirst())).count();
-}
+    /** Returns how many consecutive segments of the newest tree the store has, from fromNumber on. */
+    long countStoredSegments(long fromNumber) {
+        return findNewestTree()
+                .streamEntries(EntryKind.SEGMENT, fromNumber)
+                .takeWhile(entry -> Reconciler.isPresent(
+                        cluster.getArchive(), entry.objects().getFirst()))
+                .count();
+    }
 
-String getSegmentKey(long number) { return findNewestTree().findEntry(EntryKind.SEGMENT, number).objects().getFirst().key(); }
+    String getSegmentKey(long number) {
+        return findNewestTree()
+                .findEntry(EntryKind.SEGMENT, number)
+                .objects()
+                .getFirst()
+                .key();
+    }
 }

@@ -1,6 +1,5 @@
 package com.hexmoor.server.ledger.history;
 
-import com.hexmoor.server.objects.tree.EntryKind;
 import static com.hexmoor.server.ledger.history.ArchivingReplicas.RECORDS_PER_SEGMENT;
 import static com.hexmoor.server.ledger.history.ArchivingReplicas.REPLICA_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.LogEvent;
@@ -121,7 +121,6 @@ class HistoryArchiveTest {
         objects.put(replicas.getSegmentKey(3), intact);
         assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
     }
-
 
     @Test
     void scrubUploadsALostObjectAgain() {

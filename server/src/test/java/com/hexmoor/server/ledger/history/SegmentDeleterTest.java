@@ -1,7 +1,5 @@
 package com.hexmoor.server.ledger.history;
 
-import com.hexmoor.server.objects.tree.LedgerObjects;
-import com.hexmoor.server.objects.tree.LocalTree;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,8 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.LocalTree;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.simulation.ScriptedNode;
@@ -45,7 +45,8 @@ class SegmentDeleterTest {
         var cluster =
                 new SimulatedCluster(1, new Topology(LEDGERS, 1, 1, 0).createCluster(new UUID(0, 1), "", settings));
         List<NodeConfig> nodes = cluster.getConfig().findReplicas(0);
-        var leader = new ScriptedLeader(cluster); nodes.forEach(node -> cluster.getMachine(node.index()).start(runtime -> createNode(runtime, leader)));
+        var leader = new ScriptedLeader(cluster);
+        nodes.forEach(node -> cluster.getMachine(node.index()).start(runtime -> createNode(runtime, leader)));
         cluster.getScheduler().runFor(60 * SECOND);
         assertThat(sumLocalBytes() / nodes.size()).isGreaterThan(MAX_LOCAL_BYTES + 150 * 4096);
 
@@ -59,7 +60,10 @@ class SegmentDeleterTest {
         var volume = new HistoryVolume(runtime);
         var dutyCycles = new ArrayList<LongUnaryOperator>();
         for (int ledger = 0; ledger < LEDGERS.size(); ledger++) {
-            var archive = new LedgerObjects(Objects.requireNonNull(runtime.getArchive()), LEDGERS.get(ledger), new LocalTree(runtime.getDisk(), LEDGERS.get(ledger)));
+            var archive = new LedgerObjects(
+                    Objects.requireNonNull(runtime.getArchive()),
+                    LEDGERS.get(ledger),
+                    new LocalTree(runtime.getDisk(), LEDGERS.get(ledger)));
             var history = new History(runtime, LEDGERS.get(ledger), 0, runtime.getMemoryBytes(), archive);
             histories.add(history);
             // Histories of equal size would all delete at once.
@@ -72,7 +76,8 @@ class SegmentDeleterTest {
                     volume,
                     new PeerLinks(runtime),
                     (_, _, file) -> file.appendRootBlock(new ByteWriter()));
-            dutyCycles.add(leader.startArchiver(maintenance, volume)); dutyCycles.add(nowNanos -> maintenance.doWork(nowNanos, history.getEndPosition()));
+            dutyCycles.add(leader.startArchiver(maintenance, volume));
+            dutyCycles.add(nowNanos -> maintenance.doWork(nowNanos, history.getEndPosition()));
             dutyCycles.add(nowNanos -> history.doWork(nowNanos, history.getEndPosition()));
         }
         return new ScriptedNode(

@@ -1,33 +1,32 @@
 package com.hexmoor.server.ledger.ids;
 
-import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.objects.tree.LedgerObjects;
-import com.hexmoor.server.objects.tree.LedgerTree;
-import com.hexmoor.server.objects.tree.LocalTree;
-import com.hexmoor.server.messages.LogCursor;
-import java.util.regex.Matcher;
-import com.hexmoor.server.runtime.NodeRuntime;
-import java.util.Objects;
-import com.hexmoor.server.simulation.SimulatedDisk;
-import com.hexmoor.server.objects.tree.TreeBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
-import com.hexmoor.server.objects.ArchiveCache;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.LocalTree;
+import com.hexmoor.server.objects.tree.TreeBuilder;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.simulation.ComponentHarness;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 
 /** An id index on a simulated machine, with a log of operations against which every answer is checked. */
 final class IdIndexFixture implements IdRecords, IdCheckListener {
@@ -52,8 +51,9 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     long recordReadCount;
 
     private final long memoryBytes;
-/** Stands for the log, which keeps the committed root whatever happens to the index's disk. */
-private final SimulatedDisk treeDisk = new SimulatedDisk(new Random(0));
+    /** Stands for the log, which keeps the committed root whatever happens to the index's disk. */
+    private final SimulatedDisk treeDisk = new SimulatedDisk(new Random(0));
+
     private final Map<IdKey, Long> firstPositions = new HashMap<>();
     private LedgerObjects objects;
     private Checkpoint unconfirmed;
@@ -68,9 +68,14 @@ private final SimulatedDisk treeDisk = new SimulatedDisk(new Random(0));
 
     void openIndex(Checkpoint checkpoint) {
         NodeRuntime runtime = harness.getRuntime();
-objects = runtime.getArchive() == null ? null : new LedgerObjects(runtime.getArchive(), "USD", new LocalTree(treeDisk, "tree"));
-if (objects != null) { objects.setDeletionCheck(() -> getArchive().getStoreState() == Archive.StoreState.PERMANENT); }
-index = new IdIndex(runtime, 0, DIRECTORY, checkpoint.manifest, memoryBytes, this, new IdCheckQueues(runtime), objects);
+        objects = runtime.getArchive() == null
+                ? null
+                : new LedgerObjects(runtime.getArchive(), "USD", new LocalTree(treeDisk, "tree"));
+        if (objects != null) {
+            objects.setDeletionCheck(() -> getArchive().getStoreState() == Archive.StoreState.PERMANENT);
+        }
+        index = new IdIndex(
+                runtime, 0, DIRECTORY, checkpoint.manifest, memoryBytes, this, new IdCheckQueues(runtime), objects);
         harness.setWork(nowNanos -> {
             index.deliverChecks(this);
             return index.doWork(nowNanos);
@@ -167,18 +172,23 @@ index = new IdIndex(runtime, 0, DIRECTORY, checkpoint.manifest, memoryBytes, thi
     }
 
     /** Uploads the sealed files as a proposal does, and commits their tree. */
-void commitFiles() {
-    if (objects == null) { return; }
-    ArchivedIdFiles files = index.getArchivedFiles();
-    LedgerTree tree = objects.getTree();
-    TreeBuilder builder = tree.toBuilder();
-    try {
-        files.listUnconfirmedFiles().stream().map(name -> files.storeFileIfAbsent(name, tree)).filter(Objects::nonNull).forEach(builder::put);
-    } catch (ArchiveException injected) {
-        // The next call uploads the remaining files.
+    void commitFiles() {
+        if (objects == null) {
+            return;
+        }
+        ArchivedIdFiles files = index.getArchivedFiles();
+        LedgerTree tree = objects.getTree();
+        TreeBuilder builder = tree.toBuilder();
+        try {
+            files.listUnconfirmedFiles().stream()
+                    .map(name -> files.storeFileIfAbsent(name, tree))
+                    .filter(Objects::nonNull)
+                    .forEach(builder::put);
+        } catch (ArchiveException injected) {
+            // The next call uploads the remaining files.
+        }
+        objects.replaceTree(builder.build(LogCursor.START, 1, tree));
     }
-    objects.replaceTree(builder.build(LogCursor.START, 1, tree));
-}
 
     /** Gives the index every opportunity to upload and delete its sealed files. */
     void runArchiveRounds(boolean commitsFiles) {

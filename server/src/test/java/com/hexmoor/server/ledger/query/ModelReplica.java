@@ -1,8 +1,5 @@
 package com.hexmoor.server.ledger.query;
 
-import com.hexmoor.server.objects.tree.LedgerObjects;
-import com.hexmoor.server.objects.tree.LocalTree;
-import org.jspecify.annotations.Nullable;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.Reply;
@@ -10,6 +7,8 @@ import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.objects.tree.LocalTree;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -20,10 +19,12 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A replica with a real history and real queries, whose execution is copied from a {@link ModelLog}. */
 final class ModelReplica implements ReplicaView {
-    final ReplicaQueries queries; final @Nullable LedgerObjects objects;
+    final ReplicaQueries queries;
+    final @Nullable LedgerObjects objects;
     int captureCount;
     long snapshotBytes = 1 << 20;
     /** The position whose outcome is never stored, as after a flipped bit. */
@@ -45,8 +46,13 @@ final class ModelReplica implements ReplicaView {
         this.log = log;
         this.ledger = ledger;
         history = new History(runtime, "history-" + ledger, 0);
-        objects = runtime.getArchive() == null ? null : new LedgerObjects(runtime.getArchive(), runtime.getCluster().ledgers().get(ledger), new LocalTree(runtime.getDisk(), "history-" + ledger));
-queries = new ReplicaQueries(runtime, this, objects, queues);
+        objects = runtime.getArchive() == null
+                ? null
+                : new LedgerObjects(
+                        runtime.getArchive(),
+                        runtime.getCluster().ledgers().get(ledger),
+                        new LocalTree(runtime.getDisk(), "history-" + ledger));
+        queries = new ReplicaQueries(runtime, this, objects, queues);
     }
 
     void advance(long newExecutedPosition, long newDecidedPosition) {
