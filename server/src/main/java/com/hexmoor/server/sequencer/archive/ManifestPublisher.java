@@ -32,7 +32,7 @@ final class ManifestPublisher {
 
     private @Nullable Observation head;
     private StoreReport report = StoreReport.getDefaultInstance();
-    private RootScan scan = RootScan.START;
+    private UploadScan scan = UploadScan.START;
     private StoreState storeState = StoreState.PERMANENT;
     private @Nullable String failure;
     private boolean isPolling;
@@ -88,7 +88,7 @@ final class ManifestPublisher {
                 .setRestartTerm(restartTerm)
                 .setHasAnswered(false)
                 .build();
-        scan = RootScan.START;
+        scan = UploadScan.START;
         nextPollNanos = 0;
     }
 
@@ -119,8 +119,8 @@ final class ManifestPublisher {
         storeState = result.storeState();
         StoreReport.Builder next = report.toBuilder()
                 .setIsDirectoryMissing(storeState == StoreState.MISSING)
-                .setRootPosition(
-                        Math.max(report.getRootPosition(), result.scan().position()))
+                .setObjectPosition(
+                        Math.max(report.getObjectPosition(), result.scan().position()))
                 .setStoreId(result.storeId())
                 .setIsRestoreCompleted(result.isRestoreCompleted());
         if (restartTerm == report.getRestartTerm()) {

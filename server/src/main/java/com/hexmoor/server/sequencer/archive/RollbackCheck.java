@@ -144,7 +144,7 @@ final class RollbackCheck {
         long archivedPosition = 0;
         String conflict = null;
         for (StoreReport report : reports.values()) {
-            archivedPosition = Math.max(archivedPosition, report.getRootPosition());
+            archivedPosition = Math.max(archivedPosition, report.getObjectPosition());
             long nextNumber = catalog.getManifest().getNumber() + 1;
             // A verified log stops only for a number that a fence could have.
             if (report.getDamagedNumber() == nextNumber || (!hasPassed && report.getDamagedNumber() > nextNumber)) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayCreateDirectory whether a missing directory is created as a provisional store
  * @param nonce a positive random number, for the heartbeat and the id of a new store
  */
-record StorePoll(LogCatalog catalog, boolean mayWrite, boolean mayCreateDirectory, RootScan scan, long nonce) {
+record StorePoll(LogCatalog catalog, boolean mayWrite, boolean mayCreateDirectory, UploadScan scan, long nonce) {
     /**
      * What a poll has read.
      *
@@ -35,7 +35,7 @@ record StorePoll(LogCatalog catalog, boolean mayWrite, boolean mayCreateDirector
             long damagedNumber,
             long storeId,
             boolean isRestoreCompleted,
-            RootScan scan,
+            UploadScan scan,
             @Nullable String failure) {}
 
     Result pollStore(Archive store) {
@@ -52,7 +52,7 @@ record StorePoll(LogCatalog catalog, boolean mayWrite, boolean mayCreateDirector
                     0,
                     StoreId.NONE,
                     false,
-                    state == StoreState.PERMANENT ? scan : RootScan.START,
+                    state == StoreState.PERMANENT ? scan : UploadScan.START,
                     String.valueOf(failure.getMessage()));
         }
     }
@@ -76,7 +76,7 @@ record StorePoll(LogCatalog catalog, boolean mayWrite, boolean mayCreateDirector
         }
         boolean isDamaged =
                 head != null && (head.isDamaged() || ManifestStore.readManifest(store, head.number()) == null);
-        RootScan nextScan = scan.isComplete() || mayWrite ? scan : scan.scanStore(store);
+        UploadScan nextScan = scan.isComplete() || mayWrite ? scan : scan.scanStore(store);
         StoreState state = store.getStoreState();
         return new Result(
                 state,
@@ -84,7 +84,7 @@ record StorePoll(LogCatalog catalog, boolean mayWrite, boolean mayCreateDirector
                 head != null && isDamaged ? head.number() : 0,
                 storeId,
                 !RestoreOrigins.refreshOrigin(committed.getOrigin(), store).equals(committed.getOrigin()),
-                wasPermanent && state == StoreState.PERMANENT ? nextScan : RootScan.START,
+                wasPermanent && state == StoreState.PERMANENT ? nextScan : UploadScan.START,
                 null);
     }
 

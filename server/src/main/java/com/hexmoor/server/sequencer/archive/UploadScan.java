@@ -10,23 +10,23 @@ import com.hexmoor.server.runtime.ArchiveException;
  *
  * @param lastDirectory the last ledger's directory that position covers
  */
-record RootScan(String lastDirectory, long position, boolean isComplete) {
-    static final RootScan START = new RootScan("", 0, false);
+record UploadScan(String lastDirectory, long position, boolean isComplete) {
+    static final UploadScan START = new UploadScan("", 0, false);
 
     private static final String LEDGERS_DIRECTORY = "ledgers/";
 
     /** Continues until the scan is complete or a request fails. It blocks. */
-    RootScan scanStore(Archive store) {
-        RootScan scan = this;
+    UploadScan scanStore(Archive store) {
+        UploadScan scan = this;
         try {
             for (String directory : store.listConfirmed(LEDGERS_DIRECTORY)) {
                 if (directory.endsWith("/") && directory.compareTo(lastDirectory) > 0) {
                     long endPosition =
                             ProposedRoots.findHighestEnd(store, directory.substring(0, directory.length() - 1));
-                    scan = new RootScan(directory, Math.max(scan.position, endPosition), false);
+                    scan = new UploadScan(directory, Math.max(scan.position, endPosition), false);
                 }
             }
-            return new RootScan(scan.lastDirectory, scan.position, true);
+            return new UploadScan(scan.lastDirectory, scan.position, true);
         } catch (ArchiveException unavailable) {
             return scan;
         }
