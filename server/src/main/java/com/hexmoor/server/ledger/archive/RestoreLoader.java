@@ -16,9 +16,14 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.HashMap;
@@ -42,6 +47,8 @@ public final class RestoreLoader {
     /** Records in the format of execution, and their id results by position. */
     private record RecordStep(ByteReader records, Map<Long, Optional<Original>> idResults) implements Step {}
 
+    private final Archive store;
+    private final int ledger;
     private final ObjectReader reader;
     private final Supplier<@Nullable ObjectRef> committedRoot;
     private final long restoredPosition;
@@ -60,7 +67,8 @@ public final class RestoreLoader {
 
     public RestoreLoader(
             NodeRuntime runtime,
-            ObjectReader reader,
+            LedgerObjects objects,
+            int ledger,
             Supplier<@Nullable ObjectRef> committedRoot,
             long restoredPosition,
             LedgerEngine engine,
@@ -71,7 +79,9 @@ public final class RestoreLoader {
         this.engine = engine;
         this.inbox = inbox;
         this.catchUp = catchUp;
-        this.reader = reader;
+        reader = objects.getReader();
+        store = objects.getStore();
+        this.ledger = ledger;
         this.committedRoot = committedRoot;
         this.restoredPosition = restoredPosition;
         calls = new ArchiveCalls(new StorageQueue(runtime, "restore"));
@@ -98,13 +108,18 @@ public final class RestoreLoader {
         lastDecidedPosition = decidedPosition;
         nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
         ObjectRef root = committedRoot.get();
-        if (pendingSnapshot == null && root != null) {
+        if (pendingSnapshot == null) {
             long executedPosition = engine.getCursor().position();
             isReading = true;
-            calls.compute(() -> readStep(root, decidedPosition, executedPosition), result -> {
-                isReading = false;
-                result.ifPresent(step -> applyStep(step, decidedPosition, isReplaying));
-            });
+            calls.compute(
+                    () -> readStep(
+                            Objects.requireNonNullElseGet(root, this::readInitialRoot),
+                            decidedPosition,
+                            executedPosition),
+                    result -> {
+                        isReading = false;
+                        result.ifPresent(step -> applyStep(step, decidedPosition, isReplaying));
+                    });
         } else if (pendingSnapshot != null && catchUp.isActive()) {
             var source = new ArchiveSource(pendingSnapshot);
             pendingSnapshot = null;
@@ -120,6 +135,17 @@ public final class RestoreLoader {
 
     public boolean isComplete() {
         return engine.getDecidedPosition() >= restoredPosition;
+    }
+
+    /** Blocks. The first leader announces no root until replicas have reached the restored position. */
+    private ObjectRef readInitialRoot() {
+        return Optional.ofNullable(ManifestStore.readManifest(store, Manifests.FIRST_NUMBER))
+                .or(() -> Optional.ofNullable(ManifestStore.readHint(store)))
+                .filter(manifest -> manifest.getNumber() == Manifests.FIRST_NUMBER
+                        && Manifests.getLedgerRoot(manifest, ledger).hasRoot())
+                .map(manifest -> ObjectRef.fromProto(manifest.getRoots(ledger).getRoot()))
+                .orElseThrow(() -> new ArchiveException(
+                        ArchiveException.Kind.MISSING, ManifestStore.formatKey(Manifests.FIRST_NUMBER), null));
     }
 
     /** Blocks. The root changes once a sibling has loaded its state, so each step starts from the current one. */

@@ -53,14 +53,15 @@ final class RootVerifier {
             return new Result(Verdict.UNKNOWN, "this replica's records are a sibling's copy");
         }
         if (roots.verifyStore(objects.getStore()) != candidate.storeId()) {
-            return new Result(Verdict.REJECTED, "it was uploaded to another store");
+            return new Result(Verdict.UNKNOWN, "it was uploaded to another store");
         }
         // The proposal's new nodes have no local files, so they are read from the store.
         LedgerTree tree = objects.loadTree(candidate.root());
         List<TreeEntry> added = TreeChanges.listAddedEntries(parent, tree);
-        if (tree.getBranch() != roots.branchId()
-                || tree.getEnd().position() != candidate.endPosition()
-                || !isValidSuccessor(parent, tree, added)) {
+        if (tree.getBranch() != roots.branchId()) {
+            return new Result(Verdict.UNKNOWN, "it was proposed in another branch");
+        }
+        if (tree.getEnd().position() != candidate.endPosition() || !isValidSuccessor(parent, tree, added)) {
             return new Result(Verdict.REJECTED, "it is not a successor of the committed root");
         }
         for (TreeEntry entry : added) {
