@@ -51,6 +51,6 @@ I expected the id to replace `MountTable` and provisional stores. It does not: a
 | `LogBranchTest`: `abandonedStoreWithoutAnyStateIsRefused`, `eachKindOfObjectShowsTheAbandonedLog`, `returnBeforeTheFirstOperationIsRefused`, `abandonedRecordsThatAreNewerThanTheRollbackAreRefused` | The same faults, after which a restore must equal the continued log: `abandonedStoreWithoutAnyManifestGetsAnUnmixedBackup`, `noKindOfAbandonedObjectEntersTheBackup`, `returnBeforeTheFirstOperationGetsAnUnmixedBackup`, `abandonedRecordsThatAreNewerThanTheRollbackDoNotEnterTheBackup` |
 | `LogBranchTest`: `abandonedStoreIsRefusedAfterARollingUpgrade`, `abandonedStoreWithTheStatesOfAnEarlierBuildIsRefused`, `storeThatWasAbandonedBeforeTheUpgradeIsRefused`, `storeThatWasAbandonedWithADowngradeIsRefused`, `ownStoreWithTheStatesOfAnEarlierBuildKeepsTheBackup` | An earlier build's store has no manifest: `abandonedStoreWithoutAnyManifestGetsAnUnmixedBackup`, `ownRecordsKeepTheBackupWhateverTheClocks` |
 | `LogBranchTest.alteredTimeInATailKeepsTheBackup` | None: no record's time is evidence any more. |
-| `LedgerObjectsRollbackTest`: a tail, segment, checkpoint or snapshot alone shows a rollback | A root alone shows it. An object that no root references can no longer be restored, and is no evidence. |
+| `LedgerObjectsRollbackTest`: a segment alone shows a rollback | A root alone shows it. A segment's key has no position. |
 | `ArchiveOwnershipTest`: another log's store is not read | `AbandonedStoreTest`; every read is verified by its hash. |
 | `LogLineageTest`: tags, fork positions and record times | `LogCatalogTest` |

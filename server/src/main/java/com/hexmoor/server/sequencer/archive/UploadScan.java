@@ -1,11 +1,11 @@
 package com.hexmoor.server.sequencer.archive;
 
-import com.hexmoor.server.objects.tree.ProposedRoots;
+import com.hexmoor.server.objects.tree.UploadedPositions;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 
 /**
- * The progress of a search for the highest position in any ledger's roots. Replicas propose roots without a leader, so these can
+ * The progress of a search for the highest position in any ledger's objects. Replicas upload without a leader, so these can
  * show a rollback that no manifest shows.
  *
  * @param lastDirectory the last ledger's directory that position covers
@@ -21,8 +21,8 @@ record UploadScan(String lastDirectory, long position, boolean isComplete) {
         try {
             for (String directory : store.listConfirmed(LEDGERS_DIRECTORY)) {
                 if (directory.endsWith("/") && directory.compareTo(lastDirectory) > 0) {
-                    long endPosition =
-                            ProposedRoots.findHighestEnd(store, directory.substring(0, directory.length() - 1));
+                    long endPosition = UploadedPositions.findHighestPosition(
+                            store, directory.substring(0, directory.length() - 1));
                     scan = new UploadScan(directory, Math.max(scan.position, endPosition), false);
                 }
             }
