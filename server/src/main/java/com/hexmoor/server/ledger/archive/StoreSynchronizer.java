@@ -1,15 +1,18 @@
 package com.hexmoor.server.ledger.archive;
 
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.history.ArchiveContext;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.objects.manifest.LedgerRoots;
 import com.hexmoor.server.objects.manifest.StoreId;
+import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeKey;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * copy may be incomplete, and then releases the previous stores.
  */
 final class StoreSynchronizer {
+    private static final int SAMPLE_SEGMENT_COUNT = 8;
     /** @param found the progress in the store at the start, which proves at the end that the store is still the same */
     private record Pass(long storeId, StoreProgress found, StoreProgress target, List<TreeKey> startKeys) {}
 
@@ -68,7 +72,12 @@ final class StoreSynchronizer {
         if (current == null) {
             coversCommittedTree = hasAdopted;
             int sample = passCount++ & Integer.MAX_VALUE;
-            context.compute(queue, scanner -> planPass(scanner, request, sample), this::startPass, this::scheduleRetry);
+            long sampleOffset = computeSampleOffset();
+            context.compute(
+                    queue,
+                    scanner -> planPass(scanner, request, sample, sampleOffset),
+                    this::startPass,
+                    this::scheduleRetry);
         } else if (!remainingKeys.isEmpty()) {
             TreeKey fromKey = remainingKeys.element();
             context.compute(
@@ -85,14 +94,17 @@ final class StoreSynchronizer {
         return nextStepNanos;
     }
 
-    private Pass planPass(HistoryScanner scanner, TreeReconciler.Request request, int sample) {
+    private Pass planPass(HistoryScanner scanner, TreeReconciler.Request request, int sample, long sampleOffset) {
         long id = request.roots().verifyStore(store);
         LedgerTree tree = context.objects.getTree();
         StoreProgress found = StoreProgress.readObject(store, progressKey);
         StoreProgress target = StoreProgress.coverTree(tree);
         // A progress beyond the tree is that of a rolled-back log.
-        StoreProgress start =
-                request.readsContent() || found.generation() > target.generation() ? StoreProgress.NONE : found;
+        StoreProgress start = request.readsContent()
+                        || found.generation() > target.generation()
+                        || hasMissingSample(tree, sampleOffset)
+                ? StoreProgress.NONE
+                : found;
         tree.streamNodes(start.generation()).forEach(node -> reconciler.reconcileNode(tree, node));
         // A quiet ledger keeps its tails for months, and a restore needs each of them.
         reconciler.reconcileTail(scanner, request.decidedPosition(), sample);
@@ -103,6 +115,28 @@ final class StoreSynchronizer {
                 start.nextKeys().stream()
                         .filter(key -> !target.nextKeys().contains(key))
                         .toList());
+    }
+
+    /** The replicas sample evenly spaced ranges of the local segments, which advance with the clock. */
+    private long computeSampleOffset() {
+        List<Integer> nodes = context.runtime.getCluster().findReplicas(context.ledger).stream()
+                .map(NodeConfig::index)
+                .toList();
+        long intervalCount = context.runtime.getEpochMillis() / TimeUnit.NANOSECONDS.toMillis(context.intervalNanos);
+        long localCount = context.segments.getSealedCount() - context.segments.getDeletedCount();
+        return intervalCount * SAMPLE_SEGMENT_COUNT
+                + nodes.indexOf(context.runtime.getSelf().index()) * localCount / nodes.size();
+    }
+
+    /** A partial copy of a store can have the progress without the objects that it covers. */
+    private boolean hasMissingSample(LedgerTree tree, long sampleOffset) {
+        long deletedCount = context.segments.getDeletedCount();
+        long localCount = tree.getSegmentCount() - deletedCount;
+        return localCount > 0
+                && tree.streamEntries(EntryKind.SEGMENT, deletedCount + Math.floorMod(sampleOffset, localCount))
+                        .limit(SAMPLE_SEGMENT_COUNT)
+                        .anyMatch(entry ->
+                                store.getSize(entry.objects().getFirst().key()) == Archive.ABSENT);
     }
 
     private void startPass(Pass planned) {

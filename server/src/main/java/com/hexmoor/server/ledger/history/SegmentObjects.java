@@ -43,6 +43,11 @@ public final class SegmentObjects {
         return store.sealed.segmentCount();
     }
 
+    /** It does not block. */
+    public long getDeletedCount() {
+        return store.deleted.segmentCount();
+    }
+
     /** Returns the number of files that were replaced, each of which may invalidate an uncommitted entry. It does not block. */
     public long getRepairCount() {
         return store.repairCount.get();

@@ -28,7 +28,7 @@ class ArchiveLagTest {
     }
 
     @Test
-    void tailsResumeWhileOldSegmentsAreConfirmedAgain() {
+    void tailsResumeAndSegmentsStayArchivedAfterDamagedResponses() {
         var replicas = new ArchivingReplicas(1, Map.of());
         long position = 400L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1;
         replicas.appendToAll(position);
@@ -42,7 +42,7 @@ class ArchiveLagTest {
         replicas.appendToAll(position + 1);
         replicas.runFor(20);
 
-        assertThat(replicas.histories[0].getArchivedPosition()).isLessThan(position - 1);
+        assertThat(replicas.histories[0].getArchivedPosition()).isEqualTo(position - 1);
         assertThat(replicas.findNewestTree().getEnd().position()).isEqualTo(position + 1);
     }
 
