@@ -114,7 +114,7 @@ final class HistoryReplay implements LegacyHistory.Visitor, AutoCloseable {
         if (shared != null && isFinal) {
             shared.linkSegments();
         } else if (shared != null) {
-            shared.deleteArchivedFiles();
+            shared.adoptArchivedSegments();
         }
         return progress;
     }

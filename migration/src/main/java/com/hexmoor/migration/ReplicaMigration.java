@@ -73,6 +73,7 @@ final class ReplicaMigration {
             disk.open(markerPath).close();
         }
         disk.syncDirectory(target.root());
+        new SegmentEntries(disk, code).deleteFile();
         Progress.delete(disk, target.root());
     }
 

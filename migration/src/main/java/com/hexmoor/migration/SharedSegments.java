@@ -1,6 +1,7 @@
 package com.hexmoor.migration;
 
 import com.hexmoor.migration.legacy.ArchivedSegments;
+import com.hexmoor.migration.legacy.LegacySegment;
 import com.hexmoor.migration.legacy.SegmentChecksum;
 import com.hexmoor.migration.legacy.Version2History;
 import com.hexmoor.server.ledger.history.OmittedSegments;
@@ -26,6 +27,7 @@ final class SharedSegments {
     private final Version2History source;
     private final String directory;
     private final Pattern pathPattern;
+    private final SegmentEntries entries;
 
     /** Null without an archive, and after it has failed: an outage must not delay a replica that has its segments. */
     private @Nullable ArchivedSegments receipts;
@@ -39,6 +41,7 @@ final class SharedSegments {
         this.directory = directory;
         this.count = count;
         disk = context.disk();
+        entries = new SegmentEntries(disk, ledgerCode);
         pathPattern = Pattern.compile(Pattern.quote(directory) + "/[0-9a-f]{16}\\.segment");
         Archive archive = context.archive();
         receipts = archive == null ? null : new ArchivedSegments(archive, ledgerCode);
@@ -63,6 +66,7 @@ final class SharedSegments {
             long[] redundantNumbers = LongStream.range(count, newCount)
                     .filter(this::verifySegment)
                     .toArray();
+            LongStream.range(count, newCount).forEach(this::addEntry);
             // The history never syncs its catalog, and could rebuild a lost entry only from the archive.
             try (DiskFile catalog = disk.open(directory + "/catalog")) {
                 catalog.sync();
@@ -70,7 +74,7 @@ final class SharedSegments {
             disk.syncDirectory(directory);
             saveCount.accept(newCount);
             count = newCount;
-            LongStream.of(redundantNumbers).forEach(number -> disk.delete(getPath(number, ".segment")));
+            LongStream.of(redundantNumbers).forEach(number -> disk.delete(getPath(number)));
         }
     }
 
@@ -83,11 +87,11 @@ final class SharedSegments {
         }
         for (long number = deleted.segmentCount(); number < count; number++) {
             // The replica repairs a file that was lost after its comparison.
-            if (!disk.exists(getPath(number, ".segment")) && disk.exists(source.getSegmentPath(number))) {
-                disk.link(source.getSegmentPath(number), getPath(number, ".segment"));
+            if (!disk.exists(getPath(number)) && disk.exists(source.getSegmentPath(number))) {
+                disk.link(source.getSegmentPath(number), getPath(number));
             }
         }
-        deleteArchivedFiles();
+        adoptArchivedSegments();
         if (deleted.segmentCount() > 0) {
             OmittedSegments.writeBase(
                     new StagingDisk(disk, this), directory, deleted.segmentCount(), deleted.byteCount());
@@ -95,9 +99,10 @@ final class SharedSegments {
         disk.syncDirectory(directory);
     }
 
-    /** Deletes the new history's files of the shared segments that the old replica has only in the archive. */
-    void deleteArchivedFiles() {
+    /** Replaces the new history's files of the shared segments that are only in the archive with entries of its tree. */
+    void adoptArchivedSegments() {
         long limit = Math.min(count, source.getDeletedPrefix().segmentCount());
+        entries.extendTree(directory, limit);
         disk.list(directory).stream()
                 .filter(name -> name.matches("[0-9a-f]{16}\\.(segment|marks)"))
                 .map(name -> directory + "/" + name)
@@ -105,12 +110,19 @@ final class SharedSegments {
                 .forEach(disk::delete);
     }
 
+    private void addEntry(long number) {
+        String path = getPath(number);
+        try (var segment = new LegacySegment(number, disk.open(path), path)) {
+            entries.addSegment(segment);
+        }
+    }
+
     /** Returns false if the new file must be kept, because it replaces a missing or damaged one. */
     private boolean verifySegment(long number) {
-        SegmentChecksum actual = computeChecksum(getPath(number, ".segment"));
+        SegmentChecksum actual = computeChecksum(getPath(number));
         SegmentChecksum confirmed = findConfirmedChecksum(number);
         if (actual == null) {
-            throw new ReplayMismatchException("file " + getPath(number, ".segment") + " is missing or unreadable");
+            throw new ReplayMismatchException("file " + getPath(number) + " is missing or unreadable");
         }
         if (confirmed != null && !confirmed.equals(actual)) {
             // Every replica would fail here if the store were another log's, so none may discard its files.
@@ -152,8 +164,8 @@ final class SharedSegments {
         }
     }
 
-    private String getPath(long number, String suffix) {
-        return directory + "/" + HexFormat.of().toHexDigits(number) + suffix;
+    private String getPath(long number) {
+        return directory + "/" + HexFormat.of().toHexDigits(number) + ".segment";
     }
 
     private long parseNumber(String path) {

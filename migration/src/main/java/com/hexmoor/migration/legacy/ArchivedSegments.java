@@ -6,12 +6,28 @@ import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of one ledger in an archive of format version 2 or 3. Methods throw ArchiveException during an outage. */
 public record ArchivedSegments(Archive archive, String ledgerCode) {
+    /** Returns whether the archive has a segment or a receipt whose number is at least firstNumber. */
+    public boolean hasObjectsFrom(long firstNumber) {
+        String directory = "ledgers/" + ledgerCode + "/history/";
+        return archive.listConfirmed(directory).stream()
+                .filter(name ->
+                        name.matches("[0-9a-f]{8}/") && HexFormat.fromHexDigitsToLong(name, 0, 8) >= firstNumber >>> 12)
+                .flatMap(name -> archive.listConfirmed(directory + name).stream())
+                .anyMatch(name -> name.matches("[0-9a-f]{16}\\.segment.*")
+                        && HexFormat.fromHexDigitsToLong(name, 0, 16) >= firstNumber);
+    }
+
     public String getKey(long number) {
+        return formatKey(ledgerCode, number);
+    }
+
+    public static String formatKey(String ledgerCode, long number) {
         return "ledgers/%s/history/%08x/%016x.segment".formatted(ledgerCode, number >>> 12, number);
     }
 

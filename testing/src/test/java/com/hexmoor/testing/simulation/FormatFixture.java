@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.migration.MigrationContext;
 import com.hexmoor.migration.NodeMigration;
 import com.hexmoor.protocol.frame.Request;
@@ -13,6 +14,8 @@ import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.backup.Backup;
+import com.hexmoor.server.backup.ItemMapper;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.NodeConfig;
@@ -22,6 +25,7 @@ import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.process.disk.DataDirectory;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.io.ByteArrayOutputStream;
@@ -175,10 +179,15 @@ record FormatFixture(Path directory) {
 
     /** Restores a new cluster from the fixture's archive alone, and returns its published order. */
     List<LogEntry> restoreOrder() throws IOException {
-        SimulationContext old = loadCluster();
-        SimulationContext context =
-                SimulatedRestores.restoreCluster(old, old.getCluster().getArchive());
-        return startAndReadOrder(context);
+        SimulatedArchive source = loadFiles().getCluster().getArchive();
+        Backup backup = LegacyArchive.convert(
+                source, new SimulatedArchive(new SplittableRandom(SEED)), ItemMapper::mapSerially);
+        SimulatedCluster cluster =
+                SimulatedRestores.createCluster(SEED, backup, SimulatedRestores.createOptions(false));
+        // The restored cluster must need nothing more from the old archive.
+        source.setFailureProbability(1);
+        return startAndReadOrder(
+                new SimulationContext(cluster, Scenario.NO_FAULTS, new RandomChoices(new SplittableRandom(SEED))));
     }
 
     private Path getArchiveDirectory() {
@@ -206,7 +215,7 @@ record FormatFixture(Path directory) {
         return startAndReadOrder(loadCluster());
     }
 
-    private static List<LogEntry> startAndReadOrder(SimulationContext context) {
+    static List<LogEntry> startAndReadOrder(SimulationContext context) {
         new Supervisor(context).restoreAll();
         var audit = new FinalAudit(context, new Workload(context).getAdmin());
         audit.waitForAgreement();

@@ -20,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,19 +49,16 @@ class FormatVersionTest {
     }
 
     @Test
-    @Disabled("needs the migration to format version 4")
     void restoresFromAnArchiveOfReleasedVersion3() throws IOException {
         verifyRestore(new FormatFixture(FIXTURES.resolve("format-v3-release")));
     }
 
     @Test
-    @Disabled("needs the migration to format version 4")
     void restoresFromAnArchiveOfVersion2() throws IOException {
         verifyRestore(new FormatFixture(FIXTURES.resolve("format-v2")));
     }
 
     @Test
-    @Disabled("needs the migration to format version 4")
     void restoresFromAnArchiveOfVersion3() throws IOException {
         verifyRestore(new FormatFixture(FIXTURES.resolve("format-v3")));
     }

@@ -1,0 +1,73 @@
+package com.hexmoor.migration;
+
+import com.hexmoor.migration.legacy.LegacyState;
+import com.hexmoor.server.backup.Backup;
+import com.hexmoor.server.backup.ItemMapper;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.proto.LedgerRoot;
+import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.runtime.Archive;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Presents an archive of format version 2 or 3 to a restore, without changing it. Methods throw ArchiveException. */
+public final class LegacyArchive {
+    private LegacyArchive() {}
+
+    /**
+     * Returns whether a restore must read source through this class. That includes an upgraded cluster's archive until its manifest
+     * has a root for every ledger of the old state.
+     */
+    public static boolean isRequired(Archive source) {
+        if (!LegacyState.isPresent(source)) {
+            return false;
+        }
+        ManifestStore.Head head = ManifestStore.findHead(source);
+        if (head == null) {
+            return true;
+        }
+        Manifest manifest = head.manifest();
+        if (manifest == null || manifest.getRootsList().stream().allMatch(LedgerRoot::hasRoot)) {
+            return false;
+        }
+        int ledgerCount = LegacyState.read(source, _ -> {}).layout().ledgers().size();
+        return !manifest.getRootsList().stream().limit(ledgerCount).allMatch(LedgerRoot::hasRoot);
+    }
+
+    /** Returns the fields of {@link #convert}'s manifest that need no history. */
+    public static Manifest readManifest(Archive source) {
+        return createBuilder(LegacyState.read(source, _ -> {})).build();
+    }
+
+    /**
+     * Reads all of source's history, and writes a tree for each ledger to target. The manifest has number 0, because no log has committed it.
+     */
+    public static Backup convert(Archive source, Archive target, ItemMapper mapper) {
+        List<String> damage = Collections.synchronizedList(new ArrayList<>());
+        LegacyState state = LegacyState.read(source, damage::add);
+        Manifest.Builder manifest = createBuilder(state);
+        List<LedgerTree> trees = mapper.mapItems(
+                state.layout().ledgers(),
+                code -> new LedgerConversion(source, target, code).writeTree(state.position(), damage::add));
+        for (LedgerTree tree : trees) {
+            long position = tree.getEnd().position();
+            manifest.addRoots(LedgerRoot.newBuilder()
+                    .setRoot(tree.getRoot().toProto())
+                    .setPosition(position)
+                    .setCompletePosition(position));
+        }
+        return new Backup(manifest.build(), List.of(target, source), List.copyOf(damage));
+    }
+
+    private static Manifest.Builder createBuilder(LegacyState state) {
+        ClusterConfig cluster = ClusterToml.parseUnvalidated(state.configuration(), LegacyState.KEY);
+        return Manifests.createBuilder(cluster.withLayout(state.layout()), state.tokens(), state.adminTokenHashes())
+                .setConfiguration(state.configuration())
+                .setPosition(state.position());
+    }
+}

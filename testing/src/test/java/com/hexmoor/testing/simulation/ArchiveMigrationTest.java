@@ -1,0 +1,136 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.migration.LegacyArchive;
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.backup.ItemMapper;
+import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.files.ChecksummedBlock;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How the objects of an old archive enter a manifest, through an upgrade or a restore. */
+class ArchiveMigrationTest {
+    private static final String SEGMENT_KEY = "ledgers/USD/history/00000000/0000000000000001.segment";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"format-v2", "format-v3-release"})
+    void upgradedClusterCommitsOldSegmentsUnderTheirKeys(String name) throws IOException {
+        FormatFixture fixture = FormatFixture.open(name);
+        SimulationContext context = fixture.loadCluster();
+        SimulatedArchive archive = context.getCluster().getArchive();
+        var oldObjects = new TreeMap<>(archive.getObjects());
+        assertThat(LegacyArchive.isRequired(archive)).isTrue();
+
+        List<LogEntry> order = FormatFixture.startAndReadOrder(context);
+        context.getScheduler().runFor(10 * SECOND);
+
+        assertThat(LegacyArchive.isRequired(archive)).isFalse();
+        assertThat(archive.getObjects()).containsAllEntriesOf(oldObjects);
+        assertThat(SimulatedRestores.loadTree(archive, 0).streamObjects())
+                .contains(ObjectRef.compute(SEGMENT_KEY, archive.readAll(SEGMENT_KEY)));
+        assertThat(FormatFixture.startAndReadOrder(SimulatedRestores.restoreCluster(context, archive)))
+                .isEqualTo(order);
+    }
+
+    /** An abandoned log may have written any of these, and nothing in them shows that. */
+    @Test
+    void upgradedClusterReadsNoOldCheckpointSnapshotOrTail() throws IOException {
+        FormatFixture fixture = FormatFixture.open("format-v3-release");
+        SimulationContext context = fixture.loadCluster();
+        SimulatedArchive archive = context.getCluster().getArchive();
+        var oldKeys = new TreeSet<>(archive.getObjects().keySet());
+        assertThat(oldKeys).anyMatch(key -> key.endsWith(".accounts"));
+        var readKeys = new TreeSet<String>();
+        archive.setReadListener(readKeys::add);
+
+        FormatVersionTest.verifyCluster(context, fixture.recoverOrder());
+
+        // A rebuilt id partition has its hash in its key, so it can equal an old object.
+        readKeys.retainAll(oldKeys);
+        assertThat(readKeys)
+                .contains(SEGMENT_KEY)
+                .allMatch(key -> key.endsWith(".segment") || key.endsWith(".partition"));
+    }
+
+    /** Like another ledger's segment with the same range, it has valid checksums and only records that name its ledger. */
+    @Test
+    void restoreRefusesASegmentThatTheOtherLedgersContradict() throws IOException {
+        SimulatedArchive archive = loadArchive("format-v2");
+        shiftTimes(archive);
+        archive.getObjects().keySet().removeIf(key -> key.startsWith(SEGMENT_KEY + "."));
+        assertThatThrownBy(() -> restoreArchive(archive, false))
+                .hasMessageContaining("records of position")
+                .hasMessageContaining("differ");
+    }
+
+    @Test
+    void restoreRefusesASegmentThatDiffersFromItsReceipt() throws IOException {
+        SimulatedArchive archive = loadArchive("format-v2");
+        shiftTimes(archive);
+        assertThatThrownBy(() -> restoreArchive(archive, false))
+                .hasMessageContaining(SEGMENT_KEY + " differs from its confirmed receipt");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SEGMENT_KEY, "ledgers/USD/tails/"})
+    void restorePassesALostObjectOnlyWithConsent(String lostPrefix) throws IOException {
+        SimulatedArchive archive = loadArchive("format-v3-release");
+        long intactPosition = restoreArchive(archive, false);
+        assertThat(archive.getObjects().keySet().removeIf(key -> key.startsWith(lostPrefix)))
+                .isTrue();
+
+        assertThatThrownBy(() -> restoreArchive(archive, false))
+                .hasMessageContaining("ledger USD ends at position")
+                .hasMessageContaining("--accept-data-loss");
+        assertThat(restoreArchive(archive, true)).isPositive().isLessThan(intactPosition);
+    }
+
+    /** Changes the batch times in the first block of the segment, and corrects its checksum. */
+    private static void shiftTimes(SimulatedArchive archive) {
+        byte[] bytes = archive.readAll(SEGMENT_KEY).clone();
+        var in = new ByteReader(bytes);
+        in.skip(ChecksummedBlock.HEADER_BYTES);
+        // Each record's position and length, and the record count of the first run, precede its time.
+        for (long remaining = 2 * in.readVarint() + 1; remaining > 0; remaining--) {
+            in.readVarint();
+        }
+        bytes[in.getOffset()] ^= 2;
+        int blockBytes = ChecksummedBlock.HEADER_BYTES + Bytes.getInt(bytes, 0);
+        ByteWriter out = new ByteWriter().writeBytes(bytes, 0, blockBytes);
+        ChecksummedBlock.seal(out, 0, 0);
+        archive.getObjects()
+                .put(
+                        SEGMENT_KEY,
+                        out.writeBytes(bytes, blockBytes, bytes.length - blockBytes)
+                                .toByteArray());
+    }
+
+    private static long restoreArchive(Archive source, boolean acceptsDataLoss) {
+        var target = new SimulatedArchive(new SplittableRandom(1));
+        return Restore.copyStartObjects(
+                        LegacyArchive.convert(source, target, ItemMapper::mapSerially),
+                        target,
+                        SimulatedRestores.createOptions(acceptsDataLoss))
+                .position();
+    }
+
+    private static SimulatedArchive loadArchive(String fixture) throws IOException {
+        return FormatFixture.open(fixture).loadFiles().getCluster().getArchive();
+    }
+}
