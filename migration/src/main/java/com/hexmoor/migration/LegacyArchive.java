@@ -14,6 +14,7 @@ import com.hexmoor.server.runtime.Archive;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 
 /** Presents an archive of format version 2 or 3 to a restore, without changing it. Methods throw ArchiveException. */
 public final class LegacyArchive {
@@ -41,7 +42,25 @@ public final class LegacyArchive {
 
     /** Returns the fields of {@link #convert}'s manifest that need no history. */
     public static Manifest readManifest(Archive source) {
-        return createBuilder(LegacyState.read(source, _ -> {})).build();
+        LegacyState state = LegacyState.read(source, _ -> {});
+        return createBuilder(state)
+                .addAllRoots(Collections.nCopies(state.layout().ledgers().size(), LedgerRoot.getDefaultInstance()))
+                .build();
+    }
+
+    /**
+     * Makes a fence the first manifest of source, unless it has one. That stops the old cluster if it is upgraded later, but an earlier
+     * release ignores it.
+     */
+    public static void publishFence(Archive source, UUID successorId) {
+        if (ManifestStore.findHead(source) == null) {
+            var _ = ManifestStore.publish(
+                    source,
+                    readManifest(source).toBuilder()
+                            .setNumber(Manifests.FIRST_NUMBER)
+                            .setSuccessorClusterId(successorId.toString())
+                            .build());
+        }
     }
 
     /**

@@ -1,7 +1,9 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.cluster.ArchiveUrl;
+import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.proto.Manifest;
@@ -10,6 +12,7 @@ import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +23,20 @@ record ArchivedCluster(String url, UUID id, Archive store) {
         return new ArchivedCluster(url, id, Archives.openCluster(url, id));
     }
 
-    /** Returns whether the directory has a manifest, intact or not. */
+    /** Returns whether the directory has a manifest or an earlier release's state, intact or not. */
     boolean isPresent() {
         boolean hasDirectory = !(ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory directory)
                 || Files.exists(Path.of(directory.path(), id.toString()));
-        return hasDirectory && ManifestStore.findHead(store) != null;
+        return hasDirectory && (ManifestStore.findHead(store) != null || needsMigration());
+    }
+
+    boolean needsMigration() {
+        return LegacyArchive.isRequired(store);
+    }
+
+    ClusterConfig readConfiguration() {
+        return (needsMigration() ? new Backup(LegacyArchive.readManifest(store), List.of(), List.of()) : readBackup())
+                .parseConfiguration();
     }
 
     Backup readBackup() {
@@ -55,6 +67,10 @@ record ArchivedCluster(String url, UUID id, Archive store) {
     }
 
     String describeCluster() {
+        if (needsMigration()) {
+            return id + " (of an earlier release, at position "
+                    + LegacyArchive.readManifest(store).getPosition() + ")";
+        }
         Manifest manifest = findManifest();
         if (manifest == null) {
             return id + " (without an intact manifest)";

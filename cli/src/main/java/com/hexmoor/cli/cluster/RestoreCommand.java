@@ -1,6 +1,7 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.backup.HistoryCopy;
 import com.hexmoor.server.backup.Restore;
@@ -158,7 +159,7 @@ public final class RestoreCommand implements Callable<Integer> {
     /** Apart from the trees and the summaries of the ids, it copies nothing that grows with the history. */
     private void createCluster() throws IOException {
         ArchivedCluster source = new ArchivedClusters(sourceUrl).selectCluster(sourceId, this::printProgress);
-        ClusterConfig old = source.readBackup().parseConfiguration();
+        ClusterConfig old = source.readConfiguration();
         checkOverrides(old);
         if (source.store().getStoreState() == Archive.StoreState.PROVISIONAL) {
             printProgress("warning: the old cluster wrote this archive after its directory had disappeared;"
@@ -195,7 +196,13 @@ public final class RestoreCommand implements Callable<Integer> {
         printProgress("copying the latest state of the ledgers to the new cluster's archive, "
                 + settings.get(SettingKeys.ARCHIVE_URL));
         var options = new Restore.Options(acceptsDataLoss, TAIL_BYTES, RestoreCommand::mapConcurrently);
-        RestorePoint point = Restore.copyStartObjects(source.readBackup(), target, options);
+        boolean isMigrated = source.needsMigration();
+        if (isMigrated) {
+            printProgress("the archive is of an earlier release, so its whole history is verified and copied first");
+        }
+        Backup backup =
+                isMigrated ? LegacyArchive.convert(source.store(), target, options.mapper()) : source.readBackup();
+        RestorePoint point = Restore.copyStartObjects(backup, target, options);
         ClusterConfig cluster = createConfiguration(draft, point, files);
         if (hostsFile != null
                 || overrides.containsKey("heap_mebibytes")
@@ -206,7 +213,9 @@ public final class RestoreCommand implements Callable<Integer> {
             fence.writeFences(id);
             fence.waitIfRunning();
         }
-        if (!destination.isRehearsal && Restore.hasAdvanced(source.readBackup(), point, options.mapper())) {
+        if (!destination.isRehearsal
+                && !isMigrated
+                && Restore.hasAdvanced(source.readBackup(), point, options.mapper())) {
             point = Restore.copyStartObjects(source.readBackup(), target, options);
             cluster = createConfiguration(draft, point, files);
         }

@@ -1,5 +1,6 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.objects.manifest.ManifestStore;
@@ -53,11 +54,19 @@ final class SourceFence {
     /** Fences the source, and each earlier successor in the same store. */
     void writeFences(UUID successorId) {
         for (ArchivedCluster cluster = source; ; ) {
+            boolean isEarlierRelease = cluster.needsMigration();
+            if (isEarlierRelease) {
+                LegacyArchive.publishFence(cluster.store(), successorId);
+            }
             UUID fencingId = UUID.fromString(
                     ManifestStore.writeFence(cluster.store(), successorId).getSuccessorClusterId());
             if (fencingId.equals(successorId)) {
                 onProgress.accept(
-                        "fenced cluster " + cluster.id() + ", which admits nothing once it reaches its archive");
+                        isEarlierRelease
+                                ? "warning: an earlier release ignores the fence of cluster " + cluster.id()
+                                        + ", so never start that cluster again"
+                                : "fenced cluster " + cluster.id()
+                                        + ", which admits nothing once it reaches its archive");
                 return;
             }
             cluster = ArchivedCluster.open(source.url(), fencingId);
@@ -84,7 +93,10 @@ final class SourceFence {
             return source.store().readAll(ManifestStore.HEARTBEAT_KEY);
         } catch (ArchiveException failure) {
             ArchiveException.rethrowIfUnavailable(failure);
-            return new byte[0];
+            // An earlier release has no heartbeat, but its state changes while it has traffic.
+            return source.needsMigration()
+                    ? LegacyArchive.readManifest(source.store()).toByteArray()
+                    : new byte[0];
         }
     }
 

@@ -134,11 +134,13 @@ public final class Restore {
         long reachablePosition =
                 ledgers.stream().mapToLong(LedgerSource::getReachablePosition).reduce(maxPosition, Math::min);
         // Only the gap in the other ledgers' records shows where a ledger without its first records was created.
-        long committedPosition = ledgers.size() < allLedgers.size()
-                ? 0
-                : ledgers.stream()
-                        .mapToLong(LedgerSource::committedPosition)
-                        .reduce(backup.manifest().getPosition(), Math::min);
+        // No log has committed the manifest of a migrated archive.
+        long committedPosition =
+                ledgers.size() < allLedgers.size() || backup.manifest().getNumber() < Manifests.FIRST_NUMBER
+                        ? 0
+                        : ledgers.stream()
+                                .mapToLong(LedgerSource::committedPosition)
+                                .reduce(backup.manifest().getPosition(), Math::min);
         PrefixCheck.End end = PrefixCheck.findEnd(
                 ledgers, Manifests.decodeTokens(backup.manifest()), committedPosition, reachablePosition, mapper);
         long position = end == null ? reachablePosition : end.position();
