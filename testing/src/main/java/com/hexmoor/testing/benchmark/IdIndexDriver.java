@@ -3,13 +3,13 @@ package com.hexmoor.testing.benchmark;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.ids.IdCheckListener;
-import com.hexmoor.server.ledger.ids.IdHasher;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,11 +104,6 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
             @Override
             public @Nullable Original matchRecord(long position, IdKey key, byte[] payload) {
                 return key.hash() == hashId(position) ? new Original(position, 0, Outcome.COMMITTED, true) : null;
-            }
-
-            @Override
-            public long hashRecordKey(long position, IdHasher hasher) {
-                throw new IllegalStateException("the benchmark has no files of format version 2");
             }
         };
     }

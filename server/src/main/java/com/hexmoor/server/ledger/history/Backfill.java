@@ -242,7 +242,7 @@ final class Backfill {
 
     /** The siblings have deleted the segment since the snapshot, so there is no copy to preserve. */
     private void skipSegment(long number, boolean isObjectDamaged) {
-        // The byte count matters only while segments are kept. No footer may be left to confirm a hint.
+        // The byte count matters only while segments are kept.
         context.compute(
                 queue,
                 _ -> {
@@ -250,8 +250,7 @@ final class Backfill {
                         store.unreportedLostKeys.add(
                                 store.getEntry(number).objects().getFirst().key());
                     }
-                    SegmentRange hint = store.catalog.findHint(number);
-                    SegmentRange range = hint == null ? store.catalog.readRange(number) : hint;
+                    SegmentRange range = store.catalog.readRange(number);
                     return new SegmentPrefix(number, range.afterPosition(), 0);
                 },
                 this::continueFrom,

@@ -124,8 +124,7 @@ public final class HistoryScanner {
 
     /** Returns the position of the last record whose time is at most timeMillis, or 0. It moves the cursor. */
     public long findPositionAtTime(long timeMillis) {
-        long number =
-                store.catalog.findFirst(0, sealed.segmentCount(), sealed, range -> range.lastTimeMillis() > timeMillis);
+        long number = store.catalog.findFirst(0, sealed.segmentCount(), range -> range.lastTimeMillis() > timeMillis);
         SegmentRange range = number < sealed.segmentCount() ? readSegmentRange(number) : null;
         long found = range == null ? sealed.lastPosition() : range.afterPosition();
         requireSegmentStart(number, found);
@@ -152,11 +151,6 @@ public final class HistoryScanner {
             throw new HistoryUnavailableException("the catalog gives range=" + range + " for position=" + position);
         }
         return range;
-    }
-
-    /** See {@link SegmentStore#findLostSegmentEnd}. */
-    public long findLostSegmentEnd(long position) {
-        return store.findLostSegmentEnd(position);
     }
 
     public SegmentRange readSegmentRange(long segmentNumber) {

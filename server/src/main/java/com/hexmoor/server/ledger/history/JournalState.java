@@ -111,8 +111,7 @@ final class JournalState {
     private void restoreOwnedFrame(ByteReader frame, String path, FileOwner owner) {
         try {
             restoreFrame(frame);
-            // The frames of earlier releases name no owner.
-            if (frame.hasRemaining() && !frame.readString().equals(owner.root())) {
+            if (!frame.readString().equals(owner.root())) {
                 throw new CorruptDataException("history file=" + path + " belongs to another ledger");
             }
             archived = archived.decodeTime(frame);

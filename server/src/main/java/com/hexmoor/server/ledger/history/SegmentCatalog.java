@@ -6,8 +6,6 @@ import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -16,15 +14,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file with the range of each full segment at a fixed offset, so that a search by position opens no segment. It is a
  * cache of the footers and is never synced: an invalid entry is read from its footer again. Thread-safe.
- *
- * <p>An entry of data format version 2 names no ledger, so it is only a <em>hint</em>: it guides searches, whose results
- * the footers then confirm.
  */
 final class SegmentCatalog {
     static final String FILE_NAME = "catalog";
 
     private static final int ENTRY_BYTES = ChecksummedBlock.HEADER_BYTES + SegmentRange.ENCODED_BYTES;
-    private static final long VERSION_2_SALT = 0;
 
     private final HistoryDirectory directory;
     private final LongFunction<SegmentRange> readFooterRange;
@@ -51,19 +45,9 @@ final class SegmentCatalog {
         }
     }
 
-    /** Returns the entry of data format version 2 for that segment, or null. It may be another ledger's. */
-    @Nullable
-    SegmentRange findHint(long number) {
-        try (SharedFile catalog = directory.openIfPresent(FILE_NAME)) {
-            return catalog == null || number < 0 ? null : findEntry(catalog, number, VERSION_2_SALT);
-        }
-    }
-
-    /** Returns whether that segment ends at position. It reads the footer only if neither an entry nor a hint says so. */
+    /** Returns whether that segment ends at position. It reads the footer only if the entry is invalid. */
     boolean endsAtPosition(long number, long position) {
-        SegmentRange hint = findHint(number);
-        return (hint != null && hint.lastPosition() == position)
-                || readRange(number).lastPosition() == position;
+        return readRange(number).lastPosition() == position;
     }
 
     /** Returns the entry of that segment, or null if it is invalid. It reads no footer. */
@@ -92,29 +76,10 @@ final class SegmentCatalog {
 
     /**
      * See {@link SegmentRange#findFirst}. isReached must depend only on the end of a range.
-     *
-     * @param sealed confirms a hint for its last segment, whose footer may be only archived
      */
-    long findFirst(long fromNumber, long toNumber, SegmentPrefix sealed, Predicate<SegmentRange> isReached) {
+    long findFirst(long fromNumber, long toNumber, Predicate<SegmentRange> isReached) {
         try (SharedFile catalog = directory.openOrCreate(FILE_NAME)) {
-            Map<Long, SegmentRange> hints = new HashMap<>();
-            LongFunction<SegmentRange> readHintOrRange = number -> {
-                SegmentRange range = findEntry(catalog, number);
-                if (range == null) {
-                    range = hints.computeIfAbsent(number, _ -> findEntry(catalog, number, VERSION_2_SALT));
-                }
-                return range == null ? readRange(catalog, number) : range;
-            };
-            long found = SegmentRange.findFirst(fromNumber, toNumber, readHintOrRange, isReached);
-            // A binary search is right if its result and the preceding entry are.
-            boolean isConfirmed = !hints.containsKey(found) || isReached.test(readRange(catalog, found));
-            SegmentRange previous = hints.get(found - 1);
-            if (isConfirmed && previous != null) {
-                isConfirmed = previous.lastPosition() == readStartPosition(catalog, found, toNumber, sealed);
-            }
-            return isConfirmed
-                    ? found
-                    : SegmentRange.findFirst(fromNumber, toNumber, number -> readRange(catalog, number), isReached);
+            return SegmentRange.findFirst(fromNumber, toNumber, number -> readRange(catalog, number), isReached);
         }
     }
 
@@ -143,15 +108,6 @@ final class SegmentCatalog {
         }
     }
 
-    private long readStartPosition(SharedFile catalog, long number, long toNumber, SegmentPrefix sealed) {
-        if (number == sealed.segmentCount()) {
-            return sealed.lastPosition();
-        }
-        return number < toNumber
-                ? readRange(catalog, number).afterPosition()
-                : readRange(catalog, number - 1).lastPosition();
-    }
-
     private SegmentRange readRange(SharedFile catalog, long number) {
         SegmentRange range = findEntry(catalog, number);
         if (range == null) {
@@ -162,15 +118,12 @@ final class SegmentCatalog {
     }
 
     private @Nullable SegmentRange findEntry(SharedFile catalog, long number) {
-        return findEntry(catalog, number, ownerSalt);
-    }
 
-    private static @Nullable SegmentRange findEntry(SharedFile catalog, long number, long salt) {
         long fileOffset = number * ENTRY_BYTES;
         var entry = new byte[ENTRY_BYTES];
         try {
             ChecksummedBlock.readFully(catalog.file, catalog.path, fileOffset, entry, ENTRY_BYTES);
-            ChecksummedBlock.verify(entry, 0, ENTRY_BYTES, catalog.path, fileOffset ^ salt);
+            ChecksummedBlock.verify(entry, 0, ENTRY_BYTES, catalog.path, fileOffset ^ ownerSalt);
             return SegmentRange.decode(
                     new ByteReader().wrap(entry, ChecksummedBlock.HEADER_BYTES, SegmentRange.ENCODED_BYTES));
         } catch (CorruptDataException invalidEntry) {

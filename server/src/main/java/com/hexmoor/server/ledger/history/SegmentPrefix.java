@@ -38,8 +38,7 @@ record SegmentPrefix(long segmentCount, long lastPosition, long byteCount, long 
         if (segmentCount == 0 || lastTimeMillis != HistoryTip.UNKNOWN_TIME) {
             return this;
         }
-        SegmentRange entry = catalog.findRange(segmentCount - 1);
-        SegmentRange range = entry == null ? catalog.findHint(segmentCount - 1) : entry;
+        SegmentRange range = catalog.findRange(segmentCount - 1);
         return range != null && range.lastPosition() == lastPosition ? withTime(range.lastTimeMillis()) : this;
     }
 
@@ -55,14 +54,14 @@ record SegmentPrefix(long segmentCount, long lastPosition, long byteCount, long 
         return new SegmentPrefix(in.readVarint(), in.readVarint(), in.readVarint());
     }
 
-    /** The time is separate from the other fields: it follows the block's owner, where earlier releases ignore it. */
+    /** The time is separate from the other fields: it follows the block's owner. */
     ByteWriter encodeTime(ByteWriter out) {
         return out.writeVarint(lastTimeMillis);
     }
 
-    /** Returns this prefix with the next time from in. A block of an earlier release ends before it. */
+    /** Returns this prefix with the next time from in. */
     SegmentPrefix decodeTime(ByteReader in) {
-        return in.hasRemaining() ? withTime(in.readVarint()) : this;
+        return withTime(in.readVarint());
     }
 
     private SegmentPrefix withTime(long timeMillis) {

@@ -127,7 +127,7 @@ final class SegmentRepair {
         if (copied.number() != number) {
             return false;
         }
-        if (copied.equals(store.catalog.findHint(number)) || joinsAdjacentSegments(copied)) {
+        if (joinsAdjacentSegments(copied)) {
             store.catalog.addRange(copied);
             return true;
         }

@@ -78,9 +78,6 @@ final class SegmentStore {
     /** The range of the {@link Backfill} in progress, or the empty one. For the node thread. */
     BackfillRange backfillRange = BackfillRange.EMPTY;
 
-    /** The segments that were full at the start, without their byte count. */
-    private volatile SegmentPrefix recovered = SegmentPrefix.EMPTY;
-
     private final @Nullable ArchiveCache archiveCache;
     private final int maxCachedCount;
     private final LinkedHashMap<Long, Segment> cache = new LinkedHashMap<>(4, 0.75f, true);
@@ -139,7 +136,6 @@ final class SegmentStore {
     void restoreState(JournalState state) {
         SnapshotBase base = SnapshotBase.readFiles(directory.owner, directory::openIfPresent);
         directory.deleteLinks();
-        recovered = new SegmentPrefix(state.activeNumber, state.activeAfterPosition, 0);
         if (base.omitted().segmentCount() > state.deleted.segmentCount()) {
             verifyOmittedPrefix(base);
         }
@@ -159,13 +155,12 @@ final class SegmentStore {
      */
     void recoverCatalog(long segmentCount, long lastPosition) {
         catalog.truncate(segmentCount);
-        SegmentRange hint = catalog.findHint(segmentCount - 1);
-        SegmentRange last = hint == null ? catalog.findLastRange() : hint;
+        SegmentRange last = catalog.findLastRange();
         if (last != null
                 && !(last.number() == segmentCount - 1 ? last.lastPosition() == lastPosition : hasLocalFooter(last))) {
             catalog.truncate(0);
         }
-        // The journal of an earlier release has no times, and the next sync stores these.
+        // A backfill leaves these times unknown.
         archived = archived.resolveTime(catalog);
         deleted = deleted.resolveTime(catalog);
     }
@@ -208,25 +203,7 @@ final class SegmentStore {
         for (SegmentPrefix prefix : List.of(deleted, sealed)) {
             fromNumber = position > prefix.lastPosition() ? prefix.segmentCount() : fromNumber;
         }
-        return catalog.findFirst(fromNumber, toNumber, sealed, range -> range.lastPosition() >= position);
-    }
-
-    /**
-     * Returns the last position of the segment that held position if that segment is lost, and otherwise 0. It is lost if its
-     * file is deleted, and no store has an intact copy.
-     */
-    long findLostSegmentEnd(long position) {
-        if (archive == null || position > deleted.lastPosition()) {
-            return 0;
-        }
-        TreeEntry entry = archive.getTree().findSegmentAt(position);
-        if (entry == null
-                || entry.afterPosition() >= position
-                || !archive.isLost(entry.objects().getFirst())) {
-            return 0;
-        }
-        unreportedLostKeys.add(entry.objects().getFirst().key());
-        return entry.lastPosition();
+        return catalog.findFirst(fromNumber, toNumber, range -> range.lastPosition() >= position);
     }
 
     /** Calls reader with a reference to the segment, which is valid during the call. */
@@ -409,35 +386,7 @@ final class SegmentStore {
                 footer.requireDecided(shared.path);
             }
             catalog.verifyRange(footer.range(), shared.path);
-            verifyAgainstHint(footer.range(), shared.path);
             return shared.retain();
-        }
-    }
-
-    /** If a footer's range differs from the catalog's hint, either may be misplaced, so the adjacent footers decide. */
-    private void verifyAgainstHint(SegmentRange range, String path) {
-        long number = range.number();
-        SegmentRange hint = catalog.findHint(number);
-        if (hint == null || hint.equals(range)) {
-            return;
-        }
-        // A local segment must not depend on the archive.
-        SegmentPrefix earlier = number == 0 ? SegmentPrefix.EMPTY : deleted;
-        long afterPosition = number == earlier.segmentCount()
-                ? earlier.lastPosition()
-                : readUnverifiedRange(number - 1).lastPosition();
-        long lastPosition = number + 1 == recovered.segmentCount()
-                ? recovered.lastPosition()
-                : readUnverifiedRange(number + 1).afterPosition();
-        if (range.afterPosition() != afterPosition || range.lastPosition() != lastPosition) {
-            throw new CorruptDataException("file " + path + " has range=" + range + ", expected=" + hint);
-        }
-        catalog.addRange(range);
-    }
-
-    private SegmentRange readUnverifiedRange(long number) {
-        try (SharedFile shared = openFile(number, HistoryFormat.SEGMENT_SUFFIX)) {
-            return SegmentFooter.read(shared.file, shared.path, number).range();
         }
     }
 
@@ -458,7 +407,7 @@ final class SegmentStore {
     }
 
     /**
-     * A base of data format version 2 names no ledger. Its end must agree with the catalog or a local footer, and only a
+     * The end of a base must agree with the catalog or a local footer, and only a
      * backfill can have added the last segment that it omits.
      */
     private void verifyOmittedPrefix(SnapshotBase base) {
@@ -466,11 +415,6 @@ final class SegmentStore {
         long number = omitted.segmentCount() - 1;
         SegmentRange entry = catalog.findRange(number);
         SegmentRange range = entry == null ? findLocalRange(number) : entry;
-        SegmentRange hint = catalog.findHint(number);
-        if (range == null && hint != null) {
-            SegmentRange next = findLocalRange(number + 1);
-            range = next != null && next.afterPosition() == hint.lastPosition() ? hint : null;
-        }
         if (range != null && range.lastPosition() != omitted.lastPosition()) {
             throw new CorruptDataException("history file=%s has prefix=%s, which contradicts range=%s"
                     .formatted(directory.getPath(SnapshotBase.BASE_FILE_NAME), omitted, range));

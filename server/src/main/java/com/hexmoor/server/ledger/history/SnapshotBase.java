@@ -72,8 +72,7 @@ record SnapshotBase(SegmentPrefix omitted, BackfillRange backfillRange) {
             BiFunction<T, ByteReader, T> trailerDecoder) {
         try {
             T value = decoder.apply(block);
-            // The blocks of earlier releases name no owner.
-            if (block.hasRemaining() && !block.readString().equals(owner.root())) {
+            if (!block.readString().equals(owner.root())) {
                 throw new CorruptDataException(
                         "the history file base or backfill of " + owner.root() + " belongs to another ledger");
             }

@@ -57,8 +57,6 @@ final class ColdCheck {
     ColdCheck nextInBucket;
 
     long[] candidates = NO_CANDIDATES;
-    /** Further candidates, which other checks may share. */
-    private List<CollidingIds> collisions = List.of();
     /** Whether the original was sealed, and therefore decided, before its record was last read. */
     boolean isOriginalSealed;
 
@@ -96,9 +94,6 @@ final class ColdCheck {
         for (long candidate : candidates) {
             oldest = Math.min(oldest, candidate);
         }
-        for (CollidingIds ids : collisions) {
-            oldest = Math.min(oldest, ids.getFirstPosition());
-        }
         return oldest;
     }
 
@@ -106,9 +101,6 @@ final class ColdCheck {
         long newest = 0;
         for (long candidate : candidates) {
             newest = Math.max(newest, candidate);
-        }
-        for (CollidingIds ids : collisions) {
-            newest = Math.max(newest, ids.getLastPosition());
         }
         return newest;
     }
@@ -126,23 +118,16 @@ final class ColdCheck {
         candidates[candidates.length - 1] = candidate;
     }
 
-    void addCollisions(CollidingIds ids) {
-        collisions = new ArrayList<>(collisions);
-        collisions.add(ids);
-    }
-
     boolean hasCandidates() {
-        return candidates.length > 0 || !collisions.isEmpty();
+        return candidates.length > 0;
     }
 
     void clearCandidates() {
-        collisions = List.of();
         candidates = NO_CANDIDATES;
     }
 
     /** Skips the search. */
     void setOriginalPosition(long originalPosition) {
-        collisions = List.of();
         candidates = new long[] {originalPosition};
         state = State.MATCH;
     }
@@ -157,13 +142,6 @@ final class ColdCheck {
 
     void matchCandidates(IdRecords.Matcher matcher) {
         original = null;
-        while (!collisions.isEmpty()) {
-            if (!collisions.getLast().addCandidates(this, matcher)) {
-                state = State.SEARCH;
-                return;
-            }
-            collisions.removeLast();
-        }
         for (int index = 0; index < candidates.length && original == null; index++) {
             original = matcher.matchRecord(candidates[index], key, payload);
         }

@@ -36,7 +36,6 @@ final class ColdCheckRunner {
     private final ColdCheckPool local;
     private final ColdCheckPool archived;
     private final LookupCache cache;
-    private final Version2Caches version2Caches;
     private final ArrayDeque<ColdCheck> failed = new ArrayDeque<>();
     private long nextRetryNanos;
     private long readCount;
@@ -60,15 +59,12 @@ final class ColdCheckRunner {
         this.sealedFiles = sealedFiles;
         partitionPositions = limits.partitionPositions();
         var summaries = new LruCache<>(limits.summaryCacheBytes(), IdSummary::estimateHeapBytes);
-        var caches = new Version2Caches(directory, getMaxLookupBytes());
-        version2Caches = caches;
-        local = createPool(
-                Policy.LOCAL, "id-check", () -> new ColdSearch(directory, sealedFiles, summaries, caches, null, 0));
+        local = createPool(Policy.LOCAL, "id-check", () -> new ColdSearch(directory, sealedFiles, summaries, null, 0));
         int maxRangePageCount = Math.clamp(runtime.getMemoryBytes() >> 21, 16, 1024);
         archived = createPool(
                 Policy.ARCHIVE,
                 "id-archive-check",
-                () -> new ColdSearch(directory, sealedFiles, summaries, caches, archive, maxRangePageCount));
+                () -> new ColdSearch(directory, sealedFiles, summaries, archive, maxRangePageCount));
         cache = new LookupCache(getMaxLookupBytes());
     }
 
@@ -101,20 +97,6 @@ final class ColdCheckRunner {
             check.hasFailed = true;
             (check.lookup == null ? failed : finished).add(check);
         }
-    }
-
-    /** Makes a finished operation wait like one that has failed, so that the siblings are asked for its result. */
-    void deferResult(ColdCheck check) {
-        if (!check.isDelivered) {
-            check.isSlow = true;
-            failed.add(check);
-        }
-    }
-
-    /** Ends the waits of {@link #deferResult}. */
-    void resumeDeferred() {
-        failed.stream().filter(check -> check.state == ColdCheck.State.DONE).forEach(finished::add);
-        failed.removeIf(check -> check.state == ColdCheck.State.DONE);
     }
 
     /** Returns the number of operations that wait only for the local disk. */
@@ -162,7 +144,6 @@ final class ColdCheckRunner {
 
     void close() {
         isClosed = true;
-        version2Caches.close();
     }
 
     private long getMaxLookupBytes() {

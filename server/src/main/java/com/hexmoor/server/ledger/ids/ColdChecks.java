@@ -9,9 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +23,6 @@ final class ColdChecks {
     private final IdRecords records;
     private final ObjLongConsumer<IdKey> claimId;
     private final ToLongFunction<IdKey> findInBuffers;
-    /** Accepts a check whose id may be in a run that cannot yet prove it absent. */
-    private final Predicate<ColdCheck> needsUnverifiedRun;
 
     private final ColdCheckTable leaders = new ColdCheckTable();
     /** Only the node thread may queue a check, and claims may run on a worker. */
@@ -41,20 +37,18 @@ final class ColdChecks {
             ColdCheckRunner runner,
             IdRecords records,
             ObjLongConsumer<IdKey> claimId,
-            ToLongFunction<IdKey> findInBuffers,
-            Predicate<ColdCheck> needsUnverifiedRun) {
-        this.needsUnverifiedRun = needsUnverifiedRun;
+            ToLongFunction<IdKey> findInBuffers) {
         this.findInBuffers = findInBuffers;
         this.runner = runner;
         this.records = records;
         this.claimId = claimId;
     }
 
-    static List<ColdCheck> decode(ByteReader in, UnaryOperator<IdKey> convertKey) {
+    static List<ColdCheck> decode(ByteReader in) {
         List<ColdCheck> checks = new ArrayList<>();
         while (in.readBoolean()) {
             var key = new IdKey(in.readLong(), in.readSignedVarint(), in.readLong(), in.readLong());
-            var check = new ColdCheck(convertKey.apply(key), in.readVarint(), in.readSizedBytes(), null);
+            var check = new ColdCheck(key, in.readVarint(), in.readSizedBytes(), null);
             check.mayBeFiltered = true;
             checks.add(check);
         }
@@ -118,8 +112,6 @@ final class ColdChecks {
         for (ColdCheck check = runner.finished.poll(); check != null; check = runner.finished.poll()) {
             if (check.lookup != null) {
                 deliverLookup(check, check.lookup);
-            } else if (check.original == null && needsUnverifiedRun.test(check)) {
-                runner.deferResult(check);
             } else if (!check.isDelivered && refreshOutcome(check)) {
                 deliverResult(check, check.original, listener);
                 deliveredCount++;
@@ -179,8 +171,6 @@ final class ColdChecks {
         unfinishedCount--;
         if (check.hasFailed) {
             lookup.onUnavailable(!check.isSlow);
-        } else if (check.original == null && needsUnverifiedRun.test(check)) {
-            lookup.onUnavailable(false);
         } else {
             lookup.onResult(check.original);
         }

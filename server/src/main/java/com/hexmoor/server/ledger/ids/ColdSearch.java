@@ -21,7 +21,6 @@ final class ColdSearch {
     private final IdDirectory directory;
     private final SealedFiles sealedFiles;
     private final LruCache<IdSummary> summaries;
-    private final Version2Caches version2Caches;
     private final @Nullable IdArchive archive;
 
     /** The most pages that one request to the archive reads. */
@@ -29,24 +28,18 @@ final class ColdSearch {
 
     private final IdEntries entries = new IdEntries();
     private boolean prefetches;
-    /** Holds the collisions that the current batch has found. */
-    private @Nullable CollisionFile collisionFile;
-    /** The set of the key that is being read, once that has enough entries. */
-    private @Nullable CollidingIds newCollisions;
 
     /** Without archive, a check that needs it ends in {@link ColdCheck.State#ARCHIVE_SEARCH}. */
     ColdSearch(
             IdDirectory directory,
             SealedFiles sealedFiles,
             LruCache<IdSummary> summaries,
-            Version2Caches version2Caches,
             @Nullable IdArchive archive,
             int maxRangePageCount) {
         this.maxRangePageCount = Math.max(2, maxRangePageCount);
         this.directory = directory;
         this.sealedFiles = sealedFiles;
         this.summaries = summaries;
-        this.version2Caches = version2Caches;
         this.archive = archive;
     }
 
@@ -55,7 +48,6 @@ final class ColdSearch {
         readCount = 0;
         sealedReadCounts.clear();
         prefetches = isDiskSlow;
-        collisionFile = null;
         for (ColdCheck check : checks) {
             check.clearCandidates();
             check.viewPosition = view.sealedPosition;
@@ -142,7 +134,6 @@ final class ColdSearch {
         if (file != null) {
             try {
                 searchFile(file, layout, checks);
-                confirmMisses(file, file.name, layout, checks);
                 return true;
             } finally {
                 file.release();
@@ -153,19 +144,10 @@ final class ColdSearch {
         }
         try {
             searchObject(archive.openObject(name), name.text(), layout, checks);
-            confirmMisses(archive.openObject(name), name.text(), layout, checks);
             return true;
         } catch (ArchiveException | CorruptDataException exception) {
             archive.reportFailure(exception);
             return false;
-        }
-    }
-
-    /** A record confirms a match. A miss in a partition of format version 2 counts only on pages that its hash covers. */
-    private void confirmMisses(IdLayout.PageReader reader, String name, IdLayout layout, List<ColdCheck> checks) {
-        List<ColdCheck> missed = layout.hasFileId() ? List.of() : select(checks, _ -> true);
-        if (!missed.isEmpty()) {
-            searchObject(version2Caches.loadChecksums(reader, name, layout).wrapReader(reader), name, layout, missed);
         }
     }
 
@@ -241,56 +223,22 @@ final class ColdSearch {
         }
     }
 
-    private long getKey(IdLayout layout, ColdCheck check) {
-        IdKey key = check.key;
-        long hash = layout.isKeyed ? key.hash() : directory.version2Hash.hashKey(key.space(), key.high(), key.low());
-        return hash >>> IdSource.KEY_SHIFT;
+    private static long getKey(ColdCheck check) {
+        return check.key.hash() >>> IdSource.KEY_SHIFT;
     }
 
-    private long getPage(IdLayout layout, ColdCheck check) {
-        return getKey(layout, check) / layout.pageKeySpan;
+    private static long getPage(IdLayout layout, ColdCheck check) {
+        return getKey(check) / layout.pageKeySpan;
     }
 
     private void searchPages(IdLayout.PageReader reader, String name, IdLayout layout, List<ColdCheck> checks) {
         for (ColdCheck check : checks) {
-            long key = getKey(layout, check);
+            long key = getKey(check);
             entries.count = 0;
-            if (layout.isKeyed) {
-                readCount += layout.readRange(reader, name, key, key + 1, entries);
-            } else {
-                readVersion2Key(reader, name, layout, key, check);
-            }
+            readCount += layout.readRange(reader, name, key, key + 1, entries);
             for (int index = 0; index < entries.count; index++) {
                 check.addCandidate(entries.values[index] >>> IdSource.TAG_BITS);
             }
-        }
-    }
-
-    /** Leaves a few entries of key in {@link #entries}, and adds more to check as {@link CollidingIds}. */
-    private void readVersion2Key(IdLayout.PageReader reader, String name, IdLayout layout, long key, ColdCheck check) {
-        String setName = name + "/" + key;
-        CollidingIds known = version2Caches.findCollisions(setName);
-        if (known != null) {
-            check.addCollisions(known);
-            return;
-        }
-        newCollisions = null;
-        readCount += layout.readRange(reader, name, key, key + 1, entries, this::spillEntries);
-        CollidingIds created = newCollisions;
-        if (created != null) {
-            created.publishSet(setName);
-            check.addCollisions(created);
-        }
-    }
-
-    private void spillEntries() {
-        if (newCollisions == null && entries.count >= CollidingIds.MIN_COUNT) {
-            collisionFile = collisionFile == null ? version2Caches.openCollisionFile() : collisionFile;
-            newCollisions = new CollidingIds(collisionFile, directory.hasher::hashLongs);
-        }
-        if (newCollisions != null) {
-            newCollisions.addEntries(entries);
-            entries.count = 0;
         }
     }
 }

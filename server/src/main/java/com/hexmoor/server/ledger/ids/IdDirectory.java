@@ -24,9 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class IdDirectory {
     /** Runs the tasks that write files. */
     final StorageQueue queue;
-    // The hashes of the files with and without {@link IdLayout#isKeyed}.
+
     final SipHash hasher;
-    final Version2Hash version2Hash;
 
     private final StorageQueue syncQueue;
     private final NodeRuntime runtime;
@@ -44,7 +43,6 @@ final class IdDirectory {
 
     IdDirectory(NodeRuntime runtime, String path, SipHash hasher) {
         this.hasher = hasher;
-        version2Hash = new Version2Hash(runtime.getCluster().clusterId().getLeastSignificantBits());
         this.runtime = runtime;
         this.path = path;
         disk = runtime.getDisk();

@@ -57,7 +57,7 @@ final class IdEntries {
     /**
      * Sorts the entries from startIndex on, whose keys are in [fromKey, toKey), by key and then by value. Keys are
      * uniform, so two radix passes over their leading bits leave only a few neighbors for the insertion sort.
-     * Clustered keys of format version 2 get passes over all their bits instead, which leave equal keys in any order.
+     * Clustered keys get passes over all their bits instead, which leave equal keys in any order.
      */
     void sort(int startIndex, long fromKey, long toKey) {
         int radixBits = Math.min(IdLayout.countBits(count - startIndex) / 2 + 3, MAX_RADIX_BITS);

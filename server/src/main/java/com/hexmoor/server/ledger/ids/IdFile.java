@@ -3,7 +3,6 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /** An open file of the id index that several threads share. It closes when its last reference is released. */
 final class IdFile implements IdLayout.PageReader {
@@ -15,35 +14,19 @@ final class IdFile implements IdLayout.PageReader {
 
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    private volatile @Nullable RepeatablePageReader repeatableReader;
-
     IdFile(String name, DiskFile handle) {
         this.name = name;
         this.handle = handle;
     }
 
-    /** From now on, a read throws CorruptDataException if one of its pages has changed since an earlier read. */
-    void detectPageChanges(long pageCount, int groupPageCount) {
-        repeatableReader = new RepeatablePageReader(this::readFromDisk, name, pageCount, groupPageCount);
-    }
-
     @Override
     public void read(long offset, byte[] target, int length) {
-        RepeatablePageReader reader = repeatableReader;
-        if (reader == null) {
-            readFromDisk(offset, target, length);
-        } else {
-            reader.read(offset, target, length);
-        }
-    }
-
-    private void readFromDisk(long offset, byte[] target, int length) {
         ChecksummedBlock.readFully(handle, name, offset, target, length);
     }
 
     /** Like {@link #read}, for pages that are probably in the page cache. The file must be complete. */
     void readCached(long offset, byte[] target, int length) {
-        if (repeatableReader != null || !handle.tryReadMapped(offset, target, length)) {
+        if (!handle.tryReadMapped(offset, target, length)) {
             read(offset, target, length);
         }
     }

@@ -8,10 +8,10 @@ import java.util.regex.Pattern;
 
 /** Gives id files names that identify their content, and compares the two. Checks throw {@link CorruptDataException}. */
 public final class IdFileVerifier {
-    /** Sealed files and open summaries; the latter have no hash in format version 2. */
+    /** Sealed files and open summaries. */
     private static final Pattern HASHED_NAME = Pattern.compile("-(\\p{XDigit}{32})\\.(partition|summary|open-\\d+)$");
-    /** Runs of format version 2 have no fingerprint in their names. */
-    private static final Pattern RUN_NAME = Pattern.compile("(?:-(\\p{XDigit}{8}))?\\.run$");
+
+    private static final Pattern RUN_NAME = Pattern.compile("-(\\p{XDigit}{8})\\.run$");
 
     private IdFileVerifier() {}
 
@@ -20,9 +20,7 @@ public final class IdFileVerifier {
         var file = new IdFile(path, handle);
         Matcher run = RUN_NAME.matcher(path);
         if (run.find()) {
-            String fingerprint = run.group(1);
-            IdLayout.verifyPages(
-                    file, fingerprint == null ? IdLayout.readFingerprint(file) : HexFormat.fromHexDigits(fingerprint));
+            IdLayout.verifyPages(file, HexFormat.fromHexDigits(run.group(1)));
         } else if (path.endsWith(SealedName.PARTITION)) {
             checkHash(path, file, handle.getSize());
         } else {

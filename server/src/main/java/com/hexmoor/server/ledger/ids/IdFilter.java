@@ -189,11 +189,11 @@ final class IdFilter {
         long rangeSpan = pageSpan >>> IdLayout.countBits(entryCount / pages.length / rangeEntryCount);
         for (long fromKey = index * pageSpan; fromKey < (index + 1) * pageSpan; fromKey += rangeSpan) {
             for (IdSource source : sources) {
-                source.visitRange(fromKey, fromKey + rangeSpan, entries, () -> {
-                    for (int item = 0; item < entries.count; item++) {
-                        BloomBlock.add(page, getBlockOffset(page, entries.keys[item]), entries.keys[item]);
-                    }
-                });
+                entries.count = 0;
+                source.readRange(fromKey, fromKey + rangeSpan, entries);
+                for (int item = 0; item < entries.count; item++) {
+                    BloomBlock.add(page, getBlockOffset(page, entries.keys[item]), entries.keys[item]);
+                }
             }
         }
     }

@@ -80,11 +80,6 @@ public final class IdIndex {
     private final ArchivedIntervals archivedIntervals;
     private final IdFileScrubber scrubber;
     private IdView view;
-    /** Null unless runs of format version 2 are being verified. */
-    private @Nullable Version2RunVerifier verifier;
-
-    /** Whether a start from the newest manifest would verify the runs of format version 2. */
-    private boolean manifestNeedsVerification;
 
     /** The parts of the checkpoint in progress that have not completed. */
     private int checkpointPartCount;
@@ -125,7 +120,7 @@ public final class IdIndex {
         maintenanceClaimCount =
                 Math.clamp(Math.min(limits.bufferEntryCount() / 8, limits.partitionPositions() / 64), 1, 4096);
         SipHash clusterHasher = SipHash.create(runtime.getCluster());
-        IdManifest stored = manifest == null ? null : new IdManifest(manifest, clusterHasher);
+        IdManifest stored = manifest == null ? null : new IdManifest(manifest);
         directory = new IdDirectory(runtime, path, stored == null ? clusterHasher : stored.hasher);
         // The default budget can be gigabytes, which are allocated in the background so that they delay no start.
         boolean isPreallocated = runtime.getCluster().settings().getInt("id_memory_percent", 0) > 0;
@@ -143,8 +138,7 @@ public final class IdIndex {
                 runner,
                 records,
                 this::claimFresh,
-                key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()),
-                check -> verifier != null && check.isIn(partitions.getVersion2Intervals()));
+                key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()));
         archivedIntervals = new ArchivedIntervals(directory.queue, partitions);
         probe = archive == null ? null : new IdArchiveProbe(runtime, archive);
         try {
@@ -159,12 +153,6 @@ public final class IdIndex {
         }
         view = new IdView(tiers, partitions);
         scrubber = new IdFileScrubber(runtime, directory, sealedFiles, partitions.getSealedPosition());
-        List<IdRun> unverifiedRuns = tiers.listUnverifiedRuns();
-        manifestNeedsVerification = !unverifiedRuns.isEmpty();
-        if (manifestNeedsVerification) {
-            verifier = new Version2RunVerifier(
-                    runtime, records, directory.version2Hash::hashKey, limits, unverifiedRuns, this::onRunsVerified);
-        }
     }
 
     /**
@@ -173,8 +161,7 @@ public final class IdIndex {
      * @param openFile returns a handle that this method closes, or null if the snapshot lacks the name
      */
     public static void verifySnapshot(byte[] manifest, Function<String, @Nullable DiskFile> openFile) {
-        // No id is hashed, so any key will do.
-        new IdManifest(manifest, new SipHash(0, 0))
+        new IdManifest(manifest)
                 .verifyFiles(
                         name -> {
                             DiskFile handle = openFile.apply(name);
@@ -305,7 +292,6 @@ public final class IdIndex {
         };
         buffers.flushAll(() -> {
             tiers.encode(manifest);
-            manifestNeedsVerification = tiers.hasRunsWithoutFileId();
             sealedFiles.encode(manifest, partitions.getSealedPosition());
             partitions.encode(manifest, onPartCompleted);
             updateView();
@@ -404,16 +390,6 @@ public final class IdIndex {
         needsMaintenance = true;
     }
 
-    /** Returns whether runs of format version 2 are being compared with the history, and cannot yet prove an id absent. */
-    public boolean isVerifying() {
-        return verifier != null;
-    }
-
-    /** Returns whether all runs of format version 2 are rewritten, and no manifest records that yet. */
-    public boolean needsCheckpoint() {
-        return manifestNeedsVerification && verifier == null && !tiers.hasRunsWithoutFileId();
-    }
-
     /** Returns whether the filter still exceeds the budget of {@link #setMemoryBytes}. */
     public boolean isShrinking() {
         return filter.isOversized();
@@ -436,10 +412,6 @@ public final class IdIndex {
     /** Abandons background work. No file is created or deleted after this returns. */
     public void close() {
         scrubber.close();
-        if (verifier != null) {
-            verifier.close();
-            verifier = null;
-        }
         if (probe != null) {
             probe.close();
         }
@@ -458,15 +430,6 @@ public final class IdIndex {
         sealedFiles.restoreProgress(manifest.progress);
         partitions.restoreState(manifest);
         manifest.verifyFiles(directory::openIfPresent, false);
-        tiers.listUnverifiedRuns()
-                .forEach(run -> Version2RunVerifier.checkFirstEntry(run, records, directory.version2Hash::hashKey));
-    }
-
-    private void onRunsVerified() {
-        verifier = null;
-        tiers.markVerified();
-        runner.resumeDeferred();
-        needsMaintenance = true;
     }
 
     private long findInMemory(long hash, long space, long high, long low, boolean passesFilter) {
@@ -477,10 +440,6 @@ public final class IdIndex {
             }
         }
         long domain = IdKey.getDomain(space, high, low);
-        if (partitions.getVersion2Intervals().contains(domain, high, low)
-                && (verifier != null || filter.mayContain(directory.version2Hash.hashKey(space, high, low)))) {
-            return MAY_BE_FILTERED;
-        }
         // The view may be stale, but so is the filter: it drops keys only in a rebuild, which starts with a current
         // view.
         boolean isCovered = view.sealedIntervals.contains(domain, high, low) || view.mayBeCold(domain, high, low);
@@ -506,23 +465,16 @@ public final class IdIndex {
         updateView();
         sealIfDue();
         buffers.startFlushIfDue();
-        tiers.startMerges(
-                partitions.getNumber(buffers.getLatestPosition()),
-                partitions.getLocalIntervals(),
-                partitions.getVersion2Intervals());
+        tiers.startMerges(partitions.getNumber(buffers.getLatestPosition()), partitions.getLocalIntervals());
         sealedFiles.doWork(nowNanos, records.getLocalPosition());
         long deadlineNanos = Math.min(
                 rebuilder.doWork(nowNanos, getHotCount()),
                 jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
         deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos));
-        if (verifier != null) {
-            deadlineNanos = Math.min(deadlineNanos, verifier.doWork(nowNanos));
-        }
         if (archive != null) {
             archive.logFailures(nowNanos);
         }
-        needsMaintenance = verifier != null
-                || rebuilder.isRunning()
+        needsMaintenance = rebuilder.isRunning()
                 || buffers.isFlushing()
                 || partitions.isSealing()
                 || tiers.isEvicting()

@@ -28,12 +28,6 @@ final class IdLayout {
     private static final int ENTRIES_OFFSET = COUNT_OFFSET + Short.BYTES;
     private static final int PAGE_ENTRY_BITS = (PAGE_BYTES - ENTRIES_OFFSET) * Byte.SIZE;
     private static final int LOAD_PERCENT = 93;
-    // The flags of an encoded layout. Format version 2 has only the first.
-    private static final int HAS_TAGS = 1;
-    private static final int IS_KEYED = 2;
-    private static final int HAS_FILE_ID = 4;
-    /** Uniform keys practically never overflow by so many reads. */
-    private static final int MAX_SEQUENTIAL_READS = 3;
 
     /** Reads length bytes at offset of a file or an object. */
     interface PageReader {
@@ -50,9 +44,6 @@ final class IdLayout {
     /** Includes the pages that only hold overflow. It is final once the file is written. */
     long pageCount;
 
-    /** Whether the keys are of the keyed hash, and not of {@link Version2Hash}. */
-    final boolean isKeyed;
-
     final boolean hasTags;
     /** Distinguishes this file's pages from those of another. */
     final int fingerprint;
@@ -63,10 +54,9 @@ final class IdLayout {
 
     /**
      * The entries' positions are in [firstPosition, lastPosition]. Without hasTags, all tags read as 0. fileId
-     * distinguishes files whose other values are equal; it is 0 in format version 2.
+     * distinguishes files whose other values are equal.
      */
-    IdLayout(long entryCount, long firstPosition, long lastPosition, boolean hasTags, boolean isKeyed, int fileId) {
-        this.isKeyed = isKeyed;
+    IdLayout(long entryCount, long firstPosition, long lastPosition, boolean hasTags, int fileId) {
         this.fileId = fileId;
         this.entryCount = entryCount;
         this.firstPosition = firstPosition;
@@ -89,18 +79,14 @@ final class IdLayout {
         long entryCount = in.readVarint();
         long firstPosition = in.readVarint();
         long lastPosition = in.readVarint();
-        int flags = in.readByte();
-        int fileId = (flags & HAS_FILE_ID) == 0 ? 0 : in.readInt();
-        var layout = new IdLayout(
-                entryCount, firstPosition, lastPosition, (flags & HAS_TAGS) != 0, (flags & IS_KEYED) != 0, fileId);
+        var layout = new IdLayout(entryCount, firstPosition, lastPosition, in.readBoolean(), in.readInt());
         layout.pageCount = in.readVarint();
         return layout;
     }
 
     void encode(ByteWriter out) {
         out.writeVarint(entryCount).writeVarint(firstPosition).writeVarint(lastPosition);
-        out.writeByte((hasTags ? HAS_TAGS : 0) | (isKeyed ? IS_KEYED : 0) | HAS_FILE_ID);
-        out.writeInt(fileId).writeVarint(pageCount);
+        out.writeBoolean(hasTags).writeInt(fileId).writeVarint(pageCount);
     }
 
     /** Checks that file has this layout's size and first page. */
@@ -111,25 +97,6 @@ final class IdLayout {
                     "file %s has size=%d, expected=%d".formatted(file.name, size, getByteCount()));
         }
         readNextKey(file, file.name, 0, fingerprint);
-    }
-
-    /** Returns false for a file that format version 2 has written, whose fingerprint an equally large one shares. */
-    boolean hasFileId() {
-        return isKeyed || fileId != 0;
-    }
-
-    /** Replaces the entries of into with those of page. */
-    void readPage(IdFile file, long page, IdEntries into) {
-        byte[] bytes = into.getPageBuffer(PAGE_BYTES + PADDING_BYTES);
-        file.read(page * PAGE_BYTES, bytes, PAGE_BYTES);
-        verifyPage(bytes, 0, file.name, page, fingerprint);
-        into.count = 0;
-        decodePage(bytes, 0, getStartKey(page + 1), 0, IdSource.KEY_LIMIT, into);
-    }
-
-    /** Returns an upper bound of a page's entry count. */
-    int getMaxPageEntryCount() {
-        return PAGE_ENTRY_BITS / (1 + valueBits);
     }
 
     static int readFingerprint(IdFile file) {
@@ -216,11 +183,7 @@ final class IdLayout {
 
     /** Appends the entries with keys in [fromKey, toKey) to into, and returns the number of reads. name is for errors. */
     int readRange(PageReader reader, String name, long fromKey, long toKey, IdEntries into) {
-        return readRange(reader, name, fromKey, toKey, into, () -> {});
-    }
 
-    /** Also runs onPage after each page, which may remove the entries from into. */
-    int readRange(PageReader reader, String name, long fromKey, long toKey, IdEntries into, Runnable onPage) {
         long page = fromKey / pageKeySpan;
         // One page more than the homes nearly always covers the overflow.
         long endPage = (toKey - 1) / pageKeySpan + 2;
@@ -234,19 +197,8 @@ final class IdLayout {
             for (int start = 0; start < length; start += PAGE_BYTES, page++) {
                 nextKey = verifyPage(bytes, start, name, page, fingerprint);
                 decodePage(bytes, start, getStartKey(page + 1), fromKey, toKey, into);
-                onPage.run();
                 if (nextKey >= toKey) {
                     return readCount;
-                }
-            }
-            // Clustered keys displace an entry by any distance, so a binary search finds its page.
-            boolean isFarDisplaced = nextKey < fromKey && readCount >= MAX_SEQUENTIAL_READS;
-            for (long lastPage = pageCount - 1; isFarDisplaced && page < lastPage; readCount++) {
-                long middle = (page + lastPage) >>> 1;
-                if (readNextKey(reader, name, middle, fingerprint) < fromKey) {
-                    page = middle + 1;
-                } else {
-                    lastPage = middle;
                 }
             }
         }

@@ -15,11 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@link IdIndex#checkpoint} has encoded, and the checks that a directory has the files which it needs. */
 final class IdManifest {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     record Run(String name, IdLayout layout) {}
 
-    final boolean isVersion2;
     final SipHash hasher;
     final List<ColdCheck> checks;
     /** By partition number. */
@@ -27,47 +26,35 @@ final class IdManifest {
 
     final List<Run> hotRuns;
     final List<Run> coldRuns;
-    final List<Run> version2HotRuns;
-    final List<Run> version2ColdRuns;
     final SealedFiles.Progress progress;
     final long partitionPositions;
     final long sealedPosition;
     final IdIntervals sealedIntervals;
     final List<String> openSummaryNames;
     final IdIntervals localIntervals;
-    final IdIntervals version2Intervals;
     /** The encoded histograms of the open partitions. */
     final ByteReader histograms;
 
-    /** A manifest of version 2 gets defaultHasher, and the runs of its open partitions become hot ones. */
-    IdManifest(byte[] bytes, SipHash defaultHasher) {
+    IdManifest(byte[] bytes) {
         var in = new ByteReader(bytes);
         long version = in.readVarint();
-        isVersion2 = version == 2;
-        if (version != VERSION && !isVersion2) {
+        if (version != VERSION) {
             throw new IllegalStateException(
                     "id manifest has format version=%d, expected=%d".formatted(version, VERSION));
         }
-        hasher = isVersion2 ? defaultHasher : SipHash.decode(in);
-        checks = ColdChecks.decode(in, key -> version == 2 ? rehashKey(key, defaultHasher) : key);
+        hasher = SipHash.decode(in);
+        checks = ColdChecks.decode(in);
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             openRuns.put(in.readVarint(), decodeRuns(in));
         }
-        hotRuns = isVersion2 ? List.of() : decodeRuns(in);
-        coldRuns = isVersion2 ? List.of() : decodeRuns(in);
-        version2HotRuns = decodeRuns(in);
-        version2ColdRuns = decodeRuns(in);
-        if (isVersion2) {
-            openRuns.values().forEach(version2HotRuns::addAll);
-            openRuns.clear();
-        }
+        hotRuns = decodeRuns(in);
+        coldRuns = decodeRuns(in);
         progress = new SealedFiles.Progress(in.readVarint(), decodeList(in, SealedName::decode));
         partitionPositions = in.readVarint();
         sealedPosition = in.readVarint();
         sealedIntervals = IdIntervals.decode(in);
         openSummaryNames = decodeList(in, ByteReader::readString);
         localIntervals = IdIntervals.decode(in);
-        version2Intervals = isVersion2 ? IdIntervals.EMPTY : IdIntervals.decode(in);
         histograms = in;
     }
 
@@ -79,10 +66,6 @@ final class IdManifest {
      */
     void verifyFiles(Function<String, @Nullable IdFile> openFile, boolean readsAllPages) {
         new Verification(openFile, readsAllPages).verifyFiles();
-    }
-
-    private static IdKey rehashKey(IdKey key, SipHash hasher) {
-        return new IdKey(hasher.hashLongs(key.space(), key.high(), key.low()), key.space(), key.high(), key.low());
     }
 
     private static List<Run> decodeRuns(ByteReader in) {
@@ -109,7 +92,7 @@ final class IdManifest {
         }
 
         void verifyFiles() {
-            Stream.concat(openRuns.values().stream(), Stream.of(hotRuns, coldRuns, version2HotRuns, version2ColdRuns))
+            Stream.concat(openRuns.values().stream(), Stream.of(hotRuns, coldRuns))
                     .flatMap(List::stream)
                     .forEach(run -> verifyPages(run.name(), run.layout()));
             List<IdSummary.Child> roots = new ArrayList<>();
@@ -121,7 +104,7 @@ final class IdManifest {
             }
         }
 
-        /** Detects a stale open summary of format version 2, whose name has no hash. */
+        /** Checks that the open summaries account for every sealed id. */
         private void checkRoots(List<IdSummary.Child> roots) {
             long position = 0;
             long idCount = 0;

@@ -34,15 +34,12 @@ public final class IdPartitionBuilder {
 
     /** Returns the file's content, or null if the claims do not yield the hash in its name. */
     public @Nullable ByteWriter buildContent() {
-        // A partition that was open at the upgrade from format version 2 has only its later claims.
-        var sorted = new IdEntries();
-        sorted.copyFrom(entries, (int) Math.max(0, entries.count - layout.entryCount));
-        sorted.sort(0, 0, IdSource.KEY_LIMIT);
+        entries.sort(0, 0, IdSource.KEY_LIMIT);
         var content = new ByteWriter();
         long pageCount = layout.pageCount;
         layout.pageCount = 0;
         for (int index = 0; layout.pageCount < pageCount; ) {
-            index = layout.encodeNextPage(sorted, index, content);
+            index = layout.encodeNextPage(entries, index, content);
         }
         return name.matchesPieces(consumer -> consumer.acceptPiece(0, content.getArray(), content.getLength()))
                 ? content

@@ -40,8 +40,6 @@ final class IdPartitions {
     private IdCatalog catalog = IdCatalog.EMPTY;
     /** Covers the hot and cold runs. Tasks extend it before their runs are added. */
     private volatile IdIntervals localIntervals = IdIntervals.EMPTY;
-    /** Covers the runs with the hash of format version 2. It is fixed after opening. */
-    private IdIntervals version2Intervals = IdIntervals.EMPTY;
 
     private @Nullable Seal seal;
 
@@ -74,27 +72,16 @@ final class IdPartitions {
                 manifest.sealedIntervals,
                 manifest.openSummaryNames.stream().map(directory::openLiveFile).toList());
         localIntervals = manifest.localIntervals;
-        version2Intervals = manifest.version2Intervals;
         ByteReader in = manifest.histograms;
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             histograms.put(in.readVarint(), PartitionHistogram.decode(in, intervalLimit, directory.hasher));
         }
-        for (int remaining = in.hasRemaining() ? in.readCount() : 0; remaining > 0; remaining--) {
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
             randomDomains.put(in.readLong(), in.readVarint());
         }
-        if (in.hasRemaining()) {
-            for (int remaining = in.readCount(); remaining > 0; remaining--) {
-                tiers.hotDomains.coldTags.set(in.readVarintAsInt());
-            }
-        } else if (!tiers.getColdRuns().isEmpty()) {
-            // Earlier releases evicted every domain.
-            tiers.hotDomains.markCold(localIntervals, new BitSet());
-        }
-        if (manifest.isVersion2) {
-            // A file has keys of one hash, so the open partitions start again without their runs.
-            histograms.values().forEach(histogram -> extendLocalIntervals(histogram.listIntervals()));
-            histograms.clear();
-            version2Intervals = localIntervals;
+
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            tiers.hotDomains.coldTags.set(in.readVarintAsInt());
         }
     }
 
@@ -107,7 +94,6 @@ final class IdPartitions {
                 () -> {
                     current.encode(out);
                     localIntervals.encode(out);
-                    version2Intervals.encode(out);
                     out.writeVarint(histograms.size());
                     histograms.forEach((number, histogram) -> histogram.encode(out.writeVarint(number)));
                     out.writeVarint(randomDomains.size());
@@ -135,10 +121,6 @@ final class IdPartitions {
                 .values()
                 .forEach(histogram -> parts.addAll(histogram.listIntervals()));
         return parts;
-    }
-
-    IdIntervals getVersion2Intervals() {
-        return version2Intervals;
     }
 
     boolean isSealing() {
@@ -258,7 +240,6 @@ final class IdPartitions {
                             part.firstPosition,
                             part.lastPosition,
                             part.lastPosition - part.firstPosition < IdLayout.TAGGED_POSITION_LIMIT,
-                            true,
                             directory.createFileId()),
                     buffer.selectPositions(part.firstPosition, part.lastPosition),
                     run -> onWritten(number, run)));
@@ -374,7 +355,7 @@ final class IdPartitions {
         }
 
         private IdLayout createLayout(long entryCount, boolean hasTags, int fileId) {
-            return new IdLayout(entryCount, lastPosition - partitionPositions + 1, lastPosition, hasTags, true, fileId);
+            return new IdLayout(entryCount, lastPosition - partitionPositions + 1, lastPosition, hasTags, fileId);
         }
     }
 }

@@ -14,14 +14,6 @@ public interface IdRecords {
         @Nullable
         Original matchRecord(long position, IdKey key, byte[] payload);
 
-        /** Returns hasher's hash of the space and id that the operation at position claims. */
-        long hashRecordKey(long position, IdHasher hasher);
-
-        /** Returns the position through which the archive has lost the records from position on, or 0. An outage is no loss. */
-        default long findLostRangeEnd(long position) {
-            return 0;
-        }
-
         /** Returns whether the record at position is in a local file, and so can be matched even after maxPosition. */
         default boolean isOnDisk(long position) {
             return false;

@@ -20,13 +20,4 @@ record IdRun(IdFile file, IdLayout layout) implements IdSource {
     public void readRange(long fromKey, long toKey, IdEntries into) {
         layout.readRange(file, file.name, fromKey, toKey, into);
     }
-
-    @Override
-    public void visitRange(long fromKey, long toKey, IdEntries scratch, Runnable onPart) {
-        scratch.count = 0;
-        layout.readRange(file, file.name, fromKey, toKey, scratch, () -> {
-            onPart.run();
-            scratch.count = 0;
-        });
-    }
 }

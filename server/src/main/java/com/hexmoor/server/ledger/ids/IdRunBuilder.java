@@ -3,12 +3,10 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the union of some sources as a run, in short steps on the background thread. Keys are uniform, so it sorts one
- * cache-sized key range at a time instead of comparing the sources' heads. Keys of format version 2 may cluster, and
- * are merged by an {@link IdRunMerger}.
+ * cache-sized key range at a time instead of comparing the sources' heads.
  */
 final class IdRunBuilder {
     private static final int STEP_PAGE_COUNT = 1024;
@@ -23,16 +21,12 @@ final class IdRunBuilder {
     private final IdLayout layout;
     private final List<? extends IdSource> sources;
     private final IdEntries overflow = new IdEntries();
-    private final @Nullable IdRunMerger merger;
     private long writtenCount;
 
     /** layout must be new, and count exactly the entries of sources. */
     IdRunBuilder(IdLayout layout, List<? extends IdSource> sources) {
         this.layout = layout;
         this.sources = sources;
-        merger = !layout.isKeyed && sources.stream().allMatch(IdRun.class::isInstance)
-                ? new IdRunMerger(sources.stream().map(IdRun.class::cast).toList())
-                : null;
     }
 
     boolean isComplete() {
@@ -44,28 +38,13 @@ final class IdRunBuilder {
         while (layout.pageCount < endPage && !isComplete()) {
             long fileOffset = layout.getByteCount();
             ByteWriter output = scratch.output.clear();
-            if (merger == null) {
-                encodeRange(scratch.entries, scratch.rangePageCount, output);
-            } else {
-                encodeMerged(merger, scratch, output);
-            }
+            encodeRange(scratch.entries, scratch.rangePageCount, output);
             file.handle.write(fileOffset, output.getArray(), 0, output.getLength());
         }
         if (isComplete() && writtenCount != layout.entryCount) {
             // A source has a page of another file.
             throw new CorruptDataException(
                     "run %s has entryCount=%d, expected=%d".formatted(file.name, writtenCount, layout.entryCount));
-        }
-    }
-
-    private void encodeMerged(IdRunMerger source, Scratch scratch, ByteWriter output) {
-        for (int page = 0; page < scratch.rangePageCount && !isComplete(); page++) {
-            scratch.entries.copyFrom(overflow, 0);
-            // The additional entry gives the page's next key, and leaves an overflow until the runs end.
-            source.fillEntries(scratch.entries, layout.getMaxPageEntryCount() + 1);
-            int index = layout.encodeNextPage(scratch.entries, 0, output);
-            writtenCount += index;
-            overflow.copyFrom(scratch.entries, index);
         }
     }
 

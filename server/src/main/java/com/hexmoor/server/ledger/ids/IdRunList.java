@@ -26,13 +26,7 @@ final class IdRunList {
         boolean hasTags = keepsTags
                 && runs.stream().allMatch(run -> run.layout().hasTags)
                 && lastPosition - firstPosition < IdLayout.TAGGED_POSITION_LIMIT;
-        return new IdLayout(
-                entryCount,
-                firstPosition,
-                lastPosition,
-                hasTags,
-                runs.getFirst().layout().isKeyed,
-                fileId);
+        return new IdLayout(entryCount, firstPosition, lastPosition, hasTags, fileId);
     }
 
     void openRuns(List<IdManifest.Run> stored, IdDirectory directory) {

@@ -13,14 +13,4 @@ interface IdSource {
 
     /** Appends the entries with keys in [fromKey, toKey) to into, in any order. */
     void readRange(long fromKey, long toKey, IdEntries into);
-
-    /**
-     * Loads those entries into scratch in parts, and runs onPart for each. Keys of format version 2 may cluster, so any
-     * range of them can exceed the memory.
-     */
-    default void visitRange(long fromKey, long toKey, IdEntries scratch, Runnable onPart) {
-        scratch.count = 0;
-        readRange(fromKey, toKey, scratch);
-        onPart.run();
-    }
 }

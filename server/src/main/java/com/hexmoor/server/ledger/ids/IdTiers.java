@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The local runs and their merge policy. The filter covers the runs of open partitions and the hot runs. When it is full,
@@ -29,8 +28,6 @@ final class IdTiers {
     private final IdDirectory directory;
     private final IdRunJobs jobs;
     private final long minRunEntryCount;
-    /** The checksums that all {@link RepeatablePageReader}s may keep together. */
-    private final long maxChecksumCount;
 
     private long filterBitCount;
     /** By partition number. Their entries have tags. */
@@ -39,15 +36,11 @@ final class IdTiers {
     private final IdRunList hot = new IdRunList();
 
     private final IdRunList cold = new IdRunList();
-    // Runs with the hash of format version 2, which can be merged only with each other.
-    private final IdRunList version2Hot = new IdRunList();
-    private final IdRunList version2Cold = new IdRunList();
     private List<IdRun> filteredRuns = List.of();
     private List<IdRun> coldRuns = List.of();
     private long filteredCount;
     private long removedCount;
     private boolean isEvicting;
-    private boolean hasUnverifiedRuns;
     private long version;
     private long mergedVersion;
 
@@ -57,7 +50,6 @@ final class IdTiers {
         this.hotDomains = hotDomains;
         this.filterBitCount = filterBitCount;
         minRunEntryCount = limits.bufferEntryCount() / 16;
-        maxChecksumCount = Math.max(1 << 14, limits.filterBytes() / 32 / Integer.BYTES);
     }
 
     /** Changes the filter's size, which applies from the next change of the runs. */
@@ -69,28 +61,6 @@ final class IdTiers {
         manifest.openRuns.forEach((number, runs) -> getOpenPartition(number).openRuns(runs, directory));
         hot.openRuns(manifest.hotRuns, directory);
         cold.openRuns(manifest.coldRuns, directory);
-        version2Hot.openRuns(manifest.version2HotRuns, directory);
-        version2Cold.openRuns(manifest.version2ColdRuns, directory);
-        hasUnverifiedRuns = hasRunsWithoutFileId();
-        List<IdRun> unidentifiedRuns =
-                streamVersion2Runs().filter(run -> !run.layout().hasFileId()).toList();
-        int groupPageCount = Math.toIntExact(
-                Math.ceilDiv(IdRunList.countBytes(unidentifiedRuns), maxChecksumCount * IdLayout.PAGE_BYTES));
-        unidentifiedRuns.forEach(run -> run.file().detectPageChanges(run.layout().pageCount, groupPageCount));
-        onChanged();
-    }
-
-    /** Returns the runs for {@link Version2RunVerifier}. They are not merged until {@link #markVerified}. */
-    List<IdRun> listUnverifiedRuns() {
-        return hasUnverifiedRuns ? streamVersion2Runs().toList() : List.of();
-    }
-
-    boolean hasRunsWithoutFileId() {
-        return streamVersion2Runs().anyMatch(run -> !run.layout().hasFileId());
-    }
-
-    void markVerified() {
-        hasUnverifiedRuns = false;
         onChanged();
     }
 
@@ -99,8 +69,6 @@ final class IdTiers {
         openPartitions.forEach((number, partition) -> partition.encode(out.writeVarint(number)));
         hot.encode(out);
         cold.encode(out);
-        version2Hot.encode(out);
-        version2Cold.encode(out);
     }
 
     /** Returns the runs that the filter covers, newest first. The list is replaced, not modified, when they change. */
@@ -168,7 +136,7 @@ final class IdTiers {
     }
 
     /** Starts the merges that are due. Partitions before firstGrowingNumber are about to be sealed, and are left alone. */
-    void startMerges(long firstGrowingNumber, IdIntervals localIntervals, IdIntervals version2Intervals) {
+    void startMerges(long firstGrowingNumber, IdIntervals localIntervals) {
         if (mergedVersion == version) {
             return;
         }
@@ -176,11 +144,6 @@ final class IdTiers {
         long spareBytes = directory.getSpareBytes();
         for (IdRunList partition : openPartitions.tailMap(firstGrowingNumber).values()) {
             mergeRuns(partition.selectMergeInputs(MERGE_RATIO, minRunEntryCount, spareBytes), partition, partition);
-        }
-        if (!hasUnverifiedRuns && !isMergingVersion2Runs()) {
-            mergeVersion2Runs(spareBytes, version2Intervals);
-            rewriteVersion2Run(version2Hot, spareBytes);
-            rewriteVersion2Run(version2Cold, spareBytes);
         }
         if (!isEvicting && cold.mergingRuns.isEmpty() && isColdMergeDue(spareBytes)) {
             mergeRuns(List.copyOf(cold.runs), cold, cold);
@@ -223,43 +186,6 @@ final class IdTiers {
                 .toList();
         hotDomains.startExtraction(
                 List.copyOf(hot.runs), retainedTags, retained -> startMerge(inputs, evicted, retained, hot, cold));
-    }
-
-    /** Merges them into one hot run, or into one cold run once the filter is full. */
-    private void mergeVersion2Runs(long spareBytes, IdIntervals intervals) {
-        List<IdRun> inputs = new ArrayList<>(version2Hot.runs);
-        if (inputs.isEmpty() || IdRunList.countBytes(inputs) > spareBytes) {
-            return;
-        }
-        if (!isEvicting && isFilterFull()) {
-            if (IdRunList.countBytes(inputs) + IdRunList.countBytes(version2Cold.runs) <= spareBytes) {
-                inputs.addAll(version2Cold.runs);
-            }
-            isEvicting = true;
-            hotDomains.markCold(intervals, new BitSet());
-            mergeRuns(inputs, version2Hot, version2Cold);
-        } else if (inputs.size() > 1) {
-            mergeRuns(inputs, version2Hot, version2Hot);
-        }
-    }
-
-    /** Gives the next verified run a file id, so that its pages identify it from then on. */
-    private void rewriteVersion2Run(IdRunList list, long spareBytes) {
-        for (IdRun run : list.runs) {
-            if (!isMergingVersion2Runs()
-                    && !run.layout().hasFileId()
-                    && run.layout().getByteCount() <= spareBytes) {
-                mergeRuns(List.of(run), list, list);
-            }
-        }
-    }
-
-    private boolean isMergingVersion2Runs() {
-        return !version2Hot.mergingRuns.isEmpty() || !version2Cold.mergingRuns.isEmpty();
-    }
-
-    private Stream<IdRun> streamVersion2Runs() {
-        return Stream.concat(version2Hot.runs.stream(), version2Cold.runs.stream());
     }
 
     private boolean isFilterFull() {
@@ -333,11 +259,10 @@ final class IdTiers {
     }
 
     private void onChanged() {
-        List<IdRun> runs = new ArrayList<>(version2Hot.runs);
-        runs.addAll(hot.runs);
+        List<IdRun> runs = new ArrayList<>(hot.runs);
         openPartitions.values().forEach(partition -> runs.addAll(partition.runs));
         filteredRuns = List.copyOf(runs.reversed());
-        coldRuns = Stream.concat(version2Cold.runs.stream(), cold.runs.stream()).toList();
+        coldRuns = List.copyOf(cold.runs);
         filteredCount = IdRunList.countEntries(runs);
         version++;
     }

@@ -1,6 +1,5 @@
 package com.hexmoor.server.ledger.ids;
 
-import com.hexmoor.server.files.SipHash;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +9,7 @@ public final class SnapshotIds {
     private final IdManifest manifest;
 
     public SnapshotIds(byte[] idManifest) {
-        // An encoded manifest has its own key.
-        manifest = new IdManifest(idManifest, new SipHash(0, 0));
+        manifest = new IdManifest(idManifest);
     }
 
     public static boolean isPartition(String fileName) {

@@ -2,7 +2,6 @@ package com.hexmoor.server.scheduling.rules;
 
 import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.server.files.SipHash;
-import com.hexmoor.server.ledger.ids.Version2Hash;
 
 /**
  * The keys that operations claim. Transfers and updates claim (principal, id). An open claims the account number, and
@@ -34,6 +33,8 @@ public record IdKeys(SipHash hasher) {
 
     /** A bijective 64-bit finalizer. Stored hashes depend on it. */
     public static long mix(long value) {
-        return Version2Hash.mixBits(value);
+        long mixed = (value ^ value >>> 32) * 0xD6E8FEB86659FD93L;
+        mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
+        return mixed ^ mixed >>> 32;
     }
 }

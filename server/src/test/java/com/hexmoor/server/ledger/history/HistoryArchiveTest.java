@@ -4,16 +4,12 @@ import static com.hexmoor.server.ledger.history.ArchivingReplicas.RECORDS_PER_SE
 import static com.hexmoor.server.ledger.history.ArchivingReplicas.REPLICA_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.runtime.DiskFile;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.LogEvent;
-import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -21,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -290,23 +285,10 @@ class HistoryArchiveTest {
         assertThat(scanner.findMark(11).position()).isBetween(11L, 20L);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void deletedTipKeepsItsTimeWithoutACatalog(boolean hasJournalWithoutTimes) {
-        ArchivingReplicas replicas = archiveFullSegments(KEEP_NOTHING);
-        if (hasJournalWithoutTimes) {
-            removeJournalTimes(replicas);
-            runUntilFirstSync(replicas);
-        }
-        replicas.machines.get(1).crash();
-        requireTipTimeWithoutACatalog(replicas);
-    }
-
     @Test
-    @ExpectedFailure("the tip without a catalog")
-    void deletedTipKeepsItsTimeIfTheCatalogWasLostBeforeTheUpgrade() {
+    void deletedTipKeepsItsTimeWithoutACatalog() {
         ArchivingReplicas replicas = archiveFullSegments(KEEP_NOTHING);
-        removeJournalTimes(replicas);
+        replicas.machines.get(1).crash();
         requireTipTimeWithoutACatalog(replicas);
     }
 
@@ -327,35 +309,6 @@ class HistoryArchiveTest {
         replicas.appendToAll(FULL_SEGMENTS_POSITION);
         replicas.runFor(30);
         return replicas;
-    }
-
-    /** Crashes replica 1, and gives it the journal of an earlier build. */
-    private static void removeJournalTimes(ArchivingReplicas replicas) {
-        // A process's first sync replaces the journal with one frame, which ends with two times of 2 bytes each.
-        replicas.machines.get(1).crash();
-        runUntilFirstSync(replicas);
-        SimulatedDisk disk = replicas.machines.get(1).getDisk();
-        byte[] block = disk.readFile("history/journal");
-        var frame = new ByteWriter()
-                .writeBytes(block, ChecksummedBlock.HEADER_BYTES, block.length - ChecksummedBlock.HEADER_BYTES - 4);
-        disk.replaceFile("history/journal", HistoryFormat.encodeBlock(0, frame));
-        assertThat(new HistoryJournal(new HistoryDirectory(disk, "history"))
-                        .readState(0)
-                        .deleted
-                        .lastTimeMillis())
-                .isZero();
-    }
-
-    /** Starts replica 1, and crashes it after its first sync. */
-    private static void runUntilFirstSync(ArchivingReplicas replicas) {
-        replicas.startReplica(1);
-        var isDurable = new AtomicBoolean();
-        replicas.machines
-                .get(1)
-                .getRunningProcess()
-                .execute(() -> replicas.histories[1].sync(() -> isDurable.set(true)));
-        replicas.cluster.getScheduler().runUntil(isDurable::get, Scheduler.SECOND);
-        replicas.machines.get(1).crash();
     }
 
     /** Starts replica 1 during an outage of the archive. Each record's time equals its position. */

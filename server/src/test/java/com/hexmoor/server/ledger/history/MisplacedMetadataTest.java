@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.files.FileOwner;
 import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -34,24 +35,10 @@ class MisplacedMetadataTest {
         writeHistory(USD, FIRST_USD_POSITION);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void catalogEntriesOfAnotherLedgerAreReadFromTheFooters(boolean isVersion2) {
-        if (isVersion2) {
-            writeVersion2Catalog(USD);
-            writeVersion2Catalog(EUR);
-        }
+    @Test
+    void catalogEntriesOfAnotherLedgerAreReadFromTheFooters() {
         try (DiskFile catalog = harness.getDisk().open(USD + "/catalog")) {
             catalog.write(0, harness.getDisk().readFile(EUR + "/catalog"), 0, 10 * ENTRY_BYTES);
-        }
-        requireCorrectSearches();
-    }
-
-    @Test
-    void version2CatalogIsConvertedWithoutTheFooters() {
-        writeVersion2Catalog(USD);
-        for (int number = 1; number < 10; number++) {
-            harness.getDisk().delete(getSegmentPath(USD, number));
         }
         requireCorrectSearches();
     }
@@ -78,8 +65,8 @@ class MisplacedMetadataTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void version2BaseThatContradictsASegmentRangeIsRefused(boolean losesCatalog) {
-        writeVersion2Base(readFooterRange(EUR, 3).lastPosition());
+    void baseThatContradictsASegmentRangeIsRefused(boolean losesCatalog) {
+        writeBase(readFooterRange(EUR, 3).lastPosition());
         if (losesCatalog) {
             harness.getDisk().delete(USD + "/catalog");
         }
@@ -88,53 +75,20 @@ class MisplacedMetadataTest {
 
     /** Ledgers that share their transfers can have equal segment boundaries. The file then equals a valid one of USD. */
     @Test
-    void version2BaseOfALedgerWithAnEqualBoundaryDeletesNoSegment() {
-        writeVersion2Base(readFooterRange(USD, 3).lastPosition());
+    void baseOfALedgerWithAnEqualBoundaryDeletesNoSegment() {
+        writeBase(readFooterRange(USD, 3).lastPosition());
         Throwable refusal = catchThrowable(this::openScanner);
         assertThat(harness.getDisk().exists(getSegmentPath(USD, 3)))
                 .as("the unarchived segment exists after refusal=%s", refusal)
                 .isTrue();
     }
 
-    /** The entries of segments 2 to 5 join each other and USD's, but their inner boundaries are another ledger's. */
-    @ParameterizedTest
-    @ValueSource(ints = {-10, 10})
-    void version2CatalogBlockWithEqualOuterBoundariesGivesNoWrongResult(int shift) {
-        for (int offset : new int[] {-5, 0, 1, 5}) {
-            writeVersion2Catalog(USD);
-            for (long number = 2; number <= 5; number++) {
-                SegmentRange own = readFooterRange(USD, number);
-                long lastPosition = own.lastPosition() + (number < 5 ? shift : 0);
-                writeVersion2Entry(new SegmentRange(
-                        number, own.afterPosition() + (number > 2 ? shift : 0), lastPosition, lastPosition));
-            }
-            long position = readFooterRange(USD, 3).lastPosition() + offset;
-            HistoryScanner scanner = openScanner();
-            assertThat(scanner.findSealedSegment(position)).isEqualTo(readFooterRange(USD, offset > 0 ? 4 : 3));
-            assertThat(scanner.findPositionAtTime(position)).isEqualTo(position);
-            assertThat(scanner.store.damagedNumbers).isEmpty();
-        }
-    }
-
-    /** An interrupted conversion by an earlier build has left only the first ten entries in format version 2. */
     @Test
-    void partlyConvertedCatalogNeedsNoOtherFooters() {
-        for (long number = 0; number < 10; number++) {
-            writeVersion2Entry(readFooterRange(USD, number));
-        }
-        for (int number = 1; number < 10; number++) {
-            harness.getDisk().delete(getSegmentPath(USD, number));
-        }
-        requireCorrectSearches();
-    }
-
-    @Test
-    void segmentOfAnotherLedgerIsDamagedUnderAVersion2Catalog() {
+    void segmentOfAnotherLedgerIsDamaged() {
         long position = readFooterRange(USD, 3).lastPosition();
-        writeVersion2Catalog(USD);
         harness.getDisk().replaceFile(getSegmentPath(USD, 3), harness.getDisk().readFile(getSegmentPath(EUR, 3)));
         HistoryScanner scanner = openScanner();
-        assertThatThrownBy(() -> scanner.findSealedSegment(position)).isInstanceOf(HistoryUnavailableException.class);
+        assertThatThrownBy(() -> scanner.seekPosition(position)).isInstanceOf(HistoryUnavailableException.class);
         assertThat(scanner.store.damagedNumbers).containsExactly(3L);
     }
 
@@ -150,7 +104,6 @@ class MisplacedMetadataTest {
 
     @Test
     void checkpointWithTheContentOfAHistoryFileIsDamage() {
-        writeVersion2Catalog(EUR);
         String path = "USD/checkpoints/0000000000000001.full";
         harness.getDisk().open(path).close();
         for (String source : harness.getDisk().list(EUR)) {
@@ -161,17 +114,9 @@ class MisplacedMetadataTest {
         }
     }
 
-    private void writeVersion2Entry(SegmentRange range) {
-        var entry = new ByteWriter();
-        range.encode(entry);
-        try (DiskFile catalog = harness.getDisk().open(USD + "/catalog")) {
-            HistoryFormat.writeBlock(catalog, range.number() * ENTRY_BYTES, entry);
-        }
-    }
-
-    private void writeVersion2Base(long lastPosition) {
-        var payload = new ByteWriter();
-        new SegmentPrefix(4, lastPosition, 0).encode(payload);
+    private void writeBase(long lastPosition) {
+        ByteWriter payload =
+                SnapshotBase.encodePrefix(FileOwner.ofDirectory(USD), new SegmentPrefix(4, lastPosition, 0));
         try (DiskFile base = harness.getDisk().open(USD + "/base")) {
             HistoryFormat.writeBlock(base, 0, payload);
         }
@@ -207,16 +152,6 @@ class MisplacedMetadataTest {
         harness.setWork(nowNanos -> history.doWork(nowNanos, lastPosition));
         harness.runFor(10 * Scheduler.SECOND);
         harness.restartAfterCrash();
-    }
-
-    private void writeVersion2Catalog(String directory) {
-        try (DiskFile catalog = harness.getDisk().open(directory + "/catalog")) {
-            for (long number = 0; number < catalog.getSize() / ENTRY_BYTES; number++) {
-                var entry = new ByteWriter();
-                readFooterRange(directory, number).encode(entry);
-                HistoryFormat.writeBlock(catalog, number * ENTRY_BYTES, entry);
-            }
-        }
     }
 
     private SegmentRange readFooterRange(String directory, long number) {

@@ -243,17 +243,6 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
             public Original matchRecord(long position, IdKey key, byte[] payload) {
                 return readKey(position).equals(key) ? new Original(position, 0, recordOutcome, true) : null;
             }
-
-            @Override
-            public long hashRecordKey(long position, IdHasher hasher) {
-                IdKey key = readKey(position);
-                return hasher.hashLongs(key.space(), key.high(), key.low());
-            }
-
-            @Override
-            public long findLostRangeEnd(long position) {
-                return position == lostPosition ? position : 0;
-            }
         };
     }
 

@@ -3,11 +3,11 @@ package com.hexmoor.server.ledger.engine.plan;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
-import com.hexmoor.server.ledger.ids.IdHasher;
 import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the id index confirm its candidates against a history. */
@@ -16,16 +16,6 @@ public final class HistoryIdRecords implements IdRecords {
         @Override
         public @Nullable Original matchRecord(long position, IdKey key, byte[] payload) {
             return matcher.matchRecord(scanner.readRecord(position), key, payload);
-        }
-
-        @Override
-        public long hashRecordKey(long position, IdHasher hasher) {
-            return matcher.hashRecordKey(scanner.readRecord(position), hasher);
-        }
-
-        @Override
-        public long findLostRangeEnd(long position) {
-            return scanner.findLostSegmentEnd(position);
         }
 
         @Override
@@ -69,12 +59,6 @@ public final class HistoryIdRecords implements IdRecords {
             public @Nullable Original matchRecord(long position, IdKey key, byte[] payload) {
                 history.read(position, record);
                 return nodeMatcher.matchRecord(record, key, payload);
-            }
-
-            @Override
-            public long hashRecordKey(long position, IdHasher hasher) {
-                history.read(position, record);
-                return nodeMatcher.hashRecordKey(record, hasher);
             }
         };
     }

@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.ledger.history.HistoryRecord;
-import com.hexmoor.server.ledger.ids.IdHasher;
 import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.scheduling.rules.IdKeys;
@@ -36,10 +35,6 @@ final class RecordMatcher {
                 record.bytes,
                 findBodyOffset(record.bytes, record.payloadOffset, record.payloadLength),
                 record.payloadOffset + record.payloadLength);
-    }
-
-    long hashRecordKey(HistoryRecord record, IdHasher hasher) {
-        return hasher.hashLongs(decodeRecord(record), decoded.idHigh, IdKeys.getLow(decoded));
     }
 
     /** Returns the space of the decoded operation. */
