@@ -14,12 +14,12 @@ import com.hexmoor.server.relay.evaluation.Evaluator;
 import com.hexmoor.server.relay.evaluation.Exchange;
 import com.hexmoor.server.relay.evaluation.OperationTable;
 import com.hexmoor.server.relay.evaluation.ReadMerger;
-import com.hexmoor.server.relay.feed.BatchWindow;
-import com.hexmoor.server.relay.feed.Feeds;
-import com.hexmoor.server.relay.feed.SlicedBatch;
+import com.hexmoor.server.relay.evaluation.SlicedBatch;
+import com.hexmoor.server.relay.gateways.OutcomeRouter;
+import com.hexmoor.server.relay.limits.RelayLimits;
+import com.hexmoor.server.relay.log.BatchWindow;
+import com.hexmoor.server.relay.peers.Feeds;
 import com.hexmoor.server.relay.peers.LedgerPeer;
-import com.hexmoor.server.relay.peers.OutcomeRouter;
-import com.hexmoor.server.relay.peers.RelayLimits;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -78,11 +78,7 @@ final class FeedServer {
         if (rootIndex != runtime.getSelf().index()) {
             return new LeafRole(runtime, new ReadMerger(table, feeds, router), limits, context.ticks(), rootIndex);
         }
-        boolean evaluates = !runtime.getCluster()
-                .settings()
-                .getString("relay_evaluation", "on")
-                .equals("off");
-        var evaluator = new Evaluator(table, feeds, router, evaluates, limits.chainLinkCount(), runtime::getNanoTime);
+        var evaluator = new Evaluator(table, feeds, router, limits.chainLinkCount(), runtime::getNanoTime);
         return new RootRole(runtime, evaluator, limits, context.ticks(), context.rootLinks());
     }
 
@@ -160,7 +156,7 @@ final class FeedServer {
         }
         long deadlineNanos = exchange.doWork(nowNanos);
         context.stages().updateExchange(exchange.table, nowNanos);
-        return feeds.backfill(window, exchange, nowNanos) ? nowNanos : deadlineNanos;
+        return feeds.backfill(window, exchange.table, nowNanos) ? nowNanos : deadlineNanos;
     }
 
     void close() {

@@ -5,8 +5,7 @@ import static com.hexmoor.server.relay.evaluation.RecordPool.NONE;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.messages.ResultStream;
-import com.hexmoor.server.relay.feed.Feeds;
-import com.hexmoor.server.relay.peers.OutcomeRouter;
+import com.hexmoor.server.relay.gateways.OutcomeRouter;
 
 /** A leaf's exchange. It passes its replicas' reads and chains to the root, and the root's decisions to its replicas. */
 public final class ReadMerger extends Exchange {
@@ -17,7 +16,7 @@ public final class ReadMerger extends Exchange {
 
     private final ResultStream.Handler rootHandler = new RootHandler();
 
-    public ReadMerger(OperationTable table, Feeds feeds, OutcomeRouter router) {
+    public ReadMerger(OperationTable table, OutcomeForwarder feeds, OutcomeRouter router) {
         super(table, feeds, router);
     }
 
@@ -25,6 +24,30 @@ public final class ReadMerger extends Exchange {
         forwarded.clear();
         ResultStream.decode(results, this);
         table.evictIfFull();
+    }
+
+    /** Notes which ledgers await the root's outcomes, for a publication that the root compares. It does not consume results. */
+    public void addParticipants(ByteReader results) {
+        ResultStream.decode(
+                new ByteReader().wrap(results.getArray(), results.getOffset(), results.getRemaining()),
+                new ResultStream.Handler() {
+                    @Override
+                    public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
+                        if (position <= table.getEvictedPosition()) {
+                            addParticipant(position, ledger);
+                        }
+                    }
+                });
+        table.evictIfFull();
+    }
+
+    /** Returns false if the table has an outcome at position. */
+    private boolean addParticipant(long position, int ledger) {
+        int operation = table.getOrCreateOperation(position);
+        if (operation != NONE) {
+            operations.addLedger(operation, ledger);
+        }
+        return operation != NONE;
     }
 
     public void applyRootResults(ByteReader results) {
@@ -45,14 +68,10 @@ public final class ReadMerger extends Exchange {
         if (!isFinal(position)) {
             forwarded.addOutcome(position, outcome, originalPosition, originalTimeMillis);
             int operation = table.findOperation(position);
-            if (dependsOnOtherLedgers(operation, outcome)) {
+            if (needsConfirmation(operation, outcome)) {
                 answerRepeats(position, operation, outcome);
             } else {
-                if (operation != NONE && operations.getParticipantCount(operation) > 1) {
-                    feeds.forwardOutcome(operations, operation, outcome);
-                }
                 recordOutcome(position, operation, outcome);
-                table.clearOutcomeIfEvicted(position);
             }
             router.routeOutcome(position, outcome, originalPosition, originalTimeMillis);
         }
@@ -80,9 +99,7 @@ public final class ReadMerger extends Exchange {
 
     @Override
     public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
-        int operation = table.getOrCreateOperation(position);
-        if (operation != NONE) {
-            operations.addLedger(operation, ledger);
+        if (addParticipant(position, ledger)) {
             forwarded.addReads(position, ledger, bytes, offset, length);
         }
     }
@@ -97,7 +114,7 @@ public final class ReadMerger extends Exchange {
         forwarded.addChainEnd(account);
     }
 
-    /** Receives the results of the whole zone. The root has told the gateways. */
+    /** Receives the confirmed outcomes. The root has told the gateways. */
     private final class RootHandler implements ResultStream.Handler {
         @Override
         public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
@@ -106,6 +123,7 @@ public final class ReadMerger extends Exchange {
                 feeds.forwardOutcome(operations, operation, outcome);
             }
             recordOutcome(position, operation, outcome);
+            table.setConfirmedOutcome(position, outcome);
         }
 
         @Override
@@ -115,14 +133,7 @@ public final class ReadMerger extends Exchange {
                 feeds.forwardMergedRead(operations, operation, tightestRead);
             }
             recordOutcome(position, operation, Outcome.COMMITTED);
-        }
-
-        @Override
-        public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
-            int operation = table.findOperation(position);
-            if (operation != NONE) {
-                feeds.forwardReads(operations, operation, ledger, bytes, offset, length);
-            }
+            table.setConfirmedOutcome(position, Outcome.COMMITTED);
         }
     }
 }

@@ -101,7 +101,7 @@ public final class SequencerState {
     }
 
     public LogBranches getLogBranches() {
-        return lineage.toLogBranches(getLogId());
+        return lineage.toLogBranches();
     }
 
     public LogCatalog getCatalog() {

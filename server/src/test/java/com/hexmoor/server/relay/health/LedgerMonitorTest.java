@@ -12,7 +12,7 @@ import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.HeapCredit;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ReplicaReport;
-import com.hexmoor.server.relay.feed.BatchWindow;
+import com.hexmoor.server.relay.log.BatchWindow;
 import com.hexmoor.server.relay.peers.LedgerPeer;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -56,7 +56,9 @@ class LedgerMonitorTest {
                         nowNanos);
             }
             // Four batches span 150 ms, which is more than the tolerated lag.
-            assertThat(monitor.update(window, nowNanos, (_, _) -> {}).credit().position())
+            assertThat(monitor.update(window, false, nowNanos, (_, _) -> {})
+                            .credit()
+                            .position())
                     .isGreaterThan(position - 4);
         }
     }

@@ -1,4 +1,4 @@
-package com.hexmoor.server.relay.peers;
+package com.hexmoor.server.relay.gateways;
 
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.runtime.Link;
@@ -8,6 +8,9 @@ final class GatewayPeer {
     final Link link;
     final long session;
     final ResultStream results = new ResultStream();
+
+    /** The outcomes that two computations have produced. */
+    final ResultStream confirmedResults = new ResultStream();
 
     /** False while results has only placements. The leader sends those too, so they wait for the next message. */
     boolean hasUrgentResults;
