@@ -8,7 +8,6 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -53,7 +52,7 @@ class AbandonedStoreTest {
         assertThat(cluster.findEvents(replica, "segment_repaired")).isNotEmpty();
     }
 
-    /** A sibling that has deleted its file votes for the receipt in the store of the replica that asks. */
+    /** A sibling that has deleted its file votes for the hash in the committed tree. */
     @Test
     void outvotedSegmentIsNotReplacedByTheAbandonedLogs() {
         DamageCluster cluster = createIdleCluster("1");
@@ -64,7 +63,7 @@ class AbandonedStoreTest {
         cluster.runFor(90);
 
         requireNoWrongAccounts(cluster);
-        assertThat(replica.getStatus().warnings()).anyMatch(warning -> warning.contains("the archive lags"));
+        assertThat(replica.getStatus().problems()).anyMatch(problem -> problem.contains("different stores"));
 
         ArchivedConfigurationTest.editSettings(replica, Map.of("archive_url", "file:/archive"));
         cluster.restartMachine(replica, _ -> {});
@@ -82,7 +81,6 @@ class AbandonedStoreTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void deletedSegmentIsNotReadFromTheAbandonedLogWithoutACatalog() {
         DamageCluster cluster = createCluster("1");
         cluster.restartMachine(

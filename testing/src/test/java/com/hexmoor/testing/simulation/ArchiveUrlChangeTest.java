@@ -12,10 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,7 +98,7 @@ class ArchiveUrlChangeTest {
     @Test
     void lossOfANewSegmentIsReportedWhileTheCopyIsPending() {
         copyObjects();
-        newStore.delete("ledgers/USD/history/00000000/0000000000000001.segment");
+        newStore.delete(findSegmentKey(1));
         oldStore.setFailureProbability(1);
         changeUrl(0);
         commitTransfers(1000);
@@ -116,7 +114,8 @@ class ArchiveUrlChangeTest {
     @Test
     void partlyMovedStoreIsStillNeeded() {
         cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
-        oldStore.getObjects().subMap("cluster/", "cluster0").clear();
+        String movedKey = findSegmentKey(5);
+        byte[] content = oldStore.getObjects().remove(movedKey);
         for (SimulatedMachine machine : cluster.context.getCluster().getMachines()) {
             ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", NEW_URL));
             machine.start(NodeFactory::createNode);
@@ -124,7 +123,7 @@ class ArchiveUrlChangeTest {
         cluster.runFor(30);
         assertThat(listProblemsAndWarnings()).anyMatch(text -> text.contains("previous archive"));
 
-        copyObjects();
+        newStore.getObjects().put(movedKey, content);
         cluster.runFor(10);
         assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
     }
@@ -132,12 +131,8 @@ class ArchiveUrlChangeTest {
     @Test
     void previousStoreOfAnotherLogIsNeitherCopiedNorReleased() {
         cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
-        Map<String, byte[]> states = new TreeMap<>(oldStore.getObjects().subMap("cluster/", "cluster0"));
-        oldStore.getObjects().keySet().removeAll(states.keySet());
-        // The last field of a state's key is the id of its log.
-        oldStore.getObjects().put("cluster/states/%016x-%016x-%016x".formatted(1, 1, 7), new byte[20]);
-        String foreignKey = "ledgers/USD/history/00000000/0000000000000005.segment";
-        assertThat(listSealedKeys()).contains(foreignKey);
+        String foreignKey = findSegmentKey(5);
+        byte[] ownContent = oldStore.getObjects().put(foreignKey, oldStore.readAll(findSegmentKey(4)));
         for (SimulatedMachine machine : cluster.context.getCluster().getMachines()) {
             ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", NEW_URL));
             machine.start(NodeFactory::createNode);
@@ -146,18 +141,17 @@ class ArchiveUrlChangeTest {
         assertThat(listProblemsAndWarnings()).anyMatch(text -> text.contains("previous archive"));
         assertThat(newStore.getObjects().keySet()).doesNotContain(foreignKey);
 
-        oldStore.getObjects().subMap("cluster/", "cluster0").clear();
-        oldStore.getObjects().putAll(states);
+        oldStore.getObjects().put(foreignKey, ownContent);
         cluster.runFor(10);
         assertThat(newStore.getObjects().keySet()).containsAll(listSealedKeys());
         assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0000000000000005\\.segment", ".*\\.partition", ".*-.*\\.summary", "00000000/"})
+    @ValueSource(strings = {"0000000000000005-.*\\.segment", ".*\\.partition", ".*-.*\\.summary", "00000000/"})
     void damagedListingsOfThePreviousStoreHideNoObject(String namePattern) {
         Set<String> expected = oldStore.getObjects().keySet().stream()
-                .filter(key -> key.matches("ledgers/USD/history/.*5\\.segment.*"))
+                .filter(key -> key.matches("ledgers/USD/history/.*5-.*\\.segment.*"))
                 .collect(Collectors.toCollection(TreeSet::new));
         cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
         oldStore.setListingDamage(name -> name.matches(namePattern) ? "p" + name.substring(1) : name);
@@ -186,23 +180,20 @@ class ArchiveUrlChangeTest {
 
     /** Until its restart, a replica can follow the continued log while its store has the abandoned one. */
     @Test
-    void checkpointsAfterTheLastArchivedSegmentAreNotCopied() {
-        long segmentsEnd = SimulatedRestores.loadTree(oldStore, 0).getLastPosition(EntryKind.SEGMENT);
-        assertThat(segmentsEnd).isLessThan(cluster.started.getDecidedPosition());
+    void checkpointOfAnotherLogIsNotCopied() {
         DamageCluster other = new DamageCluster(RestoredBackupTest.SETTINGS);
         other.commitTransfers("USD", 300);
-        byte[] content = other.context
-                .getCluster()
-                .getArchive()
-                .readAll("ledgers/USD/checkpoints/00000000/0000000000000100.accounts");
-        List<String> keys = LongStream.of(segmentsEnd, segmentsEnd + 1)
-                .mapToObj("ledgers/USD/checkpoints/00000000/%016x.accounts"::formatted)
-                .toList();
-        keys.forEach(key -> oldStore.getObjects().put(key, content));
+        SimulatedArchive otherStore = other.context.getCluster().getArchive();
+        String key = SimulatedRestores.loadTree(otherStore, 0)
+                .findLast(EntryKind.CHECKPOINT)
+                .objects()
+                .getFirst()
+                .key();
+        oldStore.getObjects().put(key, otherStore.readAll(key));
 
         changeUrl(0);
 
-        assertThat(newStore.getObjects().keySet()).filteredOn(keys::contains).containsExactly(keys.getFirst());
+        assertThat(newStore.getObjects().keySet()).containsAll(listSealedKeys()).doesNotContain(key);
     }
 
     @Test
@@ -268,6 +259,14 @@ class ArchiveUrlChangeTest {
             commitTransfers(transfersPerRestart);
         }
         cluster.runFor(70);
+    }
+
+    private String findSegmentKey(long number) {
+        return SimulatedRestores.loadTree(oldStore, 0)
+                .findEntry(EntryKind.SEGMENT, number)
+                .objects()
+                .getFirst()
+                .key();
     }
 
     private void copyObjects() {

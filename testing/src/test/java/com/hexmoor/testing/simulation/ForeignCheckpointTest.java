@@ -2,26 +2,20 @@ package com.hexmoor.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.server.files.ChecksummedBlock;
-import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The archive has intact common checkpoints of a log that shares only its start with the cluster's, as after a rollback. */
 class ForeignCheckpointTest {
-    private static final String KEY = "ledgers/USD/checkpoints/00000000/0000000000000100.accounts";
+    private static final long CHECKPOINT_POSITION = 256;
     private static final long READ_POSITION = 300;
     private static final String PROMISE = "past accounts follow the continued log";
 
@@ -29,43 +23,11 @@ class ForeignCheckpointTest {
     @ParameterizedTest
     @CsvSource({"USD, 1000000", "USD, 1", "EUR, 1000000", "EUR, 1"})
     void pastAccountsFollowTheReplicasOwnLog(String abandonedLedgerCode, String localBytes) {
-        requireOwnAccounts(abandonedLedgerCode, localBytes, UnaryOperator.identity());
+        requireOwnAccounts(abandonedLedgerCode, localBytes);
     }
 
-    @Test
-    @ExpectedFailure(PROMISE)
-    void checkpointOfAnEarlierBuildIsCheckedToo() {
-        requireOwnAccounts("USD", "1000000", ForeignCheckpointTest::removeHistoryTip);
-    }
-
-    /** Returns checkpoint with the metadata of earlier builds, which ends after the sum of the opening balances. */
-    private static byte[] removeHistoryTip(byte[] checkpoint) {
-        int lastOffset = 0;
-        for (int offset = 0;
-                offset < checkpoint.length;
-                offset += ChecksummedBlock.HEADER_BYTES + Bytes.getInt(checkpoint, offset)) {
-            lastOffset = offset;
-        }
-        ByteReader in = new ByteReader(checkpoint);
-        in.skip(lastOffset + ChecksummedBlock.HEADER_BYTES);
-        ByteWriter block = new ByteWriter();
-        ChecksummedBlock.begin(block);
-        block.writeByte(in.readByte());
-        ByteReader metadata = new ByteReader(in.readSizedBytes());
-        block.writeSizedBytes(new ByteWriter()
-                        .writeString(metadata.readString())
-                        .writeSizedBytes(metadata.readSizedBytes())
-                        .toByteArray())
-                .writeLong(in.readLong());
-        ChecksummedBlock.seal(block, 0, lastOffset);
-        return new ByteWriter()
-                .writeBytes(checkpoint, 0, lastOffset)
-                .writeBytes(block)
-                .toByteArray();
-    }
-
-    private static void requireOwnAccounts(
-            String abandonedLedgerCode, String localBytes, UnaryOperator<byte[]> convertCheckpoint) {
+    /** A checkpoint's object names neither its log nor a record of it, so only its hash in the tree identifies it. */
+    private static void requireOwnAccounts(String abandonedLedgerCode, String localBytes) {
         Map<String, String> settings = new HashMap<>(RestoredBackupTest.SETTINGS);
         settings.put("history_local_bytes", localBytes);
         DamageCluster abandoned = new DamageCluster(settings);
@@ -75,22 +37,27 @@ class ForeignCheckpointTest {
         cluster.commitTransfers("USD", 1500);
         cluster.runFor(20);
         SimulatedArchive archive = cluster.context.getCluster().getArchive();
-        assertThat(archive.getObjects()).containsKey(KEY);
+        String key = findCheckpointKey(archive);
         Reply expected = readAccounts(cluster);
         assertThat(expected).isInstanceOf(Reply.Accounts.class);
         assertThat(listDamageEvents(cluster)).isEmpty();
 
-        archive.getObjects()
-                .put(
-                        KEY,
-                        convertCheckpoint.apply(
-                                abandoned.context.getCluster().getArchive().readAll(KEY)));
+        SimulatedArchive abandonedArchive = abandoned.context.getCluster().getArchive();
+        archive.getObjects().put(key, abandonedArchive.readAll(findCheckpointKey(abandonedArchive)));
         // A restart empties the caches of the queries.
         cluster.replicas.forEach(machine -> cluster.restartMachine(machine, _ -> {}));
         cluster.replicas.forEach(cluster::waitUntilReady);
 
         assertThat(readAccounts(cluster)).as(PROMISE).isEqualTo(expected);
-        assertThat(listDamageEvents(cluster)).anyMatch(fields -> fields.contains(KEY));
+        assertThat(listDamageEvents(cluster)).anyMatch(fields -> fields.contains(key));
+    }
+
+    private static String findCheckpointKey(SimulatedArchive archive) {
+        return SimulatedRestores.loadTree(archive, 0)
+                .findEntry(EntryKind.CHECKPOINT, CHECKPOINT_POSITION)
+                .objects()
+                .getFirst()
+                .key();
     }
 
     private static List<String> listDamageEvents(DamageCluster cluster) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The jobs with which one replica extends its ledger's tree, and keeps the store complete. For the node thread. */
 public final class ReplicaArchiver {
+    private static final long MAX_MISMATCH_NANOS = 60_000_000_000L;
     private final ArchiveContext context;
     private final PendingBackups pendingBackups = new PendingBackups();
     private final PreviousStores previousStores;
@@ -136,6 +137,11 @@ public final class ReplicaArchiver {
         String problem = previousStores.getProblem();
         if (problem != null) {
             problems.add(context.ledgerCode + " " + problem);
+        }
+        if (synchronizer.getMismatchNanos() > MAX_MISMATCH_NANOS) {
+            problems.add(context.ledgerCode
+                    + " has an archive without the committed manifest: the nodes' archive_url values name"
+                    + " different stores, or the sequencers do not publish");
         }
         TreeKey conflict = agreement.getConflict();
         if (conflict != null) {

@@ -1,18 +1,20 @@
 package com.hexmoor.server.ledger.archive;
 
-import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.history.ArchiveContext;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.objects.manifest.LedgerRoots;
 import com.hexmoor.server.objects.manifest.StoreId;
-import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeKey;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +23,8 @@ import org.jspecify.annotations.Nullable;
  * copy may be incomplete, and then releases the previous stores.
  */
 final class StoreSynchronizer {
-    private static final int SAMPLE_SEGMENT_COUNT = 8;
     /** @param found the progress in the store at the start, which proves at the end that the store is still the same */
-    private record Pass(long storeId, StoreProgress found, StoreProgress target, List<TreeKey> startKeys) {}
+    private record Pass(long storeId, StoreProgress found, StoreProgress target, List<EntryRange> ranges) {}
 
     private final ArchiveContext context;
     private final BackgroundQueue queue;
@@ -31,16 +32,17 @@ final class StoreSynchronizer {
     private final PreviousStores previousStores;
     private final Archive store;
     private final String progressKey;
-    private final ArrayDeque<TreeKey> remainingKeys = new ArrayDeque<>();
+    private final ArrayDeque<EntryRange> remainingRanges = new ArrayDeque<>();
+    /** The next pass repeats these. The stored progress does not advance until there are none. */
+    private final Set<EntryRange> failedRanges = new LinkedHashSet<>();
 
     private @Nullable Pass pass;
-    private boolean isPassIncomplete;
+    private @Nullable Pass lastPass;
     private boolean coversCommittedTree;
-    private long storeId = StoreId.NONE;
+    /** Since when the store has answered without the committed manifest, or 0. */
+    private long mismatchStartNanos;
     /** Long.MAX_VALUE while a step runs. */
     private long nextStepNanos;
-
-    private int passCount;
 
     StoreSynchronizer(
             ArchiveContext context, BackgroundQueue queue, TreeReconciler reconciler, PreviousStores previousStores) {
@@ -52,12 +54,16 @@ final class StoreSynchronizer {
         progressKey = context.objects
                 .getKeys()
                 .formatProgressKey(context.runtime.getSelf().index());
-        passCount = context.runtime.getRandom().nextInt(1 << 16);
     }
 
-    /** Returns the store's id at the start of the last pass, or {@link StoreId#NONE}. */
+    /** Returns the store's id in the last pass, or {@link StoreId#NONE}. */
     long getStoreId() {
-        return storeId;
+        return lastPass == null ? StoreId.NONE : lastPass.storeId;
+    }
+
+    /** Returns for how long the store has answered without the committed manifest. */
+    long getMismatchNanos() {
+        return mismatchStartNanos == 0 ? 0 : context.runtime.getNanoTime() - mismatchStartNanos;
     }
 
     /** hasAdopted is whether the replica's tree is that of roots. An older one may have nodes that the adoption needs in the store. */
@@ -71,90 +77,97 @@ final class StoreSynchronizer {
         Pass current = pass;
         if (current == null) {
             coversCommittedTree = hasAdopted;
-            int sample = passCount++ & Integer.MAX_VALUE;
-            long sampleOffset = computeSampleOffset();
-            context.compute(
-                    queue,
-                    scanner -> planPass(scanner, request, sample, sampleOffset),
-                    this::startPass,
-                    this::scheduleRetry);
-        } else if (!remainingKeys.isEmpty()) {
-            TreeKey fromKey = remainingKeys.element();
-            context.compute(
-                    queue,
-                    scanner -> reconciler.reconcileEntries(scanner, request, fromKey, Long.MAX_VALUE),
-                    this::finishStep,
-                    this::scheduleRetry);
-        } else if (isPassIncomplete) {
-            pass = null;
-            scheduleRetry();
+            var sampler = new StoreSampler(context);
+            Pass previous = lastPass;
+            startStep(roots, scanner -> planPass(scanner, request, sampler, previous), this::startPass);
+        } else if (remainingRanges.isEmpty()) {
+            boolean isComplete = failedRanges.isEmpty();
+            startStep(roots, _ -> isComplete && recordProgress(roots, current), this::finishPass);
         } else {
-            context.compute(queue, _ -> recordProgress(roots, current), this::finishPass, this::scheduleRetry);
+            EntryRange range = remainingRanges.element();
+            startStep(roots, scanner -> reconciler.reconcileEntries(scanner, request, range), this::finishRangeStep);
         }
         return nextStepNanos;
     }
 
-    private Pass planPass(HistoryScanner scanner, TreeReconciler.Request request, int sample, long sampleOffset) {
-        long id = request.roots().verifyStore(store);
+    private <T> void startStep(LedgerRoots roots, Function<HistoryScanner, T> task, Consumer<T> onCompleted) {
+        context.compute(
+                queue,
+                task,
+                result -> {
+                    mismatchStartNanos = 0;
+                    nextStepNanos = 0;
+                    onCompleted.accept(result);
+                },
+                () -> diagnoseFailure(roots));
+    }
+
+    private void diagnoseFailure(LedgerRoots roots) {
+        previousStores.recordFailure();
+        Runnable scheduleRetry = () -> nextStepNanos = context.drawPollDeadline() + context.intervalNanos / 4;
+        context.compute(
+                queue,
+                _ -> roots.findStoreId(store),
+                storeId -> {
+                    if (storeId != StoreId.NONE) {
+                        mismatchStartNanos = 0;
+                    } else if (mismatchStartNanos == 0) {
+                        mismatchStartNanos = context.runtime.getNanoTime();
+                    }
+                    scheduleRetry.run();
+                },
+                scheduleRetry);
+    }
+
+    private Pass planPass(
+            HistoryScanner scanner, TreeReconciler.Request request, StoreSampler sampler, @Nullable Pass previous) {
+        long storeId = request.roots().verifyStore(store);
         LedgerTree tree = context.objects.getTree();
         StoreProgress found = StoreProgress.readObject(store, progressKey);
         StoreProgress target = StoreProgress.coverTree(tree);
-        // A progress beyond the tree is that of a rolled-back log.
-        StoreProgress start = request.readsContent()
-                        || found.generation() > target.generation()
-                        || hasMissingSample(tree, sampleOffset)
-                ? StoreProgress.NONE
-                : found;
+        StoreProgress start = request.readsContent() ? StoreProgress.NONE : found;
+        if (previous != null
+                && previous.storeId == storeId
+                && (found.equals(previous.found) || found.equals(previous.target))) {
+            start = previous.target;
+        }
+        // A progress beyond the tree is that of a rolled-back log. A partial copy can have one without its objects.
+        if (start.generation() > target.generation() || sampler.hasMissingLocalSegment(tree)) {
+            start = StoreProgress.NONE;
+        }
         tree.streamNodes(start.generation()).forEach(node -> reconciler.reconcileNode(tree, node));
         // A quiet ledger keeps its tails for months, and a restore needs each of them.
-        reconciler.reconcileTail(scanner, request.decidedPosition(), sample);
+        reconciler.reconcileTail(scanner, request.decidedPosition(), sampler.randomValue);
+        Stream<EntryRange> newRanges = start.nextKeys().stream()
+                .filter(key -> !target.nextKeys().contains(key))
+                .map(key -> new EntryRange(key, Long.MAX_VALUE));
         return new Pass(
-                id,
+                storeId,
                 found,
                 target,
-                start.nextKeys().stream()
-                        .filter(key -> !target.nextKeys().contains(key))
+                Stream.concat(newRanges, sampler.selectDeletedEntries(tree).stream())
                         .toList());
-    }
-
-    /** The replicas sample evenly spaced ranges of the local segments, which advance with the clock. */
-    private long computeSampleOffset() {
-        List<Integer> nodes = context.runtime.getCluster().findReplicas(context.ledger).stream()
-                .map(NodeConfig::index)
-                .toList();
-        long intervalCount = context.runtime.getEpochMillis() / TimeUnit.NANOSECONDS.toMillis(context.intervalNanos);
-        long localCount = context.segments.getSealedCount() - context.segments.getDeletedCount();
-        return intervalCount * SAMPLE_SEGMENT_COUNT
-                + nodes.indexOf(context.runtime.getSelf().index()) * localCount / nodes.size();
-    }
-
-    /** A partial copy of a store can have the progress without the objects that it covers. */
-    private boolean hasMissingSample(LedgerTree tree, long sampleOffset) {
-        long deletedCount = context.segments.getDeletedCount();
-        long localCount = tree.getSegmentCount() - deletedCount;
-        return localCount > 0
-                && tree.streamEntries(EntryKind.SEGMENT, deletedCount + Math.floorMod(sampleOffset, localCount))
-                        .limit(SAMPLE_SEGMENT_COUNT)
-                        .anyMatch(entry ->
-                                store.getSize(entry.objects().getFirst().key()) == Archive.ABSENT);
     }
 
     private void startPass(Pass planned) {
         pass = planned;
-        storeId = planned.storeId;
-        isPassIncomplete = false;
-        remainingKeys.addAll(planned.startKeys);
-        nextStepNanos = 0;
+        remainingRanges.addAll(planned.ranges);
+        remainingRanges.addAll(failedRanges);
+        failedRanges.clear();
     }
 
-    private void finishStep(TreeReconciler.Step step) {
-        remainingKeys.remove();
-        if (step.nextKey() != null) {
-            remainingKeys.push(step.nextKey());
+    private void finishRangeStep(TreeReconciler.Step step) {
+        EntryRange range = remainingRanges.remove();
+        TreeKey nextKey = step.nextKey();
+        if (nextKey != null) {
+            remainingRanges.push(range.withStart(nextKey));
         }
         step.reportProblems(context);
-        isPassIncomplete |= !step.failures().isEmpty();
-        nextStepNanos = 0;
+        // A previous store that lacks an only copy may be partly moved, or not mounted.
+        if (!step.failures().isEmpty() || (!step.lostKeys().isEmpty() && previousStores.getStoreCount() > 0)) {
+            failedRanges.add(nextKey == null ? range : new EntryRange(range.fromKey(), nextKey.ordinal() + 1));
+            previousStores.recordFailure();
+        }
     }
 
     /** Returns whether the store has not been replaced during the pass, and may hold the only copies. */
@@ -173,12 +186,8 @@ final class StoreSynchronizer {
         if (isStoreComplete && coversCommittedTree) {
             previousStores.releaseStores();
         }
+        lastPass = pass;
         pass = null;
         nextStepNanos = context.runtime.getNanoTime() + context.intervalNanos;
-    }
-
-    private void scheduleRetry() {
-        previousStores.recordFailure();
-        nextStepNanos = context.drawPollDeadline() + context.intervalNanos / 4;
     }
 }

@@ -53,23 +53,28 @@ final class TreeReconciler {
 
     private final ArchiveContext context;
     private final LedgerObjects objects;
+    /** The replica has deleted later files only after reading their objects from the current store. */
+    private final long initialEndPosition;
+
     private final @Nullable ArchivedIdFiles idFiles;
 
     TreeReconciler(ArchiveContext context, @Nullable ArchivedIdFiles idFiles) {
         this.context = context;
         this.idFiles = idFiles;
         objects = context.objects;
+        initialEndPosition = context.history.getEndPosition();
     }
 
-    /** Reconciles some entries of the kind of fromKey from that key on, and before toOrdinal. */
-    Step reconcileEntries(HistoryScanner scanner, Request request, TreeKey fromKey, long toOrdinal) {
+    /** Reconciles some entries at the start of range. */
+    Step reconcileEntries(HistoryScanner scanner, Request request, EntryRange range) {
+        TreeKey fromKey = range.fromKey();
         request.roots.verifyStore(objects.getStore());
         LedgerTree tree = objects.getTree();
         var lostKeys = new ArrayList<String>();
         var failures = new ArrayList<String>();
         Consumer<ObjectRef> onNode = request.readsContent ? node -> reconcileNode(tree, node) : _ -> {};
         Iterator<TreeEntry> entries = tree.streamEntries(fromKey, onNode)
-                .takeWhile(entry -> entry.kind() == fromKey.kind() && entry.ordinal() < toOrdinal)
+                .takeWhile(entry -> entry.kind() == fromKey.kind() && entry.ordinal() < range.toOrdinal())
                 .iterator();
         long byteCount = 0;
         for (int count = 0; entries.hasNext(); count++) {
@@ -84,9 +89,10 @@ final class TreeReconciler {
                                     request.previousStores.stream().map(ObjectSource::ofStore))
                             .toList());
             for (ObjectRef ref : entry.objects()) {
-                // Everything else can be derived from the segments.
-                boolean isRequired =
-                        entry.kind().isPermanent() && ref.equals(entry.objects().getFirst());
+                // Everything else can be derived from the segments, or is a file that a sibling still has.
+                boolean isRequired = entry.kind().isPermanent()
+                        && entry.lastPosition() <= scanner.getLocalPosition()
+                        && ref.equals(entry.objects().getFirst());
                 byteCount += ref.size();
                 try {
                     Reconciler.Result result =
@@ -101,6 +107,12 @@ final class TreeReconciler {
                     // target ends the step.
                     request.roots.verifyStore(objects.getStore());
                     failures.add(String.valueOf(failure.getMessage()));
+                    if (isRequired
+                            && entry.afterPosition() >= initialEndPosition
+                            && objects.getStore().getSize(ref.key()) == Archive.ABSENT
+                            && request.roots.restoreSourceUrls().isEmpty()) {
+                        lostKeys.add(ref.key());
+                    }
                 }
             }
         }

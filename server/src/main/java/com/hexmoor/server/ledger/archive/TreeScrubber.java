@@ -16,9 +16,7 @@ final class TreeScrubber {
     private final PreviousStores previousStores;
     private final ScrubSchedule schedule;
     /** The ranges that the pass has yet to read. They take turns, so that frequent restarts leave no kind unread. */
-    private final ArrayDeque<Range> ranges = new ArrayDeque<>();
-
-    private record Range(TreeKey fromKey, long toOrdinal) {}
+    private final ArrayDeque<EntryRange> ranges = new ArrayDeque<>();
 
     TreeScrubber(
             ArchiveContext context, BackgroundQueue queue, TreeReconciler reconciler, PreviousStores previousStores) {
@@ -34,12 +32,11 @@ final class TreeScrubber {
             if (ranges.isEmpty()) {
                 startPass();
             }
-            TreeKey fromKey = ranges.element().fromKey;
-            long toOrdinal = ranges.element().toOrdinal;
+            EntryRange range = ranges.element();
             var request = new TreeReconciler.Request(roots, previousStores.listStores(), true, decidedPosition);
             context.compute(
                     queue,
-                    scanner -> reconciler.reconcileEntries(scanner, request, fromKey, toOrdinal),
+                    scanner -> reconciler.reconcileEntries(scanner, request, range),
                     this::finishStep,
                     schedule::retryStep);
         }
@@ -51,15 +48,15 @@ final class TreeScrubber {
             long ordinalLimit =
                     kind == EntryKind.SEGMENT ? context.segments.getSealedCount() : context.history.getEndPosition();
             long startOrdinal = context.runtime.getRandom().nextLong(ordinalLimit + 1);
-            ranges.add(new Range(new TreeKey(kind, startOrdinal, ""), Long.MAX_VALUE));
-            ranges.add(new Range(new TreeKey(kind, 0, ""), startOrdinal));
+            ranges.add(new EntryRange(new TreeKey(kind, startOrdinal, ""), Long.MAX_VALUE));
+            ranges.add(new EntryRange(new TreeKey(kind, 0, ""), startOrdinal));
         }
     }
 
     private void finishStep(TreeReconciler.Step step) {
-        Range finished = ranges.remove();
+        EntryRange finished = ranges.remove();
         if (step.nextKey() != null) {
-            ranges.add(new Range(step.nextKey(), finished.toOrdinal));
+            ranges.add(finished.withStart(step.nextKey()));
         }
         step.reportProblems(context);
         schedule.finishStep(step.byteCount(), ranges.isEmpty());

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class Backfill {
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
     private static final long PERMIT_POLL_NANOS = 50_000_000;
+    /** Without a tree, only the siblings are sources, and they send no marks. */
+    private static final long TREE_TIMEOUT_NANOS = 5_000_000_000L;
 
     private final ArchiveContext context;
     private final SegmentStore store;
@@ -44,6 +46,7 @@ final class Backfill {
     /** Null while a step runs, and after the last. */
     private @Nullable Runnable nextStep;
 
+    private final long treeDeadlineNanos;
     private long nextStepNanos;
     private boolean hasPermit;
     private long fetchedCount;
@@ -62,6 +65,7 @@ final class Backfill {
         store = context.store;
         queue = context.runtime.createBackgroundQueue("history-backfill");
         remaining = store.deleted;
+        treeDeadlineNanos = context.runtime.getNanoTime() + TREE_TIMEOUT_NANOS;
         idFiles.retainAfter(store.backfillRange.afterPosition());
         nextStep = isComplete() ? null : this::adoptLocalSegments;
     }
@@ -119,7 +123,8 @@ final class Backfill {
         if (nowNanos < nextStepNanos) {
             return nextStepNanos;
         }
-        hasPermit = volume.tryAcquireBackfillPermit();
+        hasPermit = (context.objects.getTree().hasRoot() || nowNanos >= treeDeadlineNanos)
+                && volume.tryAcquireBackfillPermit();
         if (!hasPermit) {
             return nowNanos + PERMIT_POLL_NANOS;
         }

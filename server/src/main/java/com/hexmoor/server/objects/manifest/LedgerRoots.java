@@ -30,10 +30,7 @@ public record LedgerRoots(
         List<String> restoreSourceUrls) {
     /** Returns the id of store. Blocks, and throws ArchiveException unless store has the committed manifest, and so may be written. */
     public long verifyStore(Archive store) {
-        Manifest stored = ManifestStore.readManifest(store, manifestNumber);
-        long id = stored != null && Manifests.computeHash(stored).equals(manifestHash)
-                ? StoreId.read(store)
-                : StoreId.NONE;
+        long id = findStoreId(store);
         if (id == StoreId.NONE) {
             throw new ArchiveException(
                     ArchiveException.Kind.UNAVAILABLE,
@@ -43,6 +40,14 @@ public record LedgerRoots(
                                     + " different stores, or the sequencers do not publish"));
         }
         return id;
+    }
+
+    /** Like {@link #verifyStore}, but returns {@link StoreId#NONE} if store answers without the committed manifest. */
+    public long findStoreId(Archive store) {
+        Manifest stored = ManifestStore.readManifest(store, manifestNumber);
+        return stored != null && Manifests.computeHash(stored).equals(manifestHash)
+                ? StoreId.read(store)
+                : StoreId.NONE;
     }
 
     /** Returns whether store may hold the only copy of an object in root's tree. Blocks, and throws like {@link #verifyStore}. */

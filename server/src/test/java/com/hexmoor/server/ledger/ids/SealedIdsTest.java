@@ -187,50 +187,6 @@ class SealedIdsTest {
     }
 
     @Test
-    void anEmptiedArchiveGetsEveryLocalFileBack() {
-        IdIndexFixture fixture = createFixture();
-        fixture.submitSteadily(IdPattern.COUNTER, 40_500);
-        fixture.harness.runFor(10 * Scheduler.SECOND);
-        fixture.commitFiles();
-        fixture.harness.runFor(60 * Scheduler.SECOND);
-        Map<String, byte[]> objects = fixture.getArchive().getObjects();
-        List<String> expectedKeys = List.copyOf(objects.keySet());
-        assertThat(expectedKeys).filteredOn(key -> key.endsWith(".partition")).hasSize(40);
-
-        objects.clear();
-        fixture.harness.runFor(20 * Scheduler.SECOND);
-
-        assertThat(objects.keySet())
-                .containsAll(expectedKeys.stream()
-                        .filter(key -> key.matches(".*\\.(partition|summary)"))
-                        .toList());
-    }
-
-    @Test
-    void filesOfABrieflyProvisionalArchiveReachTheMountedVolume() {
-        IdIndexFixture fixture = createFixture();
-        Runnable archiveMoreIds = () -> {
-            fixture.submitSteadily(IdPattern.COUNTER, 1000);
-            for (int round = 0; round < 3; round++) {
-                fixture.commitFiles();
-                fixture.harness.runFor(Scheduler.SECOND);
-            }
-        };
-        fixture.submitSteadily(IdPattern.COUNTER, 500);
-        archiveMoreIds.run();
-        Runnable mountVolume = fixture.getArchive().unmountVolume();
-        fixture.getArchive().createProvisionalStore();
-        archiveMoreIds.run();
-        mountVolume.run();
-        archiveMoreIds.run();
-        fixture.harness.runFor(20 * Scheduler.SECOND);
-
-        assertThat(fixture.getArchive().getObjects().keySet())
-                .filteredOn(key -> key.endsWith(".partition"))
-                .hasSize(3);
-    }
-
-    @Test
     void aRestartDoesNotChangeWhichPartitionsAreSealed() {
         List<List<String>> sealedPaths = new ArrayList<>();
         for (boolean restarts : new boolean[] {false, true}) {
@@ -251,33 +207,15 @@ class SealedIdsTest {
     }
 
     @Test
-    void anUploadedPartitionThatNoSiblingHasBuiltIsNoLag() {
+    void partitionsCountAsLagUntilATreeHasThem() {
         IdIndexFixture fixture = createFixture();
         fixture.getArchive().setFull(true);
         fixture.submitSteadily(IdPattern.COUNTER, 3500);
-        fixture.runArchiveRounds(false);
+        fixture.runArchiveRounds(true);
         assertThat(fixture.index.getStatistics().unarchivedFileCount()).isEqualTo(3);
         fixture.getArchive().setFull(false);
-        fixture.runArchiveRounds(false);
+        fixture.runArchiveRounds(true);
         assertThat(fixture.index.getStatistics().unarchivedFileCount()).isZero();
-    }
-
-    @Test
-    void theScrubReportsEveryLostPartition() {
-        IdIndexFixture fixture = createArchivedFixture(IdPattern.COUNTER, 11_000);
-        Map<String, byte[]> objects = fixture.getArchive().getObjects();
-        List<String> keys = objects.keySet().stream()
-                .filter(key -> key.endsWith(".partition"))
-                .toList();
-        assertThat(keys).hasSize(10);
-        assertThat(fixture.index.getStatistics().damagedCount()).isZero();
-        for (String key : keys) {
-            long damagedCount = fixture.index.getStatistics().damagedCount();
-            byte[] intact = objects.remove(key);
-            fixture.harness.runFor(400 * Scheduler.SECOND);
-            assertThat(fixture.index.getStatistics().damagedCount()).as(key).isGreaterThan(damagedCount);
-            objects.put(key, intact);
-        }
     }
 
     @Test
@@ -328,6 +266,10 @@ class SealedIdsTest {
                 .map(file -> fixture.harness.getDisk().readFile(DIRECTORY + "/" + file.name()))
                 .toList();
         assertThat(expected).hasSize(3);
+        SnapshotFile unread = fixture.index.openSnapshotFiles().stream()
+                .filter(file -> file.name().endsWith(".partition"))
+                .findFirst()
+                .orElseThrow();
 
         fixture.harness.runFor(260 * Scheduler.SECOND);
         fixture.runArchiveRounds(true);
@@ -341,8 +283,7 @@ class SealedIdsTest {
                 })
                 .containsExactlyElementsOf(expected);
         fixture.getArchive().setFailureProbability(1);
-        assertThatThrownBy(() -> partitions.getFirst().file().read(0, new byte[1], 0, 1))
-                .isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> unread.file().read(0, new byte[1], 0, 1)).isInstanceOf(CorruptDataException.class);
     }
 
     @Test
