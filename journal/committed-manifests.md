@@ -20,6 +20,8 @@ harm, so a store needs to be refused only if its head is foreign. The tests that
 | The fence | An object of its own; or the next manifest number | The next number, so create-if-absent decides the race with the source. |
 | Answers needed after a start of all sequencers | The leader's; or two sequencers' | Two, because one store can be a bare mount point. |
 
+At first a replica wrote to any store that had the announced manifest. An abandoned store has it too, and the ported tests showed uploads there. The replica now also checks the branch of the next number.
+
 ## Garbage collection
 
 My first rule deleted the difference between consecutive trees. It leaks every proposal that is not committed, so it was not built. The chosen rule gives each deletable key an epoch,
@@ -50,6 +52,8 @@ I expected the id to replace `MountTable` and provisional stores. It does not: a
 |---|---|
 | `LogBranchTest`: `abandonedStoreWithoutAnyStateIsRefused`, `eachKindOfObjectShowsTheAbandonedLog`, `returnBeforeTheFirstOperationIsRefused`, `abandonedRecordsThatAreNewerThanTheRollbackAreRefused` | The same faults, after which a restore must equal the continued log: `abandonedStoreWithoutAnyManifestGetsAnUnmixedBackup`, `noKindOfAbandonedObjectEntersTheBackup`, `returnBeforeTheFirstOperationGetsAnUnmixedBackup`, `abandonedRecordsThatAreNewerThanTheRollbackDoNotEnterTheBackup` |
 | `LogBranchTest`: `abandonedStoreIsRefusedAfterARollingUpgrade`, `abandonedStoreWithTheStatesOfAnEarlierBuildIsRefused`, `storeThatWasAbandonedBeforeTheUpgradeIsRefused`, `storeThatWasAbandonedWithADowngradeIsRefused`, `ownStoreWithTheStatesOfAnEarlierBuildKeepsTheBackup` | An earlier build's store has no manifest: `abandonedStoreWithoutAnyManifestGetsAnUnmixedBackup`, `ownRecordsKeepTheBackupWhateverTheClocks` |
+| `LogBranchTest`: the case without a later manifest, in the three tests that require an unchanged store | The same four tests |
+| `LogBranchTest.abandonedTailOfAnIdleLedgerIsNotRestoredBeforeItsReplacement` expected a correct restore while that ledger's replicas still use another store | It requires a refusal that names the ledger, and a correct restore once they have moved. |
 | `LogBranchTest.alteredTimeInATailKeepsTheBackup` | None: no record's time is evidence any more. |
 | `LedgerObjectsRollbackTest`: a segment alone shows a rollback | A root alone shows it. A segment's key has no position. |
 | `ArchiveOwnershipTest`: another log's store is not read | `AbandonedStoreTest`; every read is verified by its hash. |

@@ -153,16 +153,10 @@ public final class MessageType {
     /** The reply to FETCH_CHUNKS for a chunk that the sequencer no longer caches: its id. */
     public static final int CHUNK_UNAVAILABLE = 83;
 
-    /** Ledger node or sequencer to sequencers: varint send time. */
+    /** Ledger node to sequencers: varint send time. */
     public static final int FETCH_LOG_END = 90;
 
-    /**
-     * Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log, long log id,
-     * boolean the log has passed the rollback check with an archive, boolean the archive's directory is missing. Then, for
-     * a sequencer without an archive: boolean the log has passed, boolean the archive has answered, varint its position,
-     * and a count of items of long log id, varint token table version and varint layout version. Last, for a ledger node:
-     * varint restart term, and the lineage.
-     */
+    /** Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log. */
     public static final int LOG_END = 91;
 
     /** Replica to sibling: varint ledger, varint request id. The sibling keeps one snapshot open for the link. */

@@ -1,7 +1,6 @@
 package com.hexmoor.server.runtime;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /**
  * The object store that all nodes of a cluster share. Keys are relative and use "/". An object appears whole or not at
@@ -100,37 +99,12 @@ public interface Archive {
         return false;
     }
 
-    /** Returns whether other is a backup of the log that owns this archive, and throws unless that is the caller's log. */
-    default boolean hasSameOwner(Archive other) {
-        throw new UnsupportedOperationException("this archive does not know its owner");
-    }
-
-    /** Returns the position after which other, which has the same owner, has an abandoned log, or Long.MAX_VALUE. */
-    default long findForkPosition(Archive other) {
-        throw new UnsupportedOperationException("this archive does not know its owner");
-    }
-
     default StoreState getStoreState() {
         return StoreState.PERMANENT;
     }
 
     /** Makes a {@link StoreState#MISSING} store provisional. */
     default void createProvisionalStore() {}
-
-    /** Returns the result of verifyCopy, and throws instead unless the store is permanent before and after it. */
-    default boolean verifyPermanentCopy(BooleanSupplier verifyCopy) {
-        if (getStoreState() == StoreState.PERMANENT) {
-            boolean isIntact = verifyCopy.getAsBoolean();
-            if (getStoreState() == StoreState.PERMANENT) {
-                return isIntact;
-            }
-        }
-        throw new ArchiveException(
-                ArchiveException.Kind.UNAVAILABLE,
-                PROVISIONAL_MARKER,
-                new IllegalStateException(
-                        "no local file is deleted while the archive's directory is missing or provisional"));
-    }
 
     default long getMaxObjectBytes() {
         return MAX_OBJECT_BYTES;

@@ -254,8 +254,7 @@ public final class SequencerNode implements Node {
             logEndRequests.forEach((link, sendNanos) -> link.send(new ByteWriter()
                     .writeByte(MessageType.LOG_END)
                     .writeVarint(sendNanos)
-                    .writeVarint(log.getLastPosition())
-                    .writeLong(committedState.getLogId())));
+                    .writeVarint(log.getLastPosition())));
             logEndRequests.clear();
         }
     }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** All nodes restart while the ledgers' archived objects are ahead of the sequencers' archived state. */
+/** All nodes restart while the ledgers' archived objects are ahead of the last manifest. */
 class LedgerObjectsRollbackTest {
     private final DamageCluster cluster = new DamageCluster(RestoredBackupTest.SETTINGS);
     private final SimulatedArchive archive = cluster.context.getCluster().getArchive();
@@ -23,7 +23,7 @@ class LedgerObjectsRollbackTest {
 
     /** Only the objects whose keys match keyPattern were uploaded after the copy of the disks. */
     @ParameterizedTest
-    @ValueSource(strings = {"ledgers/.*", ".*/tails/.*", ".*/history/.*", ".*/checkpoints/.*", ".*/snapshots/.*"})
+    @ValueSource(strings = {"ledgers/.*", ".*/tails/.*", ".*/roots/.*", ".*/checkpoints/.*", ".*/snapshots/.*"})
     void clusterBehindTheLedgersObjectsAdmitsNothing(String keyPattern) {
         List<SimulatedDisk> oldDisks =
                 machines.stream().map(machine -> machine.getDisk().copy()).toList();

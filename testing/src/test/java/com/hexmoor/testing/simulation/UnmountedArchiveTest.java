@@ -3,8 +3,11 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.objects.manifest.StoreId;
 import com.hexmoor.server.runtime.Archive.StoreState;
 import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -43,7 +46,7 @@ class UnmountedArchiveTest {
         archive.setStoreState(StoreState.MISSING);
         commitTransfers();
 
-        assertThat(archive.getObjects().keySet()).anyMatch(key -> key.endsWith("0000000000000000.segment"));
+        assertThat(archive.getObjects().keySet()).anyMatch(key -> key.matches(".*/0{16}-.*[.]segment"));
         assertThat(listLocalSegments()).anyMatch(path -> path.endsWith("0000000000000000.segment"));
         assertThat(cluster.getMachine("sequencer-0").getStatus().warnings())
                 .anyMatch(warning -> warning.contains("provisional"));
@@ -52,6 +55,35 @@ class UnmountedArchiveTest {
         cluster.context.getScheduler().runFor(10 * SECOND);
 
         assertThat(listLocalSegments()).noneMatch(path -> path.endsWith("0000000000000000.segment"));
+    }
+
+    /** A directory below the bare mount point of one zone cannot be told from an empty store there. */
+    @Test
+    void storeThatOnlyOneZoneReadsNeverHoldsAnOnlyCopy() {
+        var directory = new SimulatedArchive(cluster.context.getRandom().source());
+        setStoreOfFirstZone(directory);
+        SimulatedMachine sequencer = cluster.getMachine("sequencer-0");
+        SequencerElections.electLeader(cluster.context, sequencer);
+        commitTransfers();
+
+        assertThat(StoreId.read(directory)).isNotIn(StoreId.NONE, StoreId.read(archive));
+        assertThat(listLocalSegments()).anyMatch(path -> path.endsWith("0000000000000000.segment"));
+        assertThat(sequencer.getStatus().problems()).anyMatch(problem -> problem.contains("another store id"));
+        assertThat(SimulatedRestores.findPosition(archive)).isEqualTo(cluster.getDecidedPosition());
+
+        setStoreOfFirstZone(archive);
+        commitTransfers();
+
+        assertThat(listLocalSegments()).noneMatch(path -> path.endsWith("0000000000000000.segment"));
+    }
+
+    private void setStoreOfFirstZone(SimulatedArchive store) {
+        for (SimulatedMachine machine : cluster.context.findMachines(node -> node.zone() == 0)) {
+            machine.crash();
+            cluster.context.getCluster().setNodeArchive(machine.getConfig().index(), store);
+            machine.start(NodeFactory::createNode);
+        }
+        cluster.context.getScheduler().runFor(5 * SECOND);
     }
 
     private void commitTransfers() {

@@ -31,7 +31,7 @@ public record LedgerRoots(
     /** Returns the id of store. Blocks, and throws ArchiveException unless store has the committed manifest, and so may be written. */
     public long verifyStore(Archive store) {
         Manifest stored = ManifestStore.readManifest(store, manifestNumber);
-        long id = stored != null && Manifests.computeHash(stored).equals(manifestHash)
+        long id = stored != null && Manifests.computeHash(stored).equals(manifestHash) && !hasForeignSuccessor(store)
                 ? StoreId.read(store)
                 : StoreId.NONE;
         if (id == StoreId.NONE) {
@@ -39,7 +39,7 @@ public record LedgerRoots(
                     ArchiveException.Kind.UNAVAILABLE,
                     ManifestStore.formatKey(manifestNumber),
                     new IllegalStateException(
-                            "the store lacks this committed manifest: the nodes' archive_url values name"
+                            "the store lacks this committed manifest, or another log has continued it: the nodes' archive_url values name"
                                     + " different stores, or the sequencers do not publish"));
         }
         return id;
@@ -48,6 +48,15 @@ public record LedgerRoots(
     /** Returns whether store may hold the only copy of an object in root's tree. Blocks, and throws like {@link #verifyStore}. */
     public boolean allowsLocalDeletion(Archive store) {
         return verifyStore(store) == storeId && store.getStoreState() == Archive.StoreState.PERMANENT;
+    }
+
+    /** The leader may have published the next manifest since its announcement. */
+    private boolean hasForeignSuccessor(Archive store) {
+        if (!ManifestStore.hasManifest(store, manifestNumber + 1)) {
+            return false;
+        }
+        Manifest next = ManifestStore.readManifest(store, manifestNumber + 1);
+        return next == null || next.getBranchId() != branchId || Manifests.isFence(next);
     }
 
     /** Returns whether report proposes a successor of root. */

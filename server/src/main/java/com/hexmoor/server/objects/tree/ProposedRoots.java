@@ -9,12 +9,11 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the roots that replicas have proposed after a published one. It lists the store, so only a restore and the rollback check use it. */
+/** Finds the roots that replicas have proposed after a published one. Only a restore uses it, because it lists the store. */
 public final class ProposedRoots {
     private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}-[0-9a-f]{64}");
 
@@ -43,21 +42,6 @@ public final class ProposedRoots {
             }
         }
         return descendants;
-    }
-
-    /** Returns the highest end position in the key of any root of that ledger, or 0. A listed name counts only if its object exists. */
-    public static long findHighestEnd(Archive store, String ledgerCode) {
-        String directory = new ObjectKeys(ledgerCode).getDirectory(ObjectKeys.ROOTS);
-        long highestEnd = 0;
-        for (String name : store.listConfirmed(directory).reversed()) {
-            long end = NAME.matcher(name).matches()
-                    ? HexFormat.fromHexDigitsToLong(name, name.indexOf('-') + 1, name.lastIndexOf('-'))
-                    : 0;
-            if (end > highestEnd && store.getSize(directory + name) != Archive.ABSENT) {
-                highestEnd = end;
-            }
-        }
-        return highestEnd;
     }
 
     /** Returns null if the object is missing, or does not have the hash in its key. */

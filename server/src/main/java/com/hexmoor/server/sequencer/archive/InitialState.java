@@ -60,23 +60,24 @@ final class InitialState {
         return failure;
     }
 
-    /** A later head means that the log exists: this sequencer catches up with it, or the {@link RollbackCheck} finds its loss. */
+    /** A store with only later manifests means that the log exists: this sequencer catches up with it, or the {@link RollbackCheck} finds its loss. */
     private static ReadResult readManifest(Archive store, long restoredPosition) {
         try {
-            ManifestStore.Head head = ManifestStore.findHead(store);
-            Manifest newest = head == null ? null : head.manifest();
-            if (newest == null) {
+            Manifest first = ManifestStore.readManifest(store, Manifests.FIRST_NUMBER);
+            ManifestStore.Head head = first == null ? ManifestStore.findHead(store) : null;
+            Manifest found = head == null ? first : head.manifest();
+            if (found == null) {
                 return new ReadResult(
                         null,
                         "archive object " + ManifestStore.formatKey(Manifests.FIRST_NUMBER) + " is missing or damaged");
             }
-            if (newest.getLogId() == 0 && newest.getPosition() != restoredPosition) {
+            if (found.getLogId() == 0 && found.getPosition() != restoredPosition) {
                 return new ReadResult(
                         null,
-                        "it was restored at position " + newest.getPosition() + ", but restored_position="
+                        "it was restored at position " + found.getPosition() + ", but restored_position="
                                 + restoredPosition);
             }
-            return new ReadResult(newest, null);
+            return new ReadResult(found, null);
         } catch (ArchiveException unavailable) {
             return new ReadResult(null, String.valueOf(unavailable.getMessage()));
         }

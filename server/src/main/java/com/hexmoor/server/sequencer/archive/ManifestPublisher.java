@@ -109,7 +109,12 @@ final class ManifestPublisher {
         attemptedNumber = mayWrite ? number : attemptedNumber;
         long restartTerm = report.getRestartTerm();
         var poll = new StorePoll(
-                catalog, mayWrite, mayCreateDirectory, scan, runtime.getRandom().nextLong(1, Long.MAX_VALUE));
+                catalog,
+                mayWrite,
+                mayCreateDirectory,
+                head == null,
+                scan,
+                runtime.getRandom().nextLong(1, Long.MAX_VALUE));
         queue.compute(() -> poll.pollStore(store), result -> finishPoll(poll, result, restartTerm));
     }
 

@@ -18,9 +18,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mayWrite whether the log has passed the {@link RollbackCheck}
  * @param mayCreateDirectory whether a missing directory is created as a provisional store
+ * @param stopsAtForeignHint whether a hint outside the lineage ends the poll, so that a slow store's conflict is reported at once
  * @param nonce a positive random number, for the heartbeat and the id of a new store
  */
-record StorePoll(LogCatalog catalog, boolean mayWrite, boolean mayCreateDirectory, UploadScan scan, long nonce) {
+record StorePoll(
+        LogCatalog catalog,
+        boolean mayWrite,
+        boolean mayCreateDirectory,
+        boolean stopsAtForeignHint,
+        UploadScan scan,
+        long nonce) {
     /**
      * What a poll has read.
      *
@@ -43,7 +50,10 @@ record StorePoll(LogCatalog catalog, boolean mayWrite, boolean mayCreateDirector
             if (mayCreateDirectory) {
                 store.createProvisionalStore();
             }
-            return readAndPublish(store);
+            Manifest hint = stopsAtForeignHint ? ManifestStore.readHint(store) : null;
+            return hint == null || catalog.isInLineage(Manifests.createSummary(hint))
+                    ? readAndPublish(store)
+                    : new Result(store.getStoreState(), hint, 0, StoreId.NONE, false, scan, null);
         } catch (ArchiveException failure) {
             StoreState state = store.getStoreState();
             return new Result(

@@ -273,6 +273,5 @@ public final class SequencerState {
         }
         summary.addBatch(batch.end(), entry.ledgers());
         timeMillis = batch.timeMillis();
-        lineage = lineage.addBatch(batch.start().position(), timeMillis);
     }
 }

@@ -70,13 +70,13 @@ class ArchiveTest {
         Archive archive = Archives.openCluster("file:" + directory, CLUSTER_ID);
         archive.createProvisionalStore();
         checkContract(archive);
-        checkFailure(Kind.UNAVAILABLE, () -> archive.verifyPermanentCopy(() -> true));
+        assertThat(archive.getStoreState()).isEqualTo(Archive.StoreState.PROVISIONAL);
 
         Files.delete(directory.resolve(CLUSTER_ID + "/" + Archive.PROVISIONAL_MARKER));
         Files.setAttribute(directory.resolve(CLUSTER_ID.toString()), "unix:mode", 0755);
         archive.createProvisionalStore();
 
-        assertThat(archive.verifyPermanentCopy(() -> true)).isTrue();
+        assertThat(archive.getStoreState()).isEqualTo(Archive.StoreState.PERMANENT);
     }
 
     @Test
@@ -87,7 +87,7 @@ class ArchiveTest {
 
         for (String name : List.of(Archive.PROVISIONAL_MARKER, "object", ".uploads", "")) {
             Files.delete(directory.resolve(CLUSTER_ID + "/" + name));
-            checkFailure(Kind.UNAVAILABLE, () -> archive.verifyPermanentCopy(() -> true));
+            assertThat(archive.getStoreState()).isNotEqualTo(Archive.StoreState.PERMANENT);
         }
     }
 
