@@ -64,13 +64,14 @@ record LedgerSource(
                 return new LedgerSource(ledger, tree, root.getCompletePosition(), proposals, reader);
             } catch (ArchiveException | CorruptDataException failure) {
                 ArchiveException.rethrowIfUnavailable(failure);
-                String loss = "the tree of ledger " + code + " is unreadable: " + failure.getMessage();
+                if (manifest.getNumber() == backup.manifest().getNumber()) {
+                    onDamage.accept("the tree of ledger " + code + " is unreadable: " + failure.getMessage());
+                }
                 Manifest parent = ManifestStore.readManifest(store, manifest.getNumber() - 1);
                 if (parent == null || !Manifests.computeHash(parent).bytes().equals(manifest.getParentHash())) {
-                    throw new IllegalArgumentException(
-                            loss + "; no position is complete until that object is recovered", failure);
+                    return ofTree(ledger, LedgerTree.createEmpty(code), reader);
                 }
-                onDamage.accept(loss);
+
                 manifest = parent;
             }
         }
@@ -80,7 +81,8 @@ record LedgerSource(
     static LedgerTree loadWholeTree(LedgerRoot root, ObjectReader reader) {
         var nodesByRef = new ConcurrentHashMap<ObjectRef, byte[]>();
         LedgerTree tree = LedgerTree.load(
-                ObjectRef.fromProto(root.getRoot()), ref -> nodesByRef.computeIfAbsent(ref, reader::readAll));
+                ObjectRef.fromProto(root.getRoot()),
+                ref -> nodesByRef.computeIfAbsent(ref, _ -> LedgerTree.readStoredNode(reader, ref)));
         tree.streamNodes().forEach(tree::readNode);
         return tree;
     }
@@ -91,6 +93,10 @@ record LedgerSource(
 
     String getCode() {
         return tree.getLedgerCode();
+    }
+
+    boolean hasHistory() {
+        return tree.hasRoot() || !proposals.isEmpty();
     }
 
     long getReachablePosition() {

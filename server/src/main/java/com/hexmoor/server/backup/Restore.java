@@ -48,7 +48,10 @@ public final class Restore {
         layout = Manifests.decodeLayout(backup.manifest());
         damage.addAll(backup.damage());
         allLedgers = loadLedgers(backup, mapper, damage::add);
-        maxLedgerCount = allLedgers.size();
+        // An added ledger without any root is left out, with those after it.
+        maxLedgerCount = (int) allLedgers.stream()
+                .takeWhile(ledger -> ledger.hasHistory() || !mayBeAdded(ledger.ledger()))
+                .count();
     }
 
     /**
@@ -82,7 +85,7 @@ public final class Restore {
         damage.add(String.valueOf(loss.getMessage()));
         if (loss.lastPosition > 0) {
             maxPosition = loss.lastPosition;
-        } else if (loss.ledger > 0 && layout.version() > 0) {
+        } else if (mayBeAdded(loss.ledger)) {
             maxLedgerCount = loss.ledger;
         } else {
             throw new IllegalArgumentException(
@@ -90,6 +93,10 @@ public final class Restore {
                             + "; the ledger has no usable snapshot, so no position is complete until that object is recovered",
                     loss);
         }
+    }
+
+    private boolean mayBeAdded(int ledger) {
+        return ledger > 0 && layout.version() > 0;
     }
 
     private RestorePoint attemptCopy() {
@@ -134,13 +141,14 @@ public final class Restore {
         long reachablePosition =
                 ledgers.stream().mapToLong(LedgerSource::getReachablePosition).reduce(maxPosition, Math::min);
         // Only the gap in the other ledgers' records shows where a ledger without its first records was created.
+        boolean hasLostCreation =
+                allLedgers.stream().skip(ledgers.size()).limit(1).anyMatch(LedgerSource::hasHistory);
         // No log has committed the manifest of a migrated archive.
-        long committedPosition =
-                ledgers.size() < allLedgers.size() || backup.manifest().getNumber() < Manifests.FIRST_NUMBER
-                        ? 0
-                        : ledgers.stream()
-                                .mapToLong(LedgerSource::committedPosition)
-                                .reduce(backup.manifest().getPosition(), Math::min);
+        long committedPosition = hasLostCreation || backup.manifest().getNumber() < Manifests.FIRST_NUMBER
+                ? 0
+                : allLedgers.stream()
+                        .mapToLong(LedgerSource::committedPosition)
+                        .reduce(backup.manifest().getPosition(), Math::min);
         PrefixCheck.End end = PrefixCheck.findEnd(
                 ledgers, Manifests.decodeTokens(backup.manifest()), committedPosition, reachablePosition, mapper);
         long position = end == null ? reachablePosition : end.position();

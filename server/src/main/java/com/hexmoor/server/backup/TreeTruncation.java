@@ -5,7 +5,6 @@ import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.TailObjects;
 import com.hexmoor.server.ledger.ids.SnapshotIds;
 import com.hexmoor.server.messages.LogCursor;
-import com.hexmoor.server.objects.ByteArrayFile;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Reconciler;
@@ -64,10 +63,7 @@ final class TreeTruncation {
         long timeMillis =
                 writeTails(segmentCount == 0 ? null : tree.findEntry(EntryKind.SEGMENT, segmentCount - 1), builder);
         LedgerTree truncated = builder.build(new LogCursor(position, 0), 0, tree);
-        truncated
-                .streamNodes()
-                .forEach(ref ->
-                        Reconciler.storeObject(reconciler.target(), ref, new ByteArrayFile(truncated.readNode(ref))));
+        truncated.streamNodes().forEach(ref -> LedgerTree.storeNode(reconciler.target(), ref, truncated.readNode(ref)));
 
         long decidedPosition =
                 snapshot == null ? 0 : openSnapshot(snapshot).getManifest().decidedPosition();

@@ -100,7 +100,7 @@ class RestoreCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ledgers/USD/history/.*0\\.segment", "ledgers/USD/ids/.*\\.partition"})
+    @ValueSource(strings = {"ledgers/USD/history/.*0-.*\\.segment", "ledgers/USD/ids/.*\\.partition"})
     void damagedObjectKeepsTheOldArchiveUntilItIsRecovered(String keyPattern) throws IOException {
         String key = OBJECTS.keySet().stream()
                 .filter(name -> name.matches(keyPattern))
@@ -305,7 +305,8 @@ class RestoreCommandTest {
         objects.keySet().removeIf(name -> name.startsWith("ledgers/CHF/"));
         writeArchive("added", objects);
 
-        assertThat(runRestore(1, "added", "first")).contains("no history of ledger CHF", "--accept-data-loss");
+        assertThat(runRestore(1, "added", "first"))
+                .contains("the tree of ledger CHF is unreadable", "--accept-data-loss");
         assertThat(runRestore(0, "added", "first", "--accept-data-loss"))
                 .contains("restored at position " + expectedPosition + "\n");
     }
@@ -383,6 +384,17 @@ class RestoreCommandTest {
         assertThat(runRestore(0, "old", "first", "--accept-data-loss"))
                 .contains("the old log reached at least position " + position)
                 .doesNotContain("restored at position " + position);
+    }
+
+    @Test
+    void damagedRootsAndTreeNodesAreReadFromTheirSecondCopies() throws IOException {
+        List<ObjectRef> nodes = loadOldTree().streamNodes().toList();
+        assertThat(nodes).hasSizeGreaterThan(1);
+        for (ObjectRef node : nodes) {
+            flipBit(getOldPath(node.key()));
+        }
+
+        assertThat(runRestore(0, "old", "first")).contains("restored at position " + position, "no longer needs");
     }
 
     @Test

@@ -330,7 +330,11 @@ class RestoredBackupTest {
     void snapshotBeforeALostLedgersEndIsKept() {
         old.commitTransfers("USD", 1500);
         old.commitTransfers("USD", 10);
+        // Only a ledger with an operation that the archive lacks holds the position back.
+        oldArchive.setFailureProbability(1);
+        old.commitTransfers("EUR", 1);
         old.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::crash);
+        oldArchive.setFailureProbability(0);
         for (int round = 0; round < 4; round++) {
             old.commitTransfers("USD", 1024);
         }

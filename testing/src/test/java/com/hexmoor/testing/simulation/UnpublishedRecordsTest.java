@@ -1,5 +1,7 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.server.ledger.history.TailObjects;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,7 +99,13 @@ class UnpublishedRecordsTest {
         LedgerTree publishedEur = SimulatedRestores.loadTree(archive, 1);
         SimulatedArchive store = commitExchangesWithoutRoots();
         writeProposal(store, SimulatedRestores.loadTree(archive, 0), branch, publishedUsd);
-        writeProposal(store, publishedEur, branch, publishedEur);
+        TreeEntry emptyTail = TailObjects.storeTail(
+                store, "EUR", publishedEur.getEnd().position(), expectedPosition + 10, new byte[0]);
+        writeProposal(
+                store,
+                publishedEur.toBuilder().put(emptyTail).build(publishedEur.getEnd(), branch, publishedEur),
+                branch,
+                publishedEur);
 
         assertThatThrownBy(() -> SimulatedRestores.findPosition(store))
                 .hasMessageContainingAll("differ", "--accept-data-loss to restore position " + expectedPosition);

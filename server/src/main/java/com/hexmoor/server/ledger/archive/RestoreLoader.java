@@ -150,7 +150,7 @@ public final class RestoreLoader {
 
     /** Blocks. The root changes once a sibling has loaded its state, so each step starts from the current one. */
     private Step readStep(ObjectRef root, long decidedPosition, long executedPosition) {
-        LedgerTree tree = LedgerTree.load(root, reader::readAll);
+        LedgerTree tree = LedgerTree.load(root, ref -> LedgerTree.readStoredNode(reader, ref));
         TreeEntry entry = tree.findLast(EntryKind.SNAPSHOT);
         ArchivedSnapshot snapshot = entry == null ? null : new ArchivedSnapshot(entry, reader);
         if (snapshot != null && executedPosition < snapshot.getManifest().decidedPosition()) {

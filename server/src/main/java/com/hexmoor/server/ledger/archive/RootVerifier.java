@@ -71,6 +71,9 @@ final class RootVerifier {
             }
         }
         for (TreeEntry entry : added) {
+            if ((entry.kind() == EntryKind.CHECKPOINT || entry.kind() == EntryKind.SNAPSHOT) && !isPresent(entry)) {
+                return new Result(Verdict.UNKNOWN, "the store lacks an object of entry=" + entry.getKey());
+            }
             if (!verifyEntry(scanner, entry, checkpointMetadata)) {
                 return new Result(Verdict.REJECTED, "entry=" + entry.getKey() + " differs from this replica's");
             }
@@ -112,8 +115,8 @@ final class RootVerifier {
             // Only a replica whose own index names that hash reads the file.
             case ID_FILE -> idFiles != null && idFiles.isConsistent(entry);
             // Their readers compute the hash of the accounts again. A snapshot's was certified with its checkpoint.
-            case CHECKPOINT -> entry.metadata().equals(checkpointMetadata.get(entry.ordinal())) && isPresent(entry);
-            case SNAPSHOT -> isPresent(entry);
+            case CHECKPOINT -> entry.metadata().equals(checkpointMetadata.get(entry.ordinal()));
+            case SNAPSHOT -> true;
         };
     }
 

@@ -5,7 +5,6 @@ import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
 import com.hexmoor.server.ledger.history.TailObjects;
 import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
-import com.hexmoor.server.objects.ByteArrayFile;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.ObjectSource;
 import com.hexmoor.server.objects.Reconciler;
@@ -110,7 +109,7 @@ final class TreeReconciler {
     /** Repairs the local file and the object of a node from each other, or from a previous store. */
     void reconcileNode(LedgerTree tree, ObjectRef node) {
         objects.getLocalTree().repairNode(tree, node);
-        Reconciler.storeObject(objects.getStore(), node, new ByteArrayFile(tree.readNode(node)));
+        LedgerTree.storeNode(objects.getStore(), node, tree.readNode(node));
     }
 
     /** Reads one of the tails that the replica can encode, and repairs it. sample selects it. */

@@ -3,6 +3,7 @@ package com.hexmoor.server.objects.tree;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.ByteArrayFile;
+import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Reconciler;
 import com.hexmoor.server.objects.Sha256;
@@ -208,7 +209,27 @@ public final class LedgerTree {
 
     /** Stores {@link #listNewNodes}, in that order. */
     public void writeNodes(Archive store) {
-        newNodes.forEach((ref, content) -> Reconciler.storeObject(store, ref, new ByteArrayFile(content)));
+        newNodes.forEach((ref, content) -> storeNode(store, ref, content));
+    }
+
+    /** Stores a root or a node twice. Once the replicas are lost, nothing else leads to the objects below it. */
+    public static void storeNode(Archive store, ObjectRef ref, byte[] content) {
+        Reconciler.storeObject(store, getSecondCopy(ref), new ByteArrayFile(content));
+        Reconciler.storeObject(store, ref, new ByteArrayFile(content));
+    }
+
+    /** Reads either copy of a root or a node. */
+    public static byte[] readStoredNode(ObjectReader reader, ObjectRef ref) {
+        try {
+            return reader.readAll(ref);
+        } catch (ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+            return reader.readAll(getSecondCopy(ref));
+        }
+    }
+
+    private static ObjectRef getSecondCopy(ObjectRef ref) {
+        return new ObjectRef(ref.key() + ".copy", ref.size(), ref.hash(), ref.indexHash());
     }
 
     /** Returns the content of the root or of a node. */

@@ -23,7 +23,7 @@ public final class TreeGarbage {
     private static final int LIST_PAGE_NAMES = 1000;
     private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}-(.+-)?[0-9a-f]{64}(\\.accounts)?");
     private static final Pattern TAIL_NAME = Pattern.compile("([0-7][0-9a-f]{15}-){2}[0-9a-f]{64}");
-    private static final Pattern DEPENDENT_SUFFIX = Pattern.compile("\\.(index|part-[0-9]+)$");
+    private static final Pattern DEPENDENT_SUFFIX = Pattern.compile("\\.(index|copy|part-[0-9]+)$");
 
     private TreeGarbage() {}
 
