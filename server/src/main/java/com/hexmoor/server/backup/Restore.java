@@ -172,10 +172,10 @@ public final class Restore {
                                     + " ends at position " + position);
         }
         if (position > backup.manifest().getPosition()) {
-            notes.add("the tokens are those of position %d and time %s; revoke again every token that was revoked later"
-                    .formatted(
-                            backup.manifest().getPosition(),
-                            Instant.ofEpochMilli(backup.manifest().getTimeMillis())));
+            long timeMillis = backup.manifest().getTimeMillis();
+            notes.add("the tokens are those of position " + backup.manifest().getPosition()
+                    + (timeMillis == 0 ? "" : " and time " + Instant.ofEpochMilli(timeMillis))
+                    + "; revoke again every token that was revoked later");
         }
         return position;
     }
