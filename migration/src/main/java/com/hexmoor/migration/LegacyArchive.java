@@ -64,15 +64,16 @@ public final class LegacyArchive {
     }
 
     /**
-     * Reads all of source's history, and writes a tree for each ledger to target. The manifest has number 0, because no log has committed it.
+     * Reads all of source's history, and writes a tree for each ledger to treeStore, which must be no cluster's archive.
+     * The manifest has number 0, because no log has committed it.
      */
-    public static Backup convert(Archive source, Archive target, ItemMapper mapper) {
+    public static Backup convert(Archive source, Archive treeStore, ItemMapper mapper) {
         List<String> damage = Collections.synchronizedList(new ArrayList<>());
         LegacyState state = LegacyState.read(source, damage::add);
         Manifest.Builder manifest = createBuilder(state);
         List<LedgerTree> trees = mapper.mapItems(
                 state.layout().ledgers(),
-                code -> new LedgerConversion(source, target, code).writeTree(state.position(), damage::add));
+                code -> new LedgerConversion(source, treeStore, code).writeTree(state.position(), damage::add));
         for (LedgerTree tree : trees) {
             long position = tree.getEnd().position();
             manifest.addRoots(LedgerRoot.newBuilder()
@@ -80,7 +81,7 @@ public final class LegacyArchive {
                     .setPosition(position)
                     .setCompletePosition(position));
         }
-        return new Backup(manifest.build(), List.of(target, source), List.copyOf(damage));
+        return new Backup(manifest.build(), List.of(treeStore, source), List.copyOf(damage));
     }
 
     private static Manifest.Builder createBuilder(LegacyState state) {

@@ -37,6 +37,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -197,12 +198,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 + settings.get(SettingKeys.ARCHIVE_URL));
         var options = new Restore.Options(acceptsDataLoss, TAIL_BYTES, RestoreCommand::mapConcurrently);
         boolean isMigrated = source.needsMigration();
-        if (isMigrated) {
-            printProgress("the archive is of an earlier release, so its whole history is verified and copied first");
-        }
-        Backup backup =
-                isMigrated ? LegacyArchive.convert(source.store(), target, options.mapper()) : source.readBackup();
-        RestorePoint point = Restore.copyStartObjects(backup, target, options);
+        RestorePoint point = isMigrated
+                ? copyMigratedObjects(source, target, options)
+                : Restore.copyStartObjects(source.readBackup(), target, options);
         ClusterConfig cluster = createConfiguration(draft, point, files);
         if (hostsFile != null
                 || overrides.containsKey("heap_mebibytes")
@@ -223,6 +221,23 @@ public final class RestoreCommand implements Callable<Integer> {
         point.notes().forEach(this::printProgress);
         printProgress("the last restored operation has the time " + Instant.ofEpochMilli(point.timeMillis()));
         return cluster;
+    }
+
+    /** The converted trees can pass the restored position, so in target they would be evidence of a rollback. */
+    private RestorePoint copyMigratedObjects(ArchivedCluster source, Archive target, Restore.Options options) {
+        printProgress("the archive is of an earlier release, so its whole history is verified and copied first");
+        try {
+            Path temporaryDirectory = Files.createTempDirectory("hexmoor-restore");
+            try {
+                Archive treeStore = Archives.openRoot("file:" + temporaryDirectory);
+                return Restore.copyStartObjects(
+                        LegacyArchive.convert(source.store(), treeStore, options.mapper()), target, options);
+            } finally {
+                PathUtils.deleteDirectory(temporaryDirectory);
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     /** Without --take-over, a restore writes to the store of a source only after that has stopped. */

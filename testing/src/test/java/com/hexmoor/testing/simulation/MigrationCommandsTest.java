@@ -1,0 +1,111 @@
+package com.hexmoor.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.cli.Main;
+import com.hexmoor.migration.LegacyArchive;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.process.archive.Archives;
+import com.hexmoor.server.process.disk.DataDirectory;
+import com.hexmoor.server.runtime.Archive;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
+import java.util.UUID;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that read old formats, on a copy of a fixture in real files. */
+class MigrationCommandsTest {
+    private static final UUID CLUSTER_ID = new UUID(0, 1);
+    private static final String NODE_ID = "ledger-usd-0";
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void copyFixture() throws IOException {
+        PathUtils.copyDirectory(FormatFixture.open("format-v3-release").directory(), directory);
+        Files.move(
+                directory.resolve("archive"),
+                Files.createDirectory(directory.resolve("old")).resolve(CLUSTER_ID.toString()));
+    }
+
+    @Test
+    void preparationRunsWhileTheEarlierReleaseHasTheLock() throws IOException {
+        Path data = directory.resolve(NODE_ID);
+        Path marker = data.resolve("hexmoor.v3." + CLUSTER_ID + "." + NODE_ID + ".lock");
+        String[] arguments = {
+            "prepare-upgrade",
+            "-d=" + directory,
+            "--id=" + NODE_ID,
+            "--data-directory=" + data,
+            "--set=archive_url=file:old",
+            "--set=replica_disk_reserve_bytes=0"
+        };
+        try (FileChannel channel = FileChannel.open(marker, StandardOpenOption.WRITE);
+                var _ = channel.lock()) {
+            assertThat(runCommand(0, arguments)).containsPattern("USD is prepared through position [1-9]");
+        }
+        assertThat(marker).exists();
+
+        new DataDirectory(data, CLUSTER_ID, NODE_ID, _ -> {}).close();
+        assertThat(runCommand(1, arguments)).contains("has no data of an earlier format version");
+    }
+
+    /** The new leader would take such an object for evidence of a rollback, and admit nothing. */
+    @Test
+    void restoreWritesNoRootAfterItsPosition() throws IOException {
+        PathUtils.deleteDirectory(directory.resolve("old/" + CLUSTER_ID + "/ledgers/USD/tails"));
+        Path target = Files.createDirectory(directory.resolve("new"));
+        Path restored = directory.resolve("restored");
+
+        runCommand(
+                0,
+                "restore",
+                "-d=" + restored,
+                "--from=" + directory.resolve("old").toUri(),
+                "--set=archive_url=" + target.toUri(),
+                "--accept-data-loss");
+
+        ClusterConfig cluster = ClusterToml.read(restored.resolve("cluster.toml"));
+        long position = cluster.settings().get(SettingKeys.RESTORED_POSITION);
+        assertThat(target.resolve(cluster.clusterId() + "/ledgers/EUR/roots")
+                        .toFile()
+                        .list())
+                .isNotEmpty()
+                .allMatch(name -> HexFormat.fromHexDigitsToLong(name, 17, 33) <= position);
+    }
+
+    @Test
+    void takeOverWarnsThatTheEarlierReleaseIgnoresTheFence() {
+        String url = directory.resolve("old").toUri().toString();
+        assertThat(runCommand(0, "restore", "-d=" + directory.resolve("restored"), "--from=" + url, "--take-over"))
+                .contains("never start that cluster again");
+
+        Archive source = Archives.openCluster(url, CLUSTER_ID);
+        assertThat(ManifestStore.readManifest(source, Manifests.FIRST_NUMBER)).matches(Manifests::isFence);
+        assertThat(LegacyArchive.isRequired(source)).isTrue();
+    }
+
+    private static String runCommand(int expectedCode, String... arguments) {
+        var output = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(arguments);
+        assertThat(exitCode).as("%s", output).isEqualTo(expectedCode);
+        return output.toString();
+    }
+}
