@@ -50,16 +50,8 @@ class ArchitectureTest {
     private static final String HTTP_API = "com.hexmoor.server.gateway.http..";
 
     /** The classes that import a package above their own. The cycle rule ignores their dependencies. */
-    private static final Set<String> CLASSES_WITH_UPWARD_IMPORTS = Set.of(
-            "AbandonedRecordScan",
-            "ArchiveHead",
-            "ArchivedState",
-            "Archives",
-            "BackupUploader",
-            "FencedArchive",
-            "IdKeys",
-            "LedgerNode",
-            "Membership");
+    private static final Set<String> CLASSES_WITH_UPWARD_IMPORTS =
+            Set.of("Archives", "IdKeys", "LedgerNode", "Membership");
 
     private static final Set<String> NONDETERMINISTIC_METHODS = Set.of(
             "java.lang.System.nanoTime",

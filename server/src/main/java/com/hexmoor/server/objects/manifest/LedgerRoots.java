@@ -36,7 +36,7 @@ public record LedgerRoots(
                     ArchiveException.Kind.UNAVAILABLE,
                     ManifestStore.formatKey(manifestNumber),
                     new IllegalStateException(
-                            "the store lacks this committed manifest: the nodes' archive_url values name"
+                            "the store lacks this committed manifest, or another log has continued it: the nodes' archive_url values name"
                                     + " different stores, or the sequencers do not publish"));
         }
         return id;
@@ -45,7 +45,7 @@ public record LedgerRoots(
     /** Like {@link #verifyStore}, but returns {@link StoreId#NONE} if store answers without the committed manifest. */
     public long findStoreId(Archive store) {
         Manifest stored = ManifestStore.readManifest(store, manifestNumber);
-        return stored != null && Manifests.computeHash(stored).equals(manifestHash)
+        return stored != null && Manifests.computeHash(stored).equals(manifestHash) && !hasForeignSuccessor(store)
                 ? StoreId.read(store)
                 : StoreId.NONE;
     }
@@ -53,6 +53,15 @@ public record LedgerRoots(
     /** Returns whether store may hold the only copy of an object in root's tree. Blocks, and throws like {@link #verifyStore}. */
     public boolean allowsLocalDeletion(Archive store) {
         return verifyStore(store) == storeId && store.getStoreState() == Archive.StoreState.PERMANENT;
+    }
+
+    /** The leader may have published the next manifest since its announcement. */
+    private boolean hasForeignSuccessor(Archive store) {
+        if (!ManifestStore.hasManifest(store, manifestNumber + 1)) {
+            return false;
+        }
+        Manifest next = ManifestStore.readManifest(store, manifestNumber + 1);
+        return next == null || next.getBranchId() != branchId || Manifests.isFence(next);
     }
 
     /** Returns whether report proposes a successor of root. */
