@@ -45,6 +45,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | Entry | Subject |
 |---|---|
 | [history-layout](history-layout.md) | The format of a replica's history |
+| [ledger-trees](ledger-trees.md) | How two zones agree on a ledger's archived objects |
 | [history-archive](history-archive.md) | Uploading history, and when to delete it locally |
 | [id-index](id-index.md) | Checking ids that never expire |
 | [id-partitions](id-partitions.md) | Ids whose cost does not grow with age |

@@ -8,6 +8,7 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -51,6 +52,29 @@ class BackfillTest {
             assertThat(readMetric(machine, "snapshots_total")).isPositive();
         }
         getArchive().setFailureProbability(0);
+        retryAndAudit();
+    }
+
+    @Test
+    void treeThatIsLostWithEveryDiskAndTheStoreIsBuiltAgain() {
+        commitPayments(3000);
+        List<String> expectedKeys = getArchive().getObjects().keySet().stream()
+                .filter(key -> key.matches("ledgers/USD/.*\\.(segment|partition)"))
+                .toList();
+        assertThat(expectedKeys).hasSizeGreaterThan(20);
+        getArchive().setFailureProbability(1);
+        for (SimulatedMachine machine : listReplicas()) {
+            replaceDisk(machine);
+            waitUntilReady(machine);
+        }
+
+        getArchive().getObjects().clear();
+        getArchive().setFailureProbability(0);
+        commitPayments(500);
+
+        assertThat(SimulatedRestores.loadTree(getArchive(), 0).streamObjects().map(ObjectRef::key))
+                .containsAll(expectedKeys);
+        assertThat(getArchive().getObjects().keySet()).containsAll(expectedKeys);
         retryAndAudit();
     }
 

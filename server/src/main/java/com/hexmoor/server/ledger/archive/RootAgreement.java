@@ -17,6 +17,7 @@ import com.hexmoor.server.objects.tree.TreeKey;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.StateLag;
+import java.lang.System.Logger.Level;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * proposes a successor when its rank is due. One background task runs at a time.
  */
 final class RootAgreement {
+    /** A sibling that has the nodes of the committed tree returns them to the store well within this many intervals. */
+    private static final int LOST_TREE_INTERVAL_COUNT = 4;
+
     private final ArchiveContext context;
     private final NodeRuntime runtime;
     private final BackgroundQueue queue;
@@ -55,7 +60,11 @@ final class RootAgreement {
     /** When the adopted root got its first proposal, or 0. */
     private long firstProposalNanos;
 
+    /** Since when the committed tree has lacked a node, or 0. */
+    private long missingNodeNanos;
+
     private long uploadedPosition;
+    private long nextAdoptionNanos;
     private long retryNanos;
     private boolean isBusy;
 
@@ -94,7 +103,7 @@ final class RootAgreement {
 
     /** Returns whether the replica's tree is that of roots. */
     boolean hasAdopted(LedgerRoots roots) {
-        return isAdoptionOf(roots) && getConflict() == null;
+        return isAdoptionOf(roots) && getConflict() == null && missingNodeNanos == 0;
     }
 
     /**
@@ -110,8 +119,12 @@ final class RootAgreement {
             return retryNanos;
         }
         TreeAdopter.Adoption adopted = adoption;
-        if (adopted == null || !isAdoptionOf(roots)) {
-            return startTask(_ -> adopter.adoptRoot(roots.root()), this::finishAdoption);
+        if (adopted == null || !isAdoptionOf(roots) || (missingNodeNanos != 0 && nowNanos >= nextAdoptionNanos)) {
+            return startTask(_ -> adopter.tryAdoption(roots), result -> {
+                nextAdoptionNanos = runtime.getNanoTime() + context.intervalNanos;
+                missingNodeNanos = result.isPresent() ? 0 : missingNodeNanos;
+                result.ifPresentOrElse(this::finishAdoption, () -> onMissingNode(roots));
+            });
         }
         if (!roots.equals(lastRoots)) {
             lastRoots = roots;
@@ -138,6 +151,20 @@ final class RootAgreement {
     private boolean isAdoptionOf(LedgerRoots roots) {
         ObjectRef root = roots.root();
         return adoption != null && Objects.equals(adoption.tree().findRootHash(), root == null ? null : root.hash());
+    }
+
+    /** A successor of a lost tree still needs two zones that have, or know the hash of, every segment. */
+    private void onMissingNode(LedgerRoots roots) {
+        ObjectRef root = Objects.requireNonNull(roots.root());
+        long nowNanos = runtime.getNanoTime();
+        missingNodeNanos = missingNodeNanos == 0 ? nowNanos : missingNodeNanos;
+        context.reportFailure("archive_failed", "a node of root=" + root.key() + " is missing or damaged");
+        if (nowNanos - missingNodeNanos < LOST_TREE_INTERVAL_COUNT * context.intervalNanos) {
+            retryNanos = context.drawPollDeadline();
+        } else if (!isAdoptionOf(roots)) {
+            runtime.log(Level.ERROR, "archive_tree_lost", "key", root.key());
+            finishAdoption(new TreeAdopter.Adoption(LedgerTree.createLost(context.ledgerCode, root), null));
+        }
     }
 
     private void finishAdoption(TreeAdopter.Adoption result) {
@@ -202,8 +229,10 @@ final class RootAgreement {
     private long startProposal(LedgerRoots roots, LedgerTree parent, LogCursor through) {
         RootProposer.Proposal previous = proposal;
         List<TreeEntry> entries = backups.listEntries();
+        List<String> idNames = listIdFiles();
         return startTask(
-                scanner -> proposer.proposeRoot(scanner, roots, parent, previous, through, entries), result -> {
+                scanner -> proposer.proposeRoot(scanner, roots, parent, previous, through, idNames, entries),
+                result -> {
                     proposal = result;
                     backups.countProposal(entries);
                     roundStartNanos = runtime.getNanoTime();
@@ -218,6 +247,16 @@ final class RootAgreement {
                                 result.storeId()));
                     }
                 });
+    }
+
+    /** Returns the local id files that the committed tree may lack. */
+    private List<String> listIdFiles() {
+        if (idFiles == null) {
+            return List.of();
+        }
+        List<String> archivedNames = missingNodeNanos == 0 ? List.of() : idFiles.listLocalFiles(Long.MAX_VALUE);
+        return Stream.concat(archivedNames.stream(), idFiles.listUnconfirmedFiles().stream())
+                .toList();
     }
 
     private long startVerification(LedgerRoots roots, LedgerTree parent, RootReport candidate) {

@@ -17,6 +17,7 @@ import com.hexmoor.server.objects.tree.TreeChanges;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.objects.tree.TreeGarbage;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,7 @@ final class RootProposer {
             LedgerTree parent,
             @Nullable Proposal previous,
             LogCursor through,
+            List<String> idNames,
             List<TreeEntry> backups) {
         long storeId = roots.verifyStore(objects.getStore());
         boolean isIndependent = context.segments.isIndependentFrom(parent.getSegmentCount());
@@ -86,7 +88,7 @@ final class RootProposer {
         TreeEntry lastSegment = addSegments(scanner, start, builder);
         long segmentCount = lastSegment == null ? 0 : lastSegment.ordinal() + 1;
         long segmentsEnd = lastSegment == null ? 0 : lastSegment.lastPosition();
-        addIdFiles(start, builder);
+        addIdFiles(start, idNames, builder);
 
         start.streamEntries(EntryKind.TAIL)
                 .filter(tail -> tail.lastPosition() <= segmentsEnd)
@@ -122,13 +124,17 @@ final class RootProposer {
         return last;
     }
 
-    private void addIdFiles(LedgerTree start, TreeBuilder builder) {
+    private void addIdFiles(LedgerTree start, List<String> names, TreeBuilder builder) {
         if (idFiles == null) {
             return;
         }
         long byteCount = 0;
-        for (String name : idFiles.listUnconfirmedFiles()) {
-            TreeEntry entry = byteCount < MAX_STEP_BYTES ? idFiles.storeFileIfAbsent(name, start) : null;
+        // Only an unconfirmed file is offered again, so no other is left to a later step.
+        Set<String> unconfirmedNames = Set.copyOf(idFiles.listUnconfirmedFiles());
+        for (String name : names) {
+            TreeEntry entry = byteCount < MAX_STEP_BYTES || !unconfirmedNames.contains(name)
+                    ? idFiles.storeFileIfAbsent(name, start)
+                    : null;
             if (entry != null) {
                 builder.put(entry);
                 byteCount += entry.objects().getFirst().size();

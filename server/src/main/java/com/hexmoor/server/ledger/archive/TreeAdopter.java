@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.archive;
 
 import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.manifest.LedgerRoots;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.objects.tree.LedgerTree;
@@ -8,7 +9,10 @@ import com.hexmoor.server.objects.tree.TreeBuilder;
 import com.hexmoor.server.objects.tree.TreeChanges;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.objects.tree.TreeKey;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +45,22 @@ final class TreeAdopter {
         this.objects = objects;
     }
 
+    /** Returns no value if a node of the tree is neither local nor in the permanent store of the manifest. */
+    Optional<Adoption> tryAdoption(LedgerRoots roots) {
+        try {
+            return Optional.of(adoptRoot(roots.root()));
+        } catch (ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+            roots.verifyStore(objects.getStore());
+            if (objects.getStore().getStoreState() != Archive.StoreState.PERMANENT) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
     /** root is null if the ledger has no committed tree. */
-    Adoption adoptRoot(@Nullable ObjectRef root) {
+    private Adoption adoptRoot(@Nullable ObjectRef root) {
         LedgerTree current = objects.getTree();
         if (root == null) {
             return new Adoption(LedgerTree.createEmpty(current.getLedgerCode()), null);

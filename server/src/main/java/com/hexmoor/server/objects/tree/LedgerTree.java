@@ -11,6 +11,7 @@ import com.hexmoor.server.objects.proto.TreeRootProto;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,15 @@ public final class LedgerTree {
         };
         return new LedgerTree(
                 TreeRootProto.newBuilder().setLedgerCode(ledgerCode).build(), null, reader, Map.of());
+    }
+
+    /** Returns a tree without entries that stands for a root whose nodes are lost, so that the root can have a successor. */
+    public static LedgerTree createLost(String ledgerCode, ObjectRef root) {
+        int nameOffset = root.key().lastIndexOf('/') + 1;
+        long generation =
+                HexFormat.fromHexDigitsToLong(root.key(), nameOffset, root.key().indexOf('-', nameOffset));
+        LedgerTree empty = createEmpty(ledgerCode);
+        return new LedgerTree(empty.header.toBuilder().setGeneration(generation).build(), root, empty.reader, Map.of());
     }
 
     public static LedgerTree load(ObjectRef root, NodeReader reader) {

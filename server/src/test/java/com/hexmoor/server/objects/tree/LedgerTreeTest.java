@@ -82,7 +82,9 @@ class LedgerTreeTest {
 
         assertThat(TreeGarbage.findGarbage(store, second))
                 .containsExactlyInAnyOrder(
-                        first.getRoot().key(), oldTail.objects().getFirst().key());
+                        first.getRoot().key(),
+                        first.getRoot().key() + ".copy",
+                        oldTail.objects().getFirst().key());
         assertThat(TreeGarbage.isAddable(second, oldTail)).isFalse();
         assertThat(TreeGarbage.isAddable(second, proposedTail)).isTrue();
     }
