@@ -9,12 +9,16 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.backup.ItemMapper;
 import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,6 +70,22 @@ class ArchiveMigrationTest {
         assertThat(readKeys)
                 .contains(SEGMENT_KEY)
                 .allMatch(key -> key.endsWith(".segment") || key.endsWith(".partition"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"format-v2", "format-v3-release"})
+    void logThatIsBehindAnOldArchiveAdmitsNothing(String name) throws IOException {
+        SimulationContext context = FormatFixture.open(name).loadFiles();
+        for (SimulatedMachine machine : context.getCluster().getMachines()) {
+            machine.setDisk(new SimulatedDisk(context.getScheduler().getRandom()));
+            machine.start(NodeFactory::createNode);
+        }
+        context.getScheduler().runFor(20 * SECOND);
+
+        assertThat(context.findMachines(node -> node.role() == Role.SEQUENCER))
+                .map(SimulatedMachine::getStatus)
+                .noneMatch(status -> status.leader() && status.ready())
+                .anyMatch(status -> status.problems().toString().contains("The archive reaches position"));
     }
 
     /** Like another ledger's segment with the same range, it has valid checksums and only records that name its ledger. */

@@ -152,6 +152,19 @@ class MigrationTest {
         FormatVersionTest.verifyCluster(context, fixture.recoverOrder());
     }
 
+    /** Its files pass the migration, because they are consistent in themselves. */
+    @Test
+    void migratedReplicaOfAnotherLogDoesNotFollowThisOne() throws IOException {
+        FormatFixture fixture = FormatFixture.open("format-v3-release");
+        SimulationContext context = fixture.loadCluster();
+        findReplica(context)
+                .setDisk(findReplica(FormatFixture.open("format-v3").loadCluster())
+                        .getDisk());
+
+        assertThat(FormatFixture.startAndReadOrder(context)).isEqualTo(fixture.recoverOrder());
+        assertThat(context.getCluster().getLogEvents()).map(LogEvent::name).contains("replica_rebuilding");
+    }
+
     @Test
     void historyWithDescendingPositionsIsRefused() throws IOException {
         requireRebuild(
