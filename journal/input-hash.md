@@ -46,3 +46,4 @@ The simulator's altered opening used to change a message in transit, which is no
 | `CopiedSegmentArchivingTest.copyOfAnAlteredActiveSegmentHasNoVote` | `alteredActiveSegmentIsNeitherCopiedNorArchived` |
 | `UnconfirmedReceiptsTest` | The same promises without an operator. The later transfers commit earlier, because the copy no longer serves. |
 | `SplitRoutesTest` read the checksum file to see what a root slices | It reads `hexmoor_relay_ledgers` |
+| `HistoryArchiveTest.deletedTipKeepsItsTimeWithoutACatalog`, `tipThatASnapshotOmitsKeepsItsTimeWithoutACatalog` | `inputHashOfDeletedRecordsNeedsNoCatalog`, `inputHashOfRecordsThatASnapshotOmitsNeedsNoCatalog` |

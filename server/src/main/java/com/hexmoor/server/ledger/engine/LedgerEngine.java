@@ -21,7 +21,6 @@ import com.hexmoor.server.ledger.engine.state.StateHashes;
 import com.hexmoor.server.ledger.engine.state.WaitPredictor;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
-import com.hexmoor.server.ledger.history.HistoryTip;
 import com.hexmoor.server.ledger.ids.IdCheckListener;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdKey;
@@ -142,11 +141,6 @@ public final class LedgerEngine {
     /** Returns a position after which this ledger has no executed operation. */
     public long getLastOperationPosition() {
         return inputs.getLastOperationPosition();
-    }
-
-    /** For a boundary listener, the tip is the last record through its boundary, unless the replica replays its own history. */
-    public HistoryTip readHistoryTip() {
-        return HistoryTip.readTip(history);
     }
 
     public long getDecidedCount() {

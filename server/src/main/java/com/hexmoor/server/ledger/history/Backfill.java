@@ -274,8 +274,7 @@ final class Backfill {
                 if (range.lastPosition() != prefix.lastPosition()) {
                     break;
                 }
-                prefix = new SegmentPrefix(number, range.afterPosition(), prefix.byteCount() - local.file.getSize())
-                        .resolveTime(store.catalog);
+                prefix = new SegmentPrefix(number, range.afterPosition(), prefix.byteCount() - local.file.getSize());
             } catch (CorruptDataException absentOrDamaged) {
                 break;
             }

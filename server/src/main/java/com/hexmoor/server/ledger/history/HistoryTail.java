@@ -19,8 +19,7 @@ import java.util.function.Supplier;
  *
  * <pre>
  * first frame: byte version, varint segment size, then the fields of any frame
- * frame:       last mark, prefixes, marks, late outcomes, varint block count, sized blocks, the writer's state, owner,
- *              the prefixes' times
+ * frame:       last mark, prefixes, marks, late outcomes, varint block count, sized blocks, the writer's state, owner
  * </pre>
  */
 final class HistoryTail {
@@ -224,10 +223,10 @@ final class HistoryTail {
         blocks.takeWritableBlocks(mark.position(), writableBlocks);
         boolean isComplete = journalBudgetBytes <= 0;
         ByteWriter frame = encodeFrame(isComplete);
-        ByteWriter prefixTimes = store.encodePrefixTimes();
+
         Runnable completeFrame = () -> {
             writer.encodeState(isComplete, frame);
-            frame.writeString(store.directory.owner.root()).writeBytes(prefixTimes);
+            frame.writeString(store.directory.owner.root());
         };
         startWrite(completeFrame, () -> commitFrame(frame, isComplete, callbacks));
     }

@@ -36,11 +36,6 @@ public final class HistoryVerifier {
         omitted = SnapshotBase.readFiles(owner, this::openIfPresent).omitted();
     }
 
-    /** Returns the tip at the journal's last sync, without its time. */
-    public HistoryTip readTip() {
-        return new HistoryTip(journal.findLastRecordPosition(), HistoryTip.UNKNOWN_TIME, journal.mark.position());
-    }
-
     /** Checks the footers of the sealed segments that are not deleted, which takes time in proportion to their number. */
     public void verifySealedSegments() {
         SegmentPrefix deleted = journal.deleted.selectLonger(omitted);

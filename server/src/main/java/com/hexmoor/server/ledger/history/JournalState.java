@@ -62,17 +62,6 @@ final class JournalState {
         return blocksByFirstPosition.tailMap(getWrittenPosition(), false).values();
     }
 
-    /** Returns the position of the last record, or 0. */
-    long findLastRecordPosition() {
-        long position = getWrittenPosition();
-        var block = new RecordBlock(0);
-        for (byte[] held : getHeldBlocks()) {
-            block.decode(new ByteReader(held));
-            position = block.getLastPosition();
-        }
-        return position;
-    }
-
     private long getWrittenPosition() {
         int blockCount = activeIndex.getBlockCount();
         return blockCount == 0 ? activeAfterPosition : activeIndex.getLastPosition(blockCount - 1);
@@ -114,8 +103,7 @@ final class JournalState {
             if (!frame.readString().equals(owner.root())) {
                 throw new CorruptDataException("history file=" + path + " belongs to another ledger");
             }
-            archived = archived.decodeTime(frame);
-            deleted = deleted.decodeTime(frame);
+
         } catch (MalformedDataException | IndexOutOfBoundsException cause) {
             throw createKindMismatch(path, String.valueOf(cause.getMessage()));
         }

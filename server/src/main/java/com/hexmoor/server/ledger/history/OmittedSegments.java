@@ -17,7 +17,7 @@ public final class OmittedSegments {
                     }
                 })
                 .readRange(segmentCount - 1);
-        var omitted = new SegmentPrefix(segmentCount, last.lastPosition(), byteCount, last.lastTimeMillis());
+        var omitted = new SegmentPrefix(segmentCount, last.lastPosition(), byteCount);
         try (SharedFile base = directory.create(SnapshotBase.BASE_FILE_NAME)) {
             HistoryFormat.writeBlock(base.file, 0, SnapshotBase.encodePrefix(directory.owner, omitted));
             base.file.sync();

@@ -5,15 +5,9 @@ import com.hexmoor.protocol.codec.ByteWriter;
 
 /**
  * The first segmentCount segments of a history, which end at lastPosition and have byteCount bytes when sealed.
- *
- * @param lastTimeMillis the batch time of the record at lastPosition, or {@link HistoryTip#UNKNOWN_TIME}
  */
-record SegmentPrefix(long segmentCount, long lastPosition, long byteCount, long lastTimeMillis) {
+record SegmentPrefix(long segmentCount, long lastPosition, long byteCount) {
     static final SegmentPrefix EMPTY = new SegmentPrefix(0, 0, 0);
-
-    SegmentPrefix(long segmentCount, long lastPosition, long byteCount) {
-        this(segmentCount, lastPosition, byteCount, HistoryTip.UNKNOWN_TIME);
-    }
 
     /** Returns the prefix through next, which is the sealed segment after this one. */
     SegmentPrefix addSegment(Segment next) {
@@ -21,8 +15,7 @@ record SegmentPrefix(long segmentCount, long lastPosition, long byteCount, long 
         return new SegmentPrefix(
                 segmentCount + 1,
                 nextLastPosition,
-                byteCount + next.shared().file.getSize(),
-                next.readFooter().range().lastTimeMillis());
+                byteCount + next.shared().file.getSize());
     }
 
     /** Returns the prefix before last, which is this one's last segment. */
@@ -31,15 +24,6 @@ record SegmentPrefix(long segmentCount, long lastPosition, long byteCount, long 
                 segmentCount - 1,
                 last.readFooter().range().afterPosition(),
                 byteCount - last.shared().file.getSize());
-    }
-
-    /** Returns this prefix with the catalog's time for its last record, if its own is unknown and the catalog has one. */
-    SegmentPrefix resolveTime(SegmentCatalog catalog) {
-        if (segmentCount == 0 || lastTimeMillis != HistoryTip.UNKNOWN_TIME) {
-            return this;
-        }
-        SegmentRange range = catalog.findRange(segmentCount - 1);
-        return range != null && range.lastPosition() == lastPosition ? withTime(range.lastTimeMillis()) : this;
     }
 
     SegmentPrefix selectLonger(SegmentPrefix other) {
@@ -52,19 +36,5 @@ record SegmentPrefix(long segmentCount, long lastPosition, long byteCount, long 
 
     static SegmentPrefix decode(ByteReader in) {
         return new SegmentPrefix(in.readVarint(), in.readVarint(), in.readVarint());
-    }
-
-    /** The time is separate from the other fields: it follows the block's owner. */
-    ByteWriter encodeTime(ByteWriter out) {
-        return out.writeVarint(lastTimeMillis);
-    }
-
-    /** Returns this prefix with the next time from in. */
-    SegmentPrefix decodeTime(ByteReader in) {
-        return withTime(in.readVarint());
-    }
-
-    private SegmentPrefix withTime(long timeMillis) {
-        return new SegmentPrefix(segmentCount, lastPosition, byteCount, timeMillis);
     }
 }

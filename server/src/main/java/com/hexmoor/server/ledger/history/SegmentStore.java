@@ -127,11 +127,6 @@ final class SegmentStore {
         deleted.encode(out);
     }
 
-    /** Returns the times of archived and deleted, which must not have changed since {@link #encodePrefixes}. */
-    ByteWriter encodePrefixTimes() {
-        return deleted.encodeTime(archived.encodeTime(new ByteWriter()));
-    }
-
     /** Completes the journal's prefixes: a snapshot omits archived segments, and a crash can interrupt a deletion. */
     void restoreState(JournalState state) {
         SnapshotBase base = SnapshotBase.readFiles(directory.owner, directory::openIfPresent);
@@ -160,9 +155,6 @@ final class SegmentStore {
                 && !(last.number() == segmentCount - 1 ? last.lastPosition() == lastPosition : hasLocalFooter(last))) {
             catalog.truncate(0);
         }
-        // A backfill leaves these times unknown.
-        archived = archived.resolveTime(catalog);
-        deleted = deleted.resolveTime(catalog);
     }
 
     /** Makes readers use the local files of the segments after shorter, in place of their objects. */

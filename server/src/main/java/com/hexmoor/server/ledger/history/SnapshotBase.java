@@ -6,7 +6,6 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.files.FileOwner;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What a history that began as a snapshot lacks: the omitted segments, and the range of its {@link Backfill}. The file
  * {@value #BASE_FILE_NAME} starts with the first, and {@value #BACKFILL_FILE_NAME} with the second. During a backfill,
  * each has the other's content as a second block, so that the loss of either changes nothing. Each block then names
- * its owner, and that of the omitted segments ends with their last record's time.
+ * its owner.
  */
 record SnapshotBase(SegmentPrefix omitted, BackfillRange backfillRange) {
     static final String BASE_FILE_NAME = "base";
@@ -26,9 +25,8 @@ record SnapshotBase(SegmentPrefix omitted, BackfillRange backfillRange) {
         List<ByteReader> base = readBlocks(openFile.apply(BASE_FILE_NAME));
         List<ByteReader> backfill = readBlocks(openFile.apply(BACKFILL_FILE_NAME));
         return new SnapshotBase(
-                decodeCopies(
-                        owner, base, backfill, SegmentPrefix::decode, SegmentPrefix::decodeTime, SegmentPrefix.EMPTY),
-                decodeCopies(owner, backfill, base, BackfillRange::decode, (range, _) -> range, BackfillRange.EMPTY));
+                decodeCopies(owner, base, backfill, SegmentPrefix::decode, SegmentPrefix.EMPTY),
+                decodeCopies(owner, backfill, base, BackfillRange::decode, BackfillRange.EMPTY));
     }
 
     /** Writes and syncs both files, in a generation that is not yet committed. */
@@ -42,7 +40,7 @@ record SnapshotBase(SegmentPrefix omitted, BackfillRange backfillRange) {
     static ByteWriter encodePrefix(FileOwner owner, SegmentPrefix omitted) {
         var encoded = new ByteWriter();
         omitted.encode(encoded);
-        return omitted.encodeTime(encoded.writeString(owner.root()));
+        return encoded.writeString(owner.root());
     }
 
     private static void writeFile(HistoryDirectory directory, String name, ByteWriter first, ByteWriter second) {
@@ -65,18 +63,14 @@ record SnapshotBase(SegmentPrefix omitted, BackfillRange backfillRange) {
         }
     }
 
-    private static <T> T decodeBlock(
-            FileOwner owner,
-            ByteReader block,
-            Function<ByteReader, T> decoder,
-            BiFunction<T, ByteReader, T> trailerDecoder) {
+    private static <T> T decodeBlock(FileOwner owner, ByteReader block, Function<ByteReader, T> decoder) {
         try {
             T value = decoder.apply(block);
             if (!block.readString().equals(owner.root())) {
                 throw new CorruptDataException(
                         "the history file base or backfill of " + owner.root() + " belongs to another ledger");
             }
-            return trailerDecoder.apply(value, block);
+            return value;
         } catch (MalformedDataException cause) {
             throw new CorruptDataException("the history file base or backfill of %s is of another kind: %s"
                     .formatted(owner.root(), cause.getMessage()));
@@ -88,11 +82,10 @@ record SnapshotBase(SegmentPrefix omitted, BackfillRange backfillRange) {
             List<ByteReader> ownBlocks,
             List<ByteReader> otherBlocks,
             Function<ByteReader, T> decoder,
-            BiFunction<T, ByteReader, T> trailerDecoder,
             T emptyValue) {
         List<T> values = Stream.concat(
                         ownBlocks.stream().limit(1), otherBlocks.stream().skip(1))
-                .map(block -> decodeBlock(owner, block, decoder, trailerDecoder))
+                .map(block -> decodeBlock(owner, block, decoder))
                 .distinct()
                 .toList();
         if (values.size() > 1) {

@@ -3,7 +3,6 @@ package com.hexmoor.server.ledger.snapshot;
 import com.hexmoor.server.files.FileOwner;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.checkpoint.CheckpointReader;
-import com.hexmoor.server.ledger.history.HistoryTip;
 import com.hexmoor.server.ledger.history.HistoryVerifier;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.lifecycle.Checkpointer;
@@ -51,17 +50,6 @@ public final class SnapshotVerifier {
     public static byte[] readIdManifest(
             String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
         return readMetadata(location, owner, manifest, openFile).idManifest();
-    }
-
-    /** See {@link HistoryVerifier#readTip}. The parameters are those of {@link #verifySnapshot}. */
-    public static HistoryTip readHistoryTip(
-            String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
-        return new HistoryVerifier(
-                        location,
-                        owner,
-                        createOpener(manifest, ReplicaPart.HISTORY, openFile),
-                        manifest.checkpointPosition())
-                .readTip();
     }
 
     /** Visits each account in the snapshot's checkpoint at least once. The other parameters are those of {@link #verifySnapshot}. */

@@ -13,6 +13,7 @@ import com.hexmoor.server.simulation.LogEvent;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HistoryArchiveTest {
     private static final int SEGMENT_COUNT = 10;
     private static final int FULL_SEGMENTS_POSITION = SEGMENT_COUNT * RECORDS_PER_SEGMENT;
+
+    private static final LogCursor HASHED_MARK = new LogCursor(FULL_SEGMENTS_POSITION + 1, 42, 4711);
     private static final int LAST_POSITION = SEGMENT_COUNT * RECORDS_PER_SEGMENT + 20;
     private static final Map<String, String> KEEP_NOTHING = Map.of("history_local_bytes", "0");
     private static final Map<String, String> SCRUB_OFTEN = Map.of("history_scrub_pause_millis", "5000");
@@ -286,46 +289,40 @@ class HistoryArchiveTest {
     }
 
     @Test
-    void deletedTipKeepsItsTimeWithoutACatalog() {
+    void inputHashOfDeletedRecordsNeedsNoCatalog() {
         ArchivingReplicas replicas = archiveFullSegments(KEEP_NOTHING);
         replicas.machines.get(1).crash();
-        requireTipTimeWithoutACatalog(replicas);
+        requireInputHashWithoutACatalog(replicas);
     }
 
     /** The source has deleted nothing, so only the snapshot's base has the prefix that its receiver lacks. */
     @Test
-    void tipThatASnapshotOmitsKeepsItsTimeWithoutACatalog() {
+    void inputHashOfRecordsThatASnapshotOmitsNeedsNoCatalog() {
         ArchivingReplicas replicas = archiveFullSegments(Map.of());
         replicas.machines.get(0).crash();
         replicas.machines.get(0).getDisk().loseFile("history/catalog");
         replicas.startReplica(0);
         replicas.machines.get(1).crash();
         replicas.machines.get(1).setDisk(copySnapshot(replicas));
-        requireTipTimeWithoutACatalog(replicas);
+        requireInputHashWithoutACatalog(replicas);
     }
 
     private static ArchivingReplicas archiveFullSegments(Map<String, String> settings) {
         var replicas = new ArchivingReplicas(12, settings);
         replicas.appendToAll(FULL_SEGMENTS_POSITION);
+        Arrays.stream(replicas.histories).forEach(history -> history.appendMark(HASHED_MARK));
         replicas.runFor(30);
         return replicas;
     }
 
-    /** Starts replica 1 during an outage of the archive. Each record's time equals its position. */
-    private static void requireTipTimeWithoutACatalog(ArchivingReplicas replicas) {
+    /** Starts replica 1 during an outage of the archive. */
+    private static void requireInputHashWithoutACatalog(ArchivingReplicas replicas) {
         replicas.cluster.getArchive().setFailureProbability(1);
         replicas.machines.get(1).getDisk().loseFile("history/catalog");
         replicas.startReplica(1);
         assertThat(replicas.listLocalSegments(1)).isEmpty();
 
-        History history = replicas.histories[1];
-        long position = FULL_SEGMENTS_POSITION;
-        HistoryTip tip = HistoryTip.readTip(history);
-        assertThat(tip).as("the tip without a catalog").isEqualTo(new HistoryTip(position, position, position));
-        var scanner = new HistoryScanner(history.store, history.tail, Long.MAX_VALUE);
-        assertThat(tip.isContradictedBy(scanner)).isFalse();
-        assertThat(new HistoryTip(position, position - 1, position).isContradictedBy(scanner))
-                .isTrue();
+        assertThat(replicas.histories[1].tail.getMark()).isEqualTo(HASHED_MARK);
     }
 
     /** Returns a disk with the snapshot files of replica 0. */
