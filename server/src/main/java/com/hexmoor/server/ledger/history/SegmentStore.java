@@ -49,7 +49,7 @@ final class SegmentStore {
     final SegmentCatalog catalog;
     final @Nullable LedgerObjects archive;
 
-    /** The keys that {@link #findLostSegmentEnd} has found lost, until the node thread reports them. */
+    /** The keys that a backfill has found lost, until the node thread reports them. */
     final Queue<String> unreportedLostKeys = new ConcurrentLinkedQueue<>();
 
     final AtomicLong repairCount = new AtomicLong();
