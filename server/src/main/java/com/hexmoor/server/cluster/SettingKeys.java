@@ -510,7 +510,7 @@ public final class SettingKeys {
             0L,
             DEVELOPER,
             "Written by `restore`; never change it. An empty log starts after this position, with the tokens "
-                    + "in the archive's `cluster/restored-state`."));
+                    + "in the archive's first manifest."));
 
     public static final Setting.WithDefault<Integer> SCAN_STEP_SLOTS = register(new Setting.WithDefault<>(
             "scan_step_slots",

@@ -86,18 +86,8 @@ public interface Archive {
                 new IllegalStateException("no two of " + MAX_LISTING_COUNT + " consecutive listings agree"));
     }
 
-    /** Returns a view that never reads the archive from which this cluster was restored. */
-    default Archive excludeRestoreSource() {
-        return this;
-    }
-
     /** Deletes key if it exists. */
     void delete(String key);
-
-    /** Returns whether a call for key may need the archive from which this cluster was restored. */
-    default boolean isInherited(String key) {
-        return false;
-    }
 
     default StoreState getStoreState() {
         return StoreState.PERMANENT;

@@ -2,6 +2,7 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.model.LedgerOperation;
@@ -9,14 +10,18 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
+import com.hexmoor.server.ledger.snapshot.OpenSnapshot;
+import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Reconciler;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.ObjectKeys;
 import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +126,33 @@ class ArchivedSnapshotTest {
         }
 
         assertThat(restoreSnapshot(archive)).isEqualTo(snapshots.getFirst());
+    }
+
+    /** The hashes of such a snapshot would be valid, so a restore could not tell. */
+    @ParameterizedTest
+    @CsvSource({"full, true", "full, false", "journal, false", "run, false", "segment, false"})
+    void incompleteSnapshotGetsNoEntry(String nameSuffix, boolean keepsFirstBlock) {
+        advancePosition(1300);
+        var reader = new ObjectReader(List.of(archive));
+        var snapshot = new ArchivedSnapshot(listSnapshots().getLast(), reader);
+        List<FileEntry> files = snapshot.getManifest().files();
+        var handles = new ArrayList<>(snapshot.openFiles().handles());
+        FileEntry entry = files.stream()
+                .filter(file -> file.name().endsWith(nameSuffix))
+                .findFirst()
+                .orElseThrow();
+        int index = files.indexOf(entry);
+        if (keepsFirstBlock) {
+            int byteCount = ChecksummedBlock.HEADER_BYTES + Bytes.getInt(reader.readAll(snapshot.getObject(entry)), 0);
+            files.set(index, new FileEntry(entry.part(), entry.name(), byteCount, false));
+        } else {
+            files.remove(index);
+            handles.remove(index);
+        }
+
+        assertThatThrownBy(() -> ArchivedSnapshot.storeSnapshot(
+                        archive, new ObjectKeys("USD"), new OpenSnapshot(snapshot.getManifest(), handles, () -> {})))
+                .isInstanceOf(CorruptDataException.class);
     }
 
     @Test
