@@ -46,6 +46,11 @@ final class RootCollector {
                 message.getLedgersList().stream()
                         .map(ReportRoots.Ledger::getLedger)
                         .toList());
+        if (NodeConfig.isShadow(link.getPeer())) {
+            // A shadow needs the roots to read the archive, but is no second zone.
+            sendRoots(link, ledgersByLink.getOrDefault(link, List.of()));
+            return;
+        }
         List<NodeConfig> nodes = runtime.getCluster().nodes();
         NodeConfig reporter = nodes.get(link.getPeer());
         var changedLedgers = new ArrayList<Integer>();
