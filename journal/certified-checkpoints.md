@@ -26,6 +26,11 @@ outcome, and so never completes on a stalled ledger. The new one omits undecided
 
 The source is asked too. Otherwise a copy that has not yet verified its snapshot would count beside the replica that it came from.
 
+## On real processes
+
+Eleven nodes with 4 ledgers ran `tight-makers` at 30,000/s for 60 s, twice, on a machine that other work overloaded. Both runs verified, and each USD replica that stayed up committed 11 checkpoints.
+In the second, one ledger node was killed for 10 s, and its ledgers were ready 11 to 13 s after the command to start it. No earlier build was timed beside it.
+
 ## Wrong guesses
 
 - A tied balance read first waited 5 to 10 s for a third hash. `ComparedAnswersTest` requires the right balance within 1 s, so such a tie recomputes at once.
@@ -50,3 +55,4 @@ The same holds for records before the checkpoint, until the segments are compare
 | `ComparedAnswersTest.balancesThatNoThirdCopyDecidesAreRefused` | `balancesThatNoThirdCopyDecidesAreComputedAgain` |
 | `CopiedSegmentArchivingTest.statusNamesTheMissingConfirmationOfACopyOfTheOnlySibling` | `replicaThatFetchedFromItsOnlySiblingConfirmsItsSegments`; `UnconfirmedReceiptsTest` checks the warning |
 | Assertions on the events `snapshot_confirmed` and `fetched_history_confirmed` | Removed with the events |
+| `RestoredBackupTest.copyIncludesIdFilesThatTheSnapshotDoesNotListAsArchived` | Same assertions. Its setup needed a checkpoint to fall before a partition's upload by chance; the archive is now full for that time. It passed with 20 shifted start times. |
