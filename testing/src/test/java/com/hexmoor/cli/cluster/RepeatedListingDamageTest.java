@@ -3,8 +3,7 @@ package com.hexmoor.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.hexmoor.server.sequencer.archive.ArchivedState;
-import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,15 +29,26 @@ class RepeatedListingDamageTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void twoEquallyDamagedListingsHideNoCluster() throws IOException {
         requireAmbiguousSelection(2);
     }
 
+    @Test
+    void permanentlyDamagedListingSelectsNoCluster() throws IOException {
+        assertThat(selectCluster(Integer.MAX_VALUE)).hasMessageContainingAll("may hide a cluster", "--cluster");
+    }
+
     private void requireAmbiguousSelection(int damagedListingCount) throws IOException {
+        assertThat(selectCluster(damagedListingCount))
+                .as(PROMISE)
+                .isNotNull()
+                .hasMessageContainingAll(SECOND_ID.toString(), "--cluster");
+    }
+
+    private Throwable selectCluster(int damagedListingCount) throws IOException {
         SimulatedArchive root = new SimulatedArchive(new Random(1));
         for (UUID id : List.of(new UUID(0, 1), SECOND_ID)) {
-            String key = id + "/" + ArchivedState.KEY;
+            String key = id + "/" + ManifestStore.formatKey(1);
             root.getObjects().put(key, new byte[20]);
             Files.createDirectories(directory.resolve(key).getParent());
             Files.write(directory.resolve(key), new byte[20]);
@@ -50,8 +60,6 @@ class RepeatedListingDamageTest {
                         : name);
         ArchivedClusters clusters = new ArchivedClusters(directory.toUri().toString());
 
-        Throwable failure = catchThrowable(() -> clusters.selectCluster(root, null, _ -> {}));
-
-        assertThat(failure).as(PROMISE).isNotNull().hasMessageContainingAll(SECOND_ID.toString(), "--cluster");
+        return catchThrowable(() -> clusters.selectCluster(root, null, _ -> {}));
     }
 }

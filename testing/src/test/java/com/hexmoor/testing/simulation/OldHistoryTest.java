@@ -9,6 +9,7 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -85,7 +86,12 @@ class OldHistoryTest {
         List<Request> requests =
                 List.of(new Request.ListAccounts(1100, 0, 0, 1000, ""), new Request.ReadTotals(1100, 0, ""));
         List<Reply> expected = audit.sendRequests(requests);
-        byte[] checkpoint = archive.getObjects().get("ledgers/USD/checkpoints/00000000/0000000000000400.accounts");
+        byte[] checkpoint = archive.getObjects()
+                .get(SimulatedRestores.loadTree(archive, 0)
+                        .findEntry(EntryKind.CHECKPOINT, 1024)
+                        .objects()
+                        .getFirst()
+                        .key());
         checkpoint[checkpoint.length / 2] ^= 1;
         restartReplicas();
 

@@ -12,7 +12,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -113,12 +113,12 @@ class UndetectedRollbackTest {
     }
 
     @Test
-    void rollbackOfARevocationThatOnlyAFollowerArchivedIsDetected() {
+    void rollbackOfARevocationIsDetectedWithoutTheHint() {
         var created = (Reply.CreatedToken) sendRequest(new Request.CreateToken("payer", TokenRole.TRANSFER, List.of()));
         rollBackDisks(
                 30 * SECOND,
                 () -> sendRequest(new Request.RevokeToken(created.token().id())));
-        cluster.context.getCluster().getArchive().delete(ArchivedState.KEY);
+        cluster.context.getCluster().getArchive().delete(ManifestStore.HINT_KEY);
         requireNoAdmission();
     }
 
@@ -175,18 +175,7 @@ class UndetectedRollbackTest {
 
     private void requireNoAdmission() {
         machines.forEach(machine -> machine.start(NodeFactory::createNode));
-        scheduler.runFor(3 * SECOND);
-        for (int attempt = 0; attempt < 30 && !nextLeader.getStatus().leader(); attempt++) {
-            SimulatedMachine leader = machines.stream()
-                    .filter(machine -> machine.getStatus().leader())
-                    .findFirst()
-                    .orElseThrow();
-            leader.pause();
-            scheduler.runFor(2 * SECOND);
-            leader.resume();
-            scheduler.runFor(2 * SECOND);
-        }
-        assertThat(nextLeader.getStatus().leader()).isTrue();
+        SequencerElections.electLeader(cluster.context, nextLeader);
 
         long expectedPosition = nextLeader.getStatus().position();
         cluster.submitTransfers(5);

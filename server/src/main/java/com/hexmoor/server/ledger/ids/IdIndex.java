@@ -4,7 +4,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.messages.IdStatus;
-import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -78,13 +78,8 @@ public final class IdIndex {
     private final ColdChecks checks;
     private final @Nullable IdArchiveProbe probe;
     private final ArchivedIntervals archivedIntervals;
-    private final IdArchiveScrubber scrubber;
+    private final IdFileScrubber scrubber;
     private IdView view;
-    /** Null unless runs of format version 2 are being verified. */
-    private @Nullable Version2RunVerifier verifier;
-
-    /** Whether a start from the newest manifest would verify the runs of format version 2. */
-    private boolean manifestNeedsVerification;
 
     /** The parts of the checkpoint in progress that have not completed. */
     private int checkpointPartCount;
@@ -103,7 +98,7 @@ public final class IdIndex {
             byte @Nullable [] manifest,
             long memoryBytes,
             IdRecords records) {
-        this(runtime, ledger, path, manifest, memoryBytes, records, new IdCheckQueues(runtime), runtime.getArchive());
+        this(runtime, ledger, path, manifest, memoryBytes, records, new IdCheckQueues(runtime), null);
     }
 
     /**
@@ -118,14 +113,14 @@ public final class IdIndex {
             long memoryBytes,
             IdRecords records,
             IdCheckQueues checkQueues,
-            @Nullable Archive store) {
+            @Nullable LedgerObjects objects) {
         this.runtime = runtime;
         this.records = records;
         limits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
         maintenanceClaimCount =
                 Math.clamp(Math.min(limits.bufferEntryCount() / 8, limits.partitionPositions() / 64), 1, 4096);
         SipHash clusterHasher = SipHash.create(runtime.getCluster());
-        IdManifest stored = manifest == null ? null : new IdManifest(manifest, clusterHasher);
+        IdManifest stored = manifest == null ? null : new IdManifest(manifest);
         directory = new IdDirectory(runtime, path, stored == null ? clusterHasher : stored.hasher);
         // The default budget can be gigabytes, which are allocated in the background so that they delay no start.
         boolean isPreallocated = runtime.getCluster().settings().getInt("id_memory_percent", 0) > 0;
@@ -133,7 +128,7 @@ public final class IdIndex {
         jobs = new IdRunJobs(directory, limits);
         tiers = new IdTiers(
                 directory, jobs, new HotDomains(runtime, directory, limits), limits, filter.getMaxBitCount());
-        archive = store == null ? null : new IdArchive(runtime, store, ledger, directory);
+        archive = objects == null ? null : new IdArchive(runtime, objects, directory);
         sealedFiles = new SealedFiles(runtime, directory, archive);
         partitions = new IdPartitions(ledger, directory, jobs, tiers, limits, sealedFiles::addFile);
         buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
@@ -143,8 +138,7 @@ public final class IdIndex {
                 runner,
                 records,
                 this::claimFresh,
-                key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()),
-                check -> verifier != null && check.isIn(partitions.getVersion2Intervals()));
+                key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()));
         archivedIntervals = new ArchivedIntervals(directory.queue, partitions);
         probe = archive == null ? null : new IdArchiveProbe(runtime, archive);
         try {
@@ -158,13 +152,7 @@ public final class IdIndex {
             throw exception;
         }
         view = new IdView(tiers, partitions);
-        scrubber = new IdArchiveScrubber(runtime, directory, archive, sealedFiles, partitions.getSealedPosition());
-        List<IdRun> unverifiedRuns = tiers.listUnverifiedRuns();
-        manifestNeedsVerification = !unverifiedRuns.isEmpty();
-        if (manifestNeedsVerification) {
-            verifier = new Version2RunVerifier(
-                    runtime, records, directory.version2Hash::hashKey, limits, unverifiedRuns, this::onRunsVerified);
-        }
+        scrubber = new IdFileScrubber(runtime, directory, sealedFiles, partitions.getSealedPosition());
     }
 
     /**
@@ -173,8 +161,7 @@ public final class IdIndex {
      * @param openFile returns a handle that this method closes, or null if the snapshot lacks the name
      */
     public static void verifySnapshot(byte[] manifest, Function<String, @Nullable DiskFile> openFile) {
-        // No id is hashed, so any key will do.
-        new IdManifest(manifest, new SipHash(0, 0))
+        new IdManifest(manifest)
                 .verifyFiles(
                         name -> {
                             DiskFile handle = openFile.apply(name);
@@ -305,7 +292,6 @@ public final class IdIndex {
         };
         buffers.flushAll(() -> {
             tiers.encode(manifest);
-            manifestNeedsVerification = tiers.hasRunsWithoutFileId();
             sealedFiles.encode(manifest, partitions.getSealedPosition());
             partitions.encode(manifest, onPartCompleted);
             updateView();
@@ -404,16 +390,6 @@ public final class IdIndex {
         needsMaintenance = true;
     }
 
-    /** Returns whether runs of format version 2 are being compared with the history, and cannot yet prove an id absent. */
-    public boolean isVerifying() {
-        return verifier != null;
-    }
-
-    /** Returns whether all runs of format version 2 are rewritten, and no manifest records that yet. */
-    public boolean needsCheckpoint() {
-        return manifestNeedsVerification && verifier == null && !tiers.hasRunsWithoutFileId();
-    }
-
     /** Returns whether the filter still exceeds the budget of {@link #setMemoryBytes}. */
     public boolean isShrinking() {
         return filter.isOversized();
@@ -436,10 +412,6 @@ public final class IdIndex {
     /** Abandons background work. No file is created or deleted after this returns. */
     public void close() {
         scrubber.close();
-        if (verifier != null) {
-            verifier.close();
-            verifier = null;
-        }
         if (probe != null) {
             probe.close();
         }
@@ -458,15 +430,6 @@ public final class IdIndex {
         sealedFiles.restoreProgress(manifest.progress);
         partitions.restoreState(manifest);
         manifest.verifyFiles(directory::openIfPresent, false);
-        tiers.listUnverifiedRuns()
-                .forEach(run -> Version2RunVerifier.checkFirstEntry(run, records, directory.version2Hash::hashKey));
-    }
-
-    private void onRunsVerified() {
-        verifier = null;
-        tiers.markVerified();
-        runner.resumeDeferred();
-        needsMaintenance = true;
     }
 
     private long findInMemory(long hash, long space, long high, long low, boolean passesFilter) {
@@ -477,10 +440,6 @@ public final class IdIndex {
             }
         }
         long domain = IdKey.getDomain(space, high, low);
-        if (partitions.getVersion2Intervals().contains(domain, high, low)
-                && (verifier != null || filter.mayContain(directory.version2Hash.hashKey(space, high, low)))) {
-            return MAY_BE_FILTERED;
-        }
         // The view may be stale, but so is the filter: it drops keys only in a rebuild, which starts with a current
         // view.
         boolean isCovered = view.sealedIntervals.contains(domain, high, low) || view.mayBeCold(domain, high, low);
@@ -506,23 +465,16 @@ public final class IdIndex {
         updateView();
         sealIfDue();
         buffers.startFlushIfDue();
-        tiers.startMerges(
-                partitions.getNumber(buffers.getLatestPosition()),
-                partitions.getLocalIntervals(),
-                partitions.getVersion2Intervals());
+        tiers.startMerges(partitions.getNumber(buffers.getLatestPosition()), partitions.getLocalIntervals());
         sealedFiles.doWork(nowNanos, records.getLocalPosition());
         long deadlineNanos = Math.min(
                 rebuilder.doWork(nowNanos, getHotCount()),
                 jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
-        deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos, view));
-        if (verifier != null) {
-            deadlineNanos = Math.min(deadlineNanos, verifier.doWork(nowNanos));
-        }
+        deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos));
         if (archive != null) {
             archive.logFailures(nowNanos);
         }
-        needsMaintenance = verifier != null
-                || rebuilder.isRunning()
+        needsMaintenance = rebuilder.isRunning()
                 || buffers.isFlushing()
                 || partitions.isSealing()
                 || tiers.isEvicting()

@@ -4,23 +4,20 @@ import static com.hexmoor.server.ledger.history.ArchivingReplicas.RECORDS_PER_SE
 import static com.hexmoor.server.ledger.history.ArchivingReplicas.REPLICA_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.runtime.DiskFile;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.LogEvent;
-import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HistoryArchiveTest {
     private static final int SEGMENT_COUNT = 10;
     private static final int FULL_SEGMENTS_POSITION = SEGMENT_COUNT * RECORDS_PER_SEGMENT;
+
+    private static final LogCursor HASHED_MARK = new LogCursor(FULL_SEGMENTS_POSITION + 1, 42, 4711);
     private static final int LAST_POSITION = SEGMENT_COUNT * RECORDS_PER_SEGMENT + 20;
     private static final Map<String, String> KEEP_NOTHING = Map.of("history_local_bytes", "0");
     private static final Map<String, String> SCRUB_OFTEN = Map.of("history_scrub_pause_millis", "5000");
@@ -59,7 +58,7 @@ class HistoryArchiveTest {
         replicas.machines.get(0).crash();
         replicas.machines.get(1).crash();
         fill(replicas);
-        assertThat(replicas.openArchive().findEnd()).isEqualTo(new LogCursor(LAST_POSITION, ~LAST_POSITION));
+        assertThat(replicas.findNewestTree().getEnd()).isEqualTo(new LogCursor(LAST_POSITION, ~LAST_POSITION));
         assertThat(replicas.listLocalSegments(2)).hasSize(SEGMENT_COUNT + 1);
     }
 
@@ -69,7 +68,7 @@ class HistoryArchiveTest {
         for (int segmentCount = 1; segmentCount <= 5; segmentCount++) {
             replicas.appendToAll((long) segmentCount * RECORDS_PER_SEGMENT);
             replicas.runFor(10);
-            assertThat(replicas.openArchive().findEnd().position()).isEqualTo(replicas.histories[0].getEndPosition());
+            assertThat(replicas.findNewestTree().getEnd().position()).isEqualTo(replicas.histories[0].getEndPosition());
         }
     }
 
@@ -119,36 +118,6 @@ class HistoryArchiveTest {
                 .isPositive();
         objects.put(replicas.getSegmentKey(3), intact);
         assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
-    }
-
-    /** The segments arrive after the background task has found one missing, and before the node thread gets that result. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void scrubReportsAMissingSegmentUnlessItsCopyWasPending(boolean wasCopyPending) {
-        var replicas = new ArchivingReplicas(15, KEEP_NOTHING);
-        fill(replicas);
-        Map<String, byte[]> objects = replicas.cluster.getArchive().getObjects();
-        Map<String, byte[]> previousObjects = Map.copyOf(objects);
-        objects.clear();
-        History history = replicas.histories[0];
-        history.store.isCopyPending = _ -> wasCopyPending;
-        var context = new ArchiveContext(
-                replicas.machines.getFirst().getRunningProcess(), 0, history, replicas.openArchive());
-        var completions = new ArrayList<Runnable>();
-        var scrubber = new ArchiveScrubber(context, (task, onCompleted) -> {
-            task.run();
-            completions.add(onCompleted);
-        });
-        long firstStepNanos = scrubber.doWork(0);
-        scrubber.doWork(firstStepNanos);
-        assertThat(completions).hasSize(1);
-
-        objects.putAll(previousObjects);
-        history.store.isCopyPending = _ -> false;
-        completions.getFirst().run();
-
-        assertThat(context.failureCount).isZero();
-        assertThat(scrubber.getDamagedCount()).isEqualTo(wasCopyPending ? 0 : 1);
     }
 
     @Test
@@ -246,9 +215,9 @@ class HistoryArchiveTest {
             if (second == 100) {
                 replicas.machines.get(0).crash();
             }
-            assertThat(replicas.openArchive().findEnd().position()).isGreaterThan(second - 60);
+            assertThat(replicas.findNewestTree().getEnd().position()).isGreaterThan(second - 60);
         }
-        assertThat(replicas.openArchive().listTails()).hasSizeLessThan(4);
+        assertThat(replicas.findNewestTree().streamEntries(EntryKind.TAIL)).hasSizeLessThan(4);
     }
 
     @ParameterizedTest
@@ -319,89 +288,41 @@ class HistoryArchiveTest {
         assertThat(scanner.findMark(11).position()).isBetween(11L, 20L);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void deletedTipKeepsItsTimeWithoutACatalog(boolean hasJournalWithoutTimes) {
-        ArchivingReplicas replicas = archiveFullSegments(KEEP_NOTHING);
-        if (hasJournalWithoutTimes) {
-            removeJournalTimes(replicas);
-            runUntilFirstSync(replicas);
-        }
-        replicas.machines.get(1).crash();
-        requireTipTimeWithoutACatalog(replicas);
-    }
-
     @Test
-    @ExpectedFailure("the tip without a catalog")
-    void deletedTipKeepsItsTimeIfTheCatalogWasLostBeforeTheUpgrade() {
+    void inputHashOfDeletedRecordsNeedsNoCatalog() {
         ArchivingReplicas replicas = archiveFullSegments(KEEP_NOTHING);
-        removeJournalTimes(replicas);
-        requireTipTimeWithoutACatalog(replicas);
+        replicas.machines.get(1).crash();
+        requireInputHashWithoutACatalog(replicas);
     }
 
     /** The source has deleted nothing, so only the snapshot's base has the prefix that its receiver lacks. */
     @Test
-    void tipThatASnapshotOmitsKeepsItsTimeWithoutACatalog() {
+    void inputHashOfRecordsThatASnapshotOmitsNeedsNoCatalog() {
         ArchivingReplicas replicas = archiveFullSegments(Map.of());
         replicas.machines.get(0).crash();
         replicas.machines.get(0).getDisk().loseFile("history/catalog");
         replicas.startReplica(0);
         replicas.machines.get(1).crash();
         replicas.machines.get(1).setDisk(copySnapshot(replicas));
-        requireTipTimeWithoutACatalog(replicas);
+        requireInputHashWithoutACatalog(replicas);
     }
 
     private static ArchivingReplicas archiveFullSegments(Map<String, String> settings) {
         var replicas = new ArchivingReplicas(12, settings);
         replicas.appendToAll(FULL_SEGMENTS_POSITION);
+        Arrays.stream(replicas.histories).forEach(history -> history.appendMark(HASHED_MARK));
         replicas.runFor(30);
         return replicas;
     }
 
-    /** Crashes replica 1, and gives it the journal of an earlier build. */
-    private static void removeJournalTimes(ArchivingReplicas replicas) {
-        // A process's first sync replaces the journal with one frame, which ends with two times of 2 bytes each.
-        replicas.machines.get(1).crash();
-        runUntilFirstSync(replicas);
-        SimulatedDisk disk = replicas.machines.get(1).getDisk();
-        byte[] block = disk.readFile("history/journal");
-        var frame = new ByteWriter()
-                .writeBytes(block, ChecksummedBlock.HEADER_BYTES, block.length - ChecksummedBlock.HEADER_BYTES - 4);
-        disk.replaceFile("history/journal", HistoryFormat.encodeBlock(0, frame));
-        assertThat(new HistoryJournal(new HistoryDirectory(disk, "history"))
-                        .readState(0)
-                        .deleted
-                        .lastTimeMillis())
-                .isZero();
-    }
-
-    /** Starts replica 1, and crashes it after its first sync. */
-    private static void runUntilFirstSync(ArchivingReplicas replicas) {
-        replicas.startReplica(1);
-        var isDurable = new AtomicBoolean();
-        replicas.machines
-                .get(1)
-                .getRunningProcess()
-                .execute(() -> replicas.histories[1].sync(() -> isDurable.set(true)));
-        replicas.cluster.getScheduler().runUntil(isDurable::get, Scheduler.SECOND);
-        replicas.machines.get(1).crash();
-    }
-
-    /** Starts replica 1 during an outage of the archive. Each record's time equals its position. */
-    private static void requireTipTimeWithoutACatalog(ArchivingReplicas replicas) {
+    /** Starts replica 1 during an outage of the archive. */
+    private static void requireInputHashWithoutACatalog(ArchivingReplicas replicas) {
         replicas.cluster.getArchive().setFailureProbability(1);
         replicas.machines.get(1).getDisk().loseFile("history/catalog");
         replicas.startReplica(1);
         assertThat(replicas.listLocalSegments(1)).isEmpty();
 
-        History history = replicas.histories[1];
-        long position = FULL_SEGMENTS_POSITION;
-        HistoryTip tip = HistoryTip.readTip(history);
-        assertThat(tip).as("the tip without a catalog").isEqualTo(new HistoryTip(position, position, position));
-        var scanner = new HistoryScanner(history.store, history.tail, Long.MAX_VALUE);
-        assertThat(tip.isContradictedBy(scanner)).isFalse();
-        assertThat(new HistoryTip(position, position - 1, position).isContradictedBy(scanner))
-                .isTrue();
+        assertThat(replicas.histories[1].tail.getMark()).isEqualTo(HASHED_MARK);
     }
 
     /** Returns a disk with the snapshot files of replica 0. */
