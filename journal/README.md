@@ -99,6 +99,24 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [thousand-machines](thousand-machines.md) | 300 ledgers on 1,000 machines |
 | [figures-1.0.0](figures-1.0.0.md) | The figures of the first release |
 
+## Safety invariants and structure
+
+| Entry | Subject |
+|---|---|
+| [certified-checkpoints](certified-checkpoints.md) | Certified checkpoints |
+| [committed-manifests](committed-manifests.md) | The log is the archive's catalog |
+| [conflict-advice-paid-twice](conflict-advice-paid-twice.md) | The advice after `id_conflict` could cause a second payment |
+| [history-marks](history-marks.md) | Reporting a rollback of every disk to clients |
+| [input-hash](input-hash.md) | A running input hash for each ledger |
+| [lost-log-majority](lost-log-majority.md) | A log whose majority has lost its disks |
+| [one-format](one-format.md) | One format, and a migration that replays |
+| [operation-definitions](operation-definitions.md) | One class for each kind of operation |
+| [restore-from-manifests](restore-from-manifests.md) | Restore from manifests |
+| [simulated-recovery-procedures](simulated-recovery-procedures.md) | Store changes, rollbacks and restores in the simulator |
+| [two-computations-for-outcomes](two-computations-for-outcomes.md) | Two computations for every outcome |
+| [two-computations-for-reads](two-computations-for-reads.md) | Two computations for reads |
+| [typed-settings](typed-settings.md) | Typed settings |
+
 ## Bugs
 
 ### Migration and upgrades
