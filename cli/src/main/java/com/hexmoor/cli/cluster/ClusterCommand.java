@@ -59,7 +59,8 @@ public final class ClusterCommand {
         @Option(
                 names = "--standby-nodes",
                 paramLabel = "N",
-                description = "Nodes that share the standby replicas; 0 for none (default: 1 per 16 ledgers).")
+                description =
+                        "Nodes that share the standby replicas; 0 for none (default: 1 per 16 ledgers, at least 2).")
         @Nullable
         Integer standbyNodeCount;
 
@@ -98,8 +99,9 @@ public final class ClusterCommand {
                     ledgers,
                     Objects.requireNonNullElse(ledgerNodeCount, ledgers.size()),
                     Objects.requireNonNullElse(gatewayCount, ClusterConfig.ZONE_COUNT),
-                    Objects.requireNonNullElse(standbyNodeCount, Math.ceilDiv(ledgers.size(), 16)),
-                    Objects.requireNonNullElse(leafRelayCount, 0));
+                    Objects.requireNonNullElse(standbyNodeCount, Math.max(2, Math.ceilDiv(ledgers.size(), 16))),
+                    Objects.requireNonNullElse(leafRelayCount, 0),
+                    2);
             return LocalCluster.create(directory.getPath(), topology, options.createSettings());
         }
 

@@ -110,9 +110,13 @@ final class HostPlanner {
                 }
             }
         }
-        return nodes.stream()
+        List<NodeConfig> completed = nodes.stream()
                 .map(node -> completeNode(node, entries.get(node.index()).id(), hosted.get(node.index()), ledgers))
                 .toList();
+        return LedgerPlacement.addSecondStandbys(
+                completed,
+                LedgerPlacement.listLedgers(ledgers.size()),
+                index -> entries.get(index).ledgers().isEmpty());
     }
 
     private static NodeConfig completeNode(

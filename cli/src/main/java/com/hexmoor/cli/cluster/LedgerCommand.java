@@ -24,7 +24,9 @@ import picocli.CommandLine.Parameters;
         description = "Add a ledger or move a replica while the cluster runs.",
         subcommands = {LedgerCommand.Add.class, LedgerCommand.Move.class})
 public final class LedgerCommand {
-    @Command(name = "add", description = "Create a ledger with three replicas and a standby, and wait until it serves.")
+    @Command(
+            name = "add",
+            description = "Create a ledger with three replicas and its standbys, and wait until it serves.")
     static final class Add extends LayoutCommand {
         /** An empty replica takes under 1% of the accounts' heap on a node with 128 MiB or more. */
         private static final int MAX_ACCOUNT_HEAP_PERCENT = 98;

@@ -52,6 +52,16 @@ public final class LayoutChanges {
             }
         }
         hosts.forEach(node -> change.setHosted(node.index(), ledger, true));
+        // A cluster with one standby for each ledger may have no heap for more.
+        boolean hasSecondStandbys = layout.nodes().stream()
+                        .filter(node -> node.role() == Role.STANDBY
+                                && node.ledgers().contains(0)
+                                && !layout.isMoveTarget(node.index(), 0))
+                        .count()
+                == 2;
+        LedgerPlacement.addSecondStandbys(
+                        change.nodes, List.of(ledger), index -> hasSecondStandbys && !layout.isRemoved(index))
+                .forEach(node -> change.nodes.set(node.index(), node));
         return change.buildValidated();
     }
 

@@ -1,8 +1,11 @@
 package com.hexmoor.server.cluster;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Spreads ledgers over nodes, assuming that load falls with a ledger's index as it does across currencies. */
 public final class LedgerPlacement {
@@ -49,6 +52,35 @@ public final class LedgerPlacement {
             groups.get(bestNode).add(ledgers.get(rank));
         }
         return groups.stream().map(List::copyOf).toList();
+    }
+
+    /**
+     * Gives each of ledgers that has exactly one standby a second one, on the least loaded standby node of another zone.
+     *
+     * @param nodes all nodes, by index
+     * @param isEligible whether the node with an index may get further ledgers
+     */
+    public static List<NodeConfig> addSecondStandbys(
+            List<NodeConfig> nodes, List<Integer> ledgers, IntPredicate isEligible) {
+        List<NodeConfig> placed = new ArrayList<>(nodes);
+        for (int ledger : ledgers) {
+            List<NodeConfig> standbyNodes =
+                    placed.stream().filter(node -> node.role() == Role.STANDBY).toList();
+            List<NodeConfig> hosts = standbyNodes.stream()
+                    .filter(node -> node.ledgers().contains(ledger))
+                    .toList();
+            standbyNodes.stream()
+                    .filter(node -> hosts.size() == 1
+                            && node.zone() != hosts.getFirst().zone()
+                            && isEligible.test(node.index()))
+                    .min(Comparator.comparingDouble(node -> sumLoads(node.ledgers())))
+                    .ifPresent(node -> placed.set(
+                            node.index(),
+                            node.withLedgers(Stream.concat(node.ledgers().stream(), Stream.of(ledger))
+                                    .sorted()
+                                    .toList())));
+        }
+        return List.copyOf(placed);
     }
 
     private static double sumLoads(List<Integer> ledgers) {

@@ -15,7 +15,7 @@ import java.util.UUID;
  * @param ledgerNodesPerZone the nodes that share a zone's replicas; capped at one for each ledger
  * @param standbyNodeCount the nodes that share the standby replicas, or 0 for none; capped likewise
  * @param leafRelaysPerZone see {@link RelayTree}
- * @param standbysPerLedger 1, or 2 for a second set of standbyNodeCount nodes
+ * @param standbysPerLedger 1 or 2; a single standby node has only one
  */
 public record Topology(
         List<String> ledgers,
@@ -72,18 +72,15 @@ public record Topology(
             }
         }
         List<List<Integer>> standbyGroups = placeLedgers(standbyNodeCount);
-        for (int number = 0; number < standbysPerLedger * standbyGroups.size(); number++) {
-            addNode(
-                    nodes,
-                    "standby-" + number,
-                    Role.STANDBY,
-                    number % ZONE_COUNT,
-                    standbyGroups.get(number / standbysPerLedger));
+        for (int number = 0; number < standbyGroups.size(); number++) {
+            addNode(nodes, "standby-" + number, Role.STANDBY, number % ZONE_COUNT, standbyGroups.get(number));
         }
         for (int number = ZONE_COUNT; number < ZONE_COUNT * (1 + leafRelaysPerZone); number++) {
             addNode(nodes, "relay-" + number, Role.RELAY, number % ZONE_COUNT, List.of());
         }
-        return new ClusterConfig(clusterId, List.copyOf(ledgers), List.copyOf(nodes), adminTokenHash, settings);
+        List<NodeConfig> placed = LedgerPlacement.addSecondStandbys(
+                nodes, LedgerPlacement.listLedgers(ledgers.size()), _ -> standbysPerLedger == 2);
+        return new ClusterConfig(clusterId, List.copyOf(ledgers), placed, adminTokenHash, settings);
     }
 
     private List<List<Integer>> placeLedgers(int nodeCount) {

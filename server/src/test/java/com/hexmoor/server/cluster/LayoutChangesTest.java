@@ -50,6 +50,24 @@ class LayoutChangesTest {
     }
 
     @Test
+    void secondStandbyOfEveryLedgerIsInAnotherZone() {
+        ClusterConfig cluster = new Topology(LedgerLists.createDefaults(40), 2, 1, 5, 0, 2)
+                .createCluster(new UUID(0, 1), "hash", new Settings(Map.of()));
+        Layout layout = cluster.layout()
+                .withNodes(cluster.nodes().stream()
+                        .map(node -> node.withAddress("host", 1000 + 10 * node.index()))
+                        .toList());
+        ClusterConfig extended = cluster.withLayout(LayoutChanges.addLedger(layout, "NEW", List.of()));
+        for (int ledger = 0; ledger <= 40; ledger++) {
+            assertThat(extended.findReplicas(ledger))
+                    .filteredOn(node -> node.role() == Role.STANDBY)
+                    .extracting(NodeConfig::zone)
+                    .hasSize(2)
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
     void moveCanBeRepeatedOrCancelled() {
         Layout finished = LayoutChanges.finishMove(MOVING, MOVING.moves().getFirst());
         for (Layout layout : List.of(MOVING, finished)) {

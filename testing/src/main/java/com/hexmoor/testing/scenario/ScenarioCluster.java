@@ -61,7 +61,12 @@ final class ScenarioCluster implements AutoCloseable {
                 LedgerLists.findIndexes(List.of(options.failingLedger), codes).getFirst();
         keepsDirectory = options.keepsDirectory;
         var topology = new Topology(
-                codes, options.ledgerNodeCount + 1, ClusterConfig.ZONE_COUNT, 3, 0, options.standbysPerLedger);
+                codes,
+                options.ledgerNodeCount + 1,
+                ClusterConfig.ZONE_COUNT,
+                3 * options.standbysPerLedger,
+                0,
+                options.standbysPerLedger);
         directory = Files.createTempDirectory(options.parentDirectory, "hexmoor-scenario-");
         ClusterConfig created =
                 LocalCluster.create(directory, topology, removeUnset(settings)).getConfig();

@@ -40,7 +40,7 @@ final class ScenarioOptions {
     int ledgerNodeCount = 4;
 
     @Option(names = "--standbys", description = "Standbys of each ledger: 1 or 2.")
-    int standbysPerLedger = 1;
+    int standbysPerLedger = 2;
 
     @Option(names = "--round-trip-ms", description = "Delay between nodes (2.5 for capacity and rules, otherwise 0).")
     @Nullable
