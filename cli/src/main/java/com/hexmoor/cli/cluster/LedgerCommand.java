@@ -21,8 +21,8 @@ import picocli.CommandLine.Parameters;
 /** Adds ledgers to a running cluster, and moves their replicas. */
 @Command(
         name = "ledger",
-        description = "Add a ledger or move a replica while the cluster runs.",
-        subcommands = {LedgerCommand.Add.class, LedgerCommand.Move.class})
+        description = "Add a ledger or a standby, or move a replica while the cluster runs.",
+        subcommands = {LedgerCommand.Add.class, LedgerCommand.AddStandby.class, LedgerCommand.Move.class})
 public final class LedgerCommand {
     @Command(
             name = "add",
@@ -106,6 +106,25 @@ public final class LedgerCommand {
         private static boolean hasProblemWith(ClusterStatus.NodeReport node, String ledger) {
             return node.problems().stream()
                     .anyMatch(Pattern.compile("\\b" + ledger + "\\b").asPredicate());
+        }
+    }
+
+    @Command(
+            name = "add-standby",
+            description = "Give ledgers another standby, on a standby node that has no replica yet.")
+    static final class AddStandby extends LayoutCommand {
+        @Parameters(paramLabel = "CODE", arity = "1..*", split = ",", description = "The ledgers.")
+        List<String> codes = new ArrayList<>();
+
+        @Option(names = "--node", required = true, paramLabel = "ID", description = "The standby node.")
+        String nodeId = "";
+
+        @Override
+        protected void runCommand(HexmoorClient client) throws IOException {
+            changeLayout(client, current -> LayoutChanges.addStandbys(current, codes, nodeId));
+            getTextOutput()
+                    .println(nodeId + " has a standby of " + String.join(", ", LedgerLists.normalize(codes))
+                            + "; hexmoor status shows when it is ready");
         }
     }
 

@@ -65,6 +65,30 @@ public final class LayoutChanges {
         return change.buildValidated();
     }
 
+    /**
+     * Gives each ledger with one of codes another standby on the node with nodeId. That node must have no replica yet, so
+     * that a heap that is too small for them stops no existing copy.
+     */
+    public static Layout addStandbys(Layout layout, List<String> codes, String nodeId) {
+        NodeConfig node = layout.getNode(nodeId);
+        List<Integer> added = LedgerLists.findIndexes(codes, layout.ledgers());
+        require(
+                node.role() == Role.STANDBY,
+                "node %s has role %s, not standby",
+                nodeId,
+                node.role().getName());
+        if (node.ledgers().containsAll(added)) {
+            return layout;
+        }
+        require(
+                node.ledgers().isEmpty(),
+                "node %s already has replicas; create one with hexmoor cluster add-node",
+                nodeId);
+        var change = new LayoutChanges(layout);
+        added.forEach(ledger -> change.setHosted(node.index(), ledger, true));
+        return change.buildValidated();
+    }
+
     /** Starts the move of a replica. The reverse of a move in progress cancels it. */
     public static Layout moveReplica(Layout layout, String code, String sourceId, String targetId) {
         int ledger = LedgerLists.findIndexes(List.of(code), layout.ledgers()).getFirst();
@@ -160,16 +184,17 @@ public final class LayoutChanges {
                     ? current.nodes().get(node.index()).ledgers()
                     : List.of();
             require(
-                    listEstablishedReplicas(
-                                    next,
-                                    node.index(),
-                                    node.ledgers(),
-                                    current.ledgers().size())
-                            .equals(listEstablishedReplicas(
-                                    current,
-                                    node.index(),
-                                    hosted,
-                                    current.ledgers().size())),
+                    (node.role() == Role.STANDBY && hosted.isEmpty())
+                            || listEstablishedReplicas(
+                                            next,
+                                            node.index(),
+                                            node.ledgers(),
+                                            current.ledgers().size())
+                                    .equals(listEstablishedReplicas(
+                                            current,
+                                            node.index(),
+                                            hosted,
+                                            current.ledgers().size())),
                     "the replicas of node %s may change only by a move",
                     node.id());
         }

@@ -68,6 +68,19 @@ class LayoutChangesTest {
     }
 
     @Test
+    void standbysAreAddedOnlyToAnEmptyStandbyNode() {
+        Layout withNode = LayoutChanges.addNode(LAYOUT, "standby-1", Role.STANDBY, 1, "host", 5000);
+        Layout added = LayoutChanges.addStandbys(withNode, List.of("usd"), "standby-1");
+        assertThat(added.getNode("standby-1").ledgers()).containsExactly(0);
+        assertThat(LayoutChanges.addStandbys(added, List.of("USD"), "standby-1"))
+                .isSameAs(added);
+        assertThatThrownBy(() -> LayoutChanges.addStandbys(added, List.of("EUR"), "standby-1"))
+                .hasMessageContaining("already has replicas");
+        assertThatThrownBy(() -> LayoutChanges.addStandbys(added, List.of("EUR"), "ledger-usd-0"))
+                .hasMessageContaining("not standby");
+    }
+
+    @Test
     void moveCanBeRepeatedOrCancelled() {
         Layout finished = LayoutChanges.finishMove(MOVING, MOVING.moves().getFirst());
         for (Layout layout : List.of(MOVING, finished)) {
