@@ -116,7 +116,9 @@ final class HostPlanner {
         return LedgerPlacement.addSecondStandbys(
                 completed,
                 LedgerPlacement.listLedgers(ledgers.size()),
-                index -> entries.get(index).ledgers().isEmpty());
+                index -> entries.get(index).ledgers().isEmpty()
+                        ? entries.get(index).coreCount()
+                        : 0);
     }
 
     private static NodeConfig completeNode(

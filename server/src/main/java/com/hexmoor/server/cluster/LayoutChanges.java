@@ -60,7 +60,7 @@ public final class LayoutChanges {
                         .count()
                 == 2;
         LedgerPlacement.addSecondStandbys(
-                        change.nodes, List.of(ledger), index -> hasSecondStandbys && !layout.isRemoved(index))
+                        change.nodes, List.of(ledger), index -> hasSecondStandbys && !layout.isRemoved(index) ? 1 : 0)
                 .forEach(node -> change.nodes.set(node.index(), node));
         return change.buildValidated();
     }

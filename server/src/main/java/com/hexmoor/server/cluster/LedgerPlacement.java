@@ -3,7 +3,7 @@ package com.hexmoor.server.cluster;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,10 +58,10 @@ public final class LedgerPlacement {
      * Gives each of ledgers that has exactly one standby a second one, on the least loaded standby node of another zone.
      *
      * @param nodes all nodes, by index
-     * @param isEligible whether the node with an index may get further ledgers
+     * @param getCoreCount gives the cores of the node with an index, or 0 if it may get no further ledger
      */
     public static List<NodeConfig> addSecondStandbys(
-            List<NodeConfig> nodes, List<Integer> ledgers, IntPredicate isEligible) {
+            List<NodeConfig> nodes, List<Integer> ledgers, IntUnaryOperator getCoreCount) {
         List<NodeConfig> placed = new ArrayList<>(nodes);
         for (int ledger : ledgers) {
             List<NodeConfig> standbyNodes =
@@ -72,8 +72,9 @@ public final class LedgerPlacement {
             standbyNodes.stream()
                     .filter(node -> hosts.size() == 1
                             && node.zone() != hosts.getFirst().zone()
-                            && isEligible.test(node.index()))
-                    .min(Comparator.comparingDouble(node -> sumLoads(node.ledgers())))
+                            && getCoreCount.applyAsInt(node.index()) > 0)
+                    .min(Comparator.comparingDouble(node ->
+                            (sumLoads(node.ledgers()) + estimateLoad(ledger)) / getCoreCount.applyAsInt(node.index())))
                     .ifPresent(node -> placed.set(
                             node.index(),
                             node.withLedgers(Stream.concat(node.ledgers().stream(), Stream.of(ledger))

@@ -79,7 +79,7 @@ public record Topology(
             addNode(nodes, "relay-" + number, Role.RELAY, number % ZONE_COUNT, List.of());
         }
         List<NodeConfig> placed = LedgerPlacement.addSecondStandbys(
-                nodes, LedgerPlacement.listLedgers(ledgers.size()), _ -> standbysPerLedger == 2);
+                nodes, LedgerPlacement.listLedgers(ledgers.size()), _ -> standbysPerLedger == 2 ? 1 : 0);
         return new ClusterConfig(clusterId, List.copyOf(ledgers), placed, adminTokenHash, settings);
     }
 

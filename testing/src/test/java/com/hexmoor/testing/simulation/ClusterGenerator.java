@@ -28,6 +28,9 @@ final class ClusterGenerator {
     /** With this value, no regression seed up to 7080477 draws a small message limit. */
     private static final long MESSAGE_LIMIT_SALT = 64L << 40;
 
+    /** With this value, no regression seed up to 92039191 draws a second standby. */
+    private static final long STANDBY_SALT = 149L << 40;
+
     private static final long RECOVERY_SALT = 41L << 40;
     private static final long GATEWAY_LIMIT_SALT = 83L << 40;
     private static final double SMALL_MESSAGE_LIMIT_PROBABILITY = 0.3;
@@ -38,6 +41,7 @@ final class ClusterGenerator {
     private final RandomChoices gatewayLimitRandom;
     private final RandomChoices messageLimitRandom;
     private final RandomChoices recoveryRandom;
+    private final RandomChoices standbyRandom;
     private final RandomChoices random;
 
     /** A separate source, so that a seed without scale-out features has the same draws as if they did not exist. */
@@ -48,6 +52,7 @@ final class ClusterGenerator {
     ClusterGenerator(RandomChoices random, long seed) {
         this.random = random;
         IdGenerator.drawSettings(seed, settings);
+        standbyRandom = new RandomChoices(new SplittableRandom(seed ^ STANDBY_SALT).split());
         recoveryRandom = new RandomChoices(new SplittableRandom(seed ^ RECOVERY_SALT).split());
         gatewayLimitRandom = new RandomChoices(new SplittableRandom(seed ^ GATEWAY_LIMIT_SALT).split());
         messageLimitRandom = new RandomChoices(new SplittableRandom(seed ^ MESSAGE_LIMIT_SALT).split());
@@ -66,7 +71,8 @@ final class ClusterGenerator {
                 scenario.isOutage() ? ledgerCount : random.drawInt(1, Math.min(ledgerCount, TYPICAL_MAX_LEDGER_COUNT)),
                 random.drawInt(1, 3),
                 random.drawInt(needsStandby ? 1 : 0, 2),
-                leafRelaysPerZone);
+                leafRelaysPerZone,
+                standbyRandom.drawChance(0.25) ? 2 : 1);
         drawSettings(scenario);
         drawRecoverySettings();
         if (scenario == Scenario.RANDOM_FAULTS && gatewayLimitRandom.drawChance(0.3)) {

@@ -44,7 +44,6 @@ final class DivergenceFaults {
     private static final long SEED_SALT = 47285L << 40;
 
     private static final double RUN_PROBABILITY = 0.35;
-    private static final List<Kind> DRAWN_KINDS = List.of();
     private static final Set<Integer> INPUT_MESSAGE_TYPES =
             Set.of(MessageType.FEED, MessageType.SLICE, MessageType.HISTORY);
 
@@ -79,7 +78,7 @@ final class DivergenceFaults {
     void scheduleFaults(long durationNanos, @Nullable String forcedKinds) {
         List<Kind> kinds = forcedKinds != null
                 ? Stream.of(forcedKinds.split(",", -1)).map(Kind::valueOf).toList()
-                : random.shuffleElements(DRAWN_KINDS).stream()
+                : random.shuffleElements(List.of(Kind.values())).stream()
                         .limit(isDrawn ? random.drawLogUniform(1, Kind.values().length) : 0)
                         .toList();
         if (kinds.isEmpty()) {
