@@ -20,6 +20,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.runtime.ShadowLink;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import java.util.ArrayList;
@@ -158,6 +159,10 @@ class CatchUpTest {
         var catchUp = new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, new PeerLinks(runtime), 1 << 20);
         return new ScriptedNode(
                 (link, message) -> {
+                    // As on a ledger node, a shadow that is not running drops its messages.
+                    if (ShadowLink.endsAtLocalShadow(link)) {
+                        return;
+                    }
                     long previousPosition = inbox.getCursor().position();
                     switch (message.readByte()) {
                         case MessageType.POSITION -> catchUp.onPosition(link, message.readVarint());
