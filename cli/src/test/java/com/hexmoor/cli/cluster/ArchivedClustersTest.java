@@ -2,9 +2,9 @@ package com.hexmoor.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -28,7 +28,7 @@ class ArchivedClustersTest {
     @ValueSource(ints = {0, 1})
     void damagedListingHidesNoCluster(int damagedListingIndex) throws IOException {
         for (UUID id : List.of(FIRST_ID, SECOND_ID)) {
-            Path stateFile = directory.resolve(id + "/" + ArchivedState.KEY);
+            Path stateFile = directory.resolve(id + "/" + ManifestStore.formatKey(1));
             Files.createDirectories(stateFile.getParent());
             Files.write(stateFile, new byte[20]);
         }

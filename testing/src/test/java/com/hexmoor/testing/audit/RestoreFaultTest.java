@@ -3,6 +3,7 @@ package com.hexmoor.testing.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
+import com.hexmoor.cli.cluster.ArchivedCheckpoints;
 import com.hexmoor.cli.cluster.LocalCluster;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.HexmoorClient;
@@ -14,11 +15,10 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Topology;
-import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
-import com.hexmoor.server.ledger.history.ArchivedHistory;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
 import com.hexmoor.server.simulation.S3Server;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -110,26 +110,18 @@ class RestoreFaultTest {
                 }
                 cluster.waitUntil("a snapshot and a common checkpoint are uploaded", () -> {
                     commitTransfers(cluster, client, firstResults);
-                    long checkpointPosition = new CommonCheckpoints(archive, "USD").findAtOrBefore(Long.MAX_VALUE);
+                    var checkpoints = new ArchivedCheckpoints(archive, config.clusterId());
+                    long checkpointPosition = checkpoints.findAtOrBefore("USD", Long.MAX_VALUE);
                     return !archive.list("ledgers/USD/snapshots/", "", 1).isEmpty()
                             && checkpointPosition > 0
-                            && new CommonCheckpoints(archive, "EUR").findAtOrBefore(checkpointPosition)
-                                    == checkpointPosition;
+                            && checkpoints.findAtOrBefore("EUR", checkpointPosition) == checkpointPosition;
                 });
                 cluster.killNodes(List.of("ledger-0-1"));
                 FileDamage.deleteTree(cluster.getDataDirectory("ledger-0-1"));
                 cluster.startAllNodes();
                 commitTransfers(cluster, client, firstResults);
                 long position = client.readPosition().join();
-                cluster.waitUntil(
-                        "the archive is complete",
-                        () -> archive.getSize(ArchivedState.KEY) != Archive.ABSENT
-                                && ArchivedState.read(archive).position() >= position
-                                && config.ledgers().stream()
-                                        .allMatch(ledger -> new ArchivedHistory(archive, ledger)
-                                                        .findEnd()
-                                                        .position()
-                                                >= position));
+                cluster.waitUntil("the archive is complete", () -> readRestorablePosition(archive) >= position);
                 var report = new StringWriter();
                 assertThat(Main.createCommandLine()
                                 .setOut(new PrintWriter(report))
@@ -206,5 +198,11 @@ class RestoreFaultTest {
         for (int index = 0; index < TRANSFER_COUNT; index++) {
             results.put(transfers.get(index), committed.get(index));
         }
+    }
+
+    static long readRestorablePosition(Archive archive) {
+        return Optional.ofNullable(ManifestStore.readHint(archive))
+                .map(Manifests::getRestorablePosition)
+                .orElse(0L);
     }
 }

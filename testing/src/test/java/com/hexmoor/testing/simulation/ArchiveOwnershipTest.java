@@ -2,26 +2,20 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.ledger.archive.FencedArchive;
-import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
-import com.hexmoor.server.objects.ChecksummedObjects;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,7 +42,7 @@ class ArchiveOwnershipTest {
         cluster.submitTransfers(20);
         cluster.context.getScheduler().runFor(5 * SECOND);
         long expectedPosition = cluster.getDecidedPosition();
-        byte[] expectedState = archive.readAll(ArchivedState.KEY);
+        Map<String, byte[]> expectedObjects = new TreeMap<>(archive.getObjects());
 
         for (int index = 0; index < machines.size(); index++) {
             machines.get(index).crash();
@@ -65,19 +59,21 @@ class ArchiveOwnershipTest {
         assertThat(cluster.workload.getCalls().stream().skip(callCount)).noneMatch(SimulatedClient.Call::isFinished);
         assertThat(listProblems())
                 .anyMatch(problem -> problem.startsWith("The archive reaches position " + expectedPosition));
-        assertThat(archive.readAll(ArchivedState.KEY)).isEqualTo(expectedState);
-        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(expectedPosition);
+        assertThat(archive.getObjects()).isEqualTo(expectedObjects);
+        assertThat(SimulatedRestores.findPosition(archive)).isEqualTo(expectedPosition);
     }
 
     @Test
-    void archiveOfAnotherLogIsNeitherWrittenNorRead() {
+    void archiveOfAnotherLogIsNotWritten() {
         cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
-        ByteReader state = Objects.requireNonNull(ChecksummedObjects.read(archive, ArchivedState.KEY));
-        ByteWriter foreignState = new ByteWriter().writeLong(~state.readLong());
-        ChecksummedObjects.write(
+        Manifest own = StoredManifests.readHead(archive);
+        StoredManifests.getObjects(archive).clear();
+        ManifestStore.publish(
                 archive,
-                ArchivedState.KEY,
-                foreignState.writeBytes(state.getArray(), state.getOffset(), state.getRemaining()));
+                own.toBuilder()
+                        .setLogId(~own.getLogId())
+                        .setBranchId(~own.getBranchId())
+                        .build());
         Map<String, byte[]> expectedObjects = new TreeMap<>(archive.getObjects());
 
         cluster.context.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
@@ -87,10 +83,6 @@ class ArchiveOwnershipTest {
 
         assertThat(archive.getObjects()).isEqualTo(expectedObjects);
         assertThat(listProblems()).anyMatch(problem -> problem.contains("another history"));
-        var fenced = new FencedArchive(archive);
-        fenced.setLogId(~ArchivedState.read(archive).logId());
-        assertThatThrownBy(() -> new CommonCheckpoints(fenced, "USD").findAtOrBefore(16))
-                .hasMessageContaining("logId");
     }
 
     enum ArchiveFault {
@@ -98,8 +90,8 @@ class ArchiveOwnershipTest {
         UNMOUNTED,
         PROVISIONAL,
         DAMAGED_RESPONSES,
-        DAMAGED_UNVERSIONED_STATE,
-        LOST_STATE
+        DAMAGED_HINT_ONLY,
+        LOST_MANIFESTS
     }
 
     static Stream<Arguments> listDiskAndArchiveFaults() {
@@ -129,9 +121,9 @@ class ArchiveOwnershipTest {
         Runnable endFault = injectFault(fault);
         expectedObjects
                 .keySet()
-                .removeIf(key -> fault == ArchiveFault.LOST_STATE
-                        ? key.startsWith(ArchivedState.KEY)
-                        : fault == ArchiveFault.DAMAGED_UNVERSIONED_STATE && key.startsWith("cluster/states/"));
+                .removeIf(key -> fault == ArchiveFault.LOST_MANIFESTS
+                        ? StoredManifests.isManifestKey(key)
+                        : fault == ArchiveFault.DAMAGED_HINT_ONLY && key.startsWith(ManifestStore.DIRECTORY));
 
         machines.forEach(machine -> machine.start(NodeFactory::createNode));
         int callCount = cluster.workload.getCalls().size();
@@ -203,27 +195,27 @@ class ArchiveOwnershipTest {
         runFor(5);
 
         assertThat(unmounted.getStatus().problems()).anyMatch(problem -> problem.startsWith("Cannot use the archive"));
-        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(cluster.getDecidedPosition());
+        assertThat(SimulatedRestores.findPosition(archive)).isEqualTo(cluster.getDecidedPosition());
         assertThat(mountPoint.getStoreState()).isEqualTo(Archive.StoreState.MISSING);
     }
 
     @Test
     void delayedWritesOfADeposedLeaderDoNotMoveTheBackupBack() {
-        Map<String, byte[]> delayedWrites = Map.copyOf(archive.getObjects().subMap("cluster/", "cluster0"));
+        Map<String, byte[]> delayedWrites = Map.copyOf(StoredManifests.getObjects(archive));
         cluster.submitTransfers(20);
         runFor(5);
 
         archive.getObjects().putAll(delayedWrites);
 
-        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(cluster.getDecidedPosition());
+        assertThat(SimulatedRestores.findPosition(archive)).isEqualTo(cluster.getDecidedPosition());
     }
 
-    /** A leader of format version 2 writes only ArchivedState.KEY. */
     @Test
-    void laterTokensAtTheSamePositionAreReadFromTheLeadersCopy() {
-        Map<String, byte[]> versions = archive.getObjects().subMap("cluster/states/", "cluster/states0");
+    void laterTokensAtTheSamePositionAreReadFromTheHint() {
+        Map<String, byte[]> versions = archive.getObjects().subMap(ManifestStore.DIRECTORY, "manifests0");
         Map<String, byte[]> oldVersions = Map.copyOf(versions);
-        long oldTokenVersion = ArchivedState.read(archive).tokens().getVersion();
+        long oldTokenVersion =
+                Manifests.decodeTokens(StoredManifests.readHead(archive)).getVersion();
         cluster.workload
                 .getAdmin()
                 .sendRequestWithRetries(new Request.CreateToken("payer", TokenRole.TRANSFER, List.of()), _ -> {});
@@ -232,7 +224,8 @@ class ArchiveOwnershipTest {
         versions.clear();
         versions.putAll(oldVersions);
 
-        assertThat(ArchivedState.read(archive).tokens().getVersion()).isGreaterThan(oldTokenVersion);
+        assertThat(Manifests.decodeTokens(StoredManifests.readHead(archive)).getVersion())
+                .isGreaterThan(oldTokenVersion);
     }
 
     @Test
@@ -260,8 +253,7 @@ class ArchiveOwnershipTest {
 
     @Test
     void damagedListingsDoNotHaltTheLog() {
-        archive.setListingDamage(
-                name -> name.matches("0[0-9a-f]{15}(-[0-9a-f]{16}){2,}") ? "1" + name.substring(1) : name);
+        archive.setListingDamage(name -> name.matches("0[0-9a-f]{15}(-.*)?") ? "1" + name.substring(1) : name);
         runFor(5);
         archive.setListingDamage(name -> name);
 
@@ -269,20 +261,20 @@ class ArchiveOwnershipTest {
 
         cluster.requireFinished(5 * SECOND);
         runFor(5);
-        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(cluster.getDecidedPosition());
+        assertThat(SimulatedRestores.findPosition(archive)).isEqualTo(cluster.getDecidedPosition());
     }
 
     @Test
     void ownerReplacesItsDamagedStateAfterAStartOfAllNodes() {
         cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
-        archive.getObjects().subMap("cluster/", "cluster0").replaceAll((_, _) -> new byte[3]);
+        StoredManifests.getObjects(archive).replaceAll((_, _) -> new byte[3]);
 
         cluster.context.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
         cluster.submitTransfers(5);
         cluster.requireFinished(20 * SECOND);
         runFor(5);
 
-        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(cluster.getDecidedPosition());
+        assertThat(SimulatedRestores.findPosition(archive)).isEqualTo(cluster.getDecidedPosition());
     }
 
     /** Returns the action that ends fault. Deleted objects stay deleted. */
@@ -296,12 +288,12 @@ class ArchiveOwnershipTest {
                 }
                 return mountVolume;
             }
-            case DAMAGED_RESPONSES -> archive.setDamagedResponses(key -> key.startsWith("cluster/"));
-            case DAMAGED_UNVERSIONED_STATE -> {
-                archive.getObjects().keySet().removeIf(key -> key.startsWith("cluster/states/"));
-                archive.setDamagedResponses(ArchivedState.KEY::equals);
+            case DAMAGED_RESPONSES -> archive.setDamagedResponses(StoredManifests::isManifestKey);
+            case DAMAGED_HINT_ONLY -> {
+                archive.getObjects().keySet().removeIf(key -> key.startsWith(ManifestStore.DIRECTORY));
+                archive.setDamagedResponses(ManifestStore.HINT_KEY::equals);
             }
-            case LOST_STATE -> archive.getObjects().keySet().removeIf(key -> key.startsWith(ArchivedState.KEY));
+            case LOST_MANIFESTS -> StoredManifests.getObjects(archive).clear();
         }
         return () -> {
             archive.setFailureProbability(0);

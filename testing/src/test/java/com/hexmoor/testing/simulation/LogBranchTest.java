@@ -2,8 +2,8 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
@@ -11,18 +11,10 @@ import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.backup.ClusterBackup;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.files.ChecksummedBlock;
-import com.hexmoor.server.ledger.history.HistoryRecord;
-import com.hexmoor.server.runtime.Node;
-import com.hexmoor.server.sequencer.archive.ArchivedState;
-import com.hexmoor.server.sequencer.state.LogLineage;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A store whose log a rollback has abandoned is refused for good, and a restart on current disks keeps its store. */
+/** A log never publishes after an abandoned head, and never uses an abandoned object. A restart on current disks keeps its store. */
 class LogBranchTest {
     private static final String FIRST_URL = "file:/archive";
     private static final String SECOND_URL = "file:/second";
@@ -42,11 +34,11 @@ class LogBranchTest {
     private static final String PROMISE = "the abandoned store is unchanged";
     private static final long HOUR_MILLIS = 3_600_000;
 
-    /** When the disks were copied, and whether the abandoned log uploaded a state after that. */
+    /** When the disks were copied, and whether the abandoned log published a manifest after that. */
     enum Rollback {
         STOPPED_COPY,
         RUNNING_COPY,
-        RUNNING_COPY_WITHOUT_LATER_STATE
+        RUNNING_COPY_WITHOUT_LATER_MANIFEST
     }
 
     private final DamageCluster cluster = createCluster();
@@ -59,7 +51,7 @@ class LogBranchTest {
     private long nextId = 1_000_000;
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"STOPPED_COPY", "RUNNING_COPY"})
     void electionsDoNotClearARollbackThatWasTrustedDuringAnOutage(Rollback rollback) {
         rollBackDisks(rollback);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
@@ -73,79 +65,36 @@ class LogBranchTest {
     }
 
     @Test
-    void abandonedStoreWithoutAnyStateIsRefused() {
+    void abandonedStoreWithoutAnyManifestGetsAnUnmixedBackup() {
         rollBackDisks(Rollback.STOPPED_COPY);
-        firstStore.getObjects().keySet().removeIf(key -> key.startsWith(ArchivedState.KEY));
-        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
+        StoredManifests.getObjects(firstStore).clear();
 
         continueDuringOutage();
 
-        requireUnchanged(expectedObjects);
-    }
-
-    @Test
-    void abandonedStoreIsRefusedAfterARollingUpgrade() throws ReflectiveOperationException {
-        simulateRollingUpgrade();
-        getStates(firstStore).clear();
-
-        returnToTheAbandonedStoreKeepsTheTemporaryOne(Rollback.RUNNING_COPY);
-    }
-
-    private void simulateRollingUpgrade() throws ReflectiveOperationException {
-        var nodes = new ArrayList<Node>();
-        for (SimulatedMachine sequencer : sequencers) {
-            sequencer.crash();
-            sequencer.start(runtime -> {
-                nodes.add(NodeFactory.createNode(runtime));
-                return nodes.getLast();
-            });
-            cluster.waitUntilReady(sequencer);
-            cluster.runFor(3);
-        }
-        // The followers of an earlier build's leader have no lineage. Rewritten disks would need a joint restart.
-        for (Node node : nodes) {
-            Object state = getField(node, "committedState").get(node);
-            getField(state, "lineage").set(state, LogLineage.EMPTY);
-        }
-        restartInTurn(
-                sequencers.stream()
-                        .filter(machine -> machine.getStatus().leader())
-                        .toList(),
-                "archive_url",
-                FIRST_URL);
-    }
-
-    @Test
-    void abandonedStoreWithTheStatesOfAnEarlierBuildIsRefused() {
-        rollBackDisks(Rollback.RUNNING_COPY);
-        removeBranchesFromStates();
-        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
-
-        continueDuringOutage();
-
-        requireUnchanged(expectedObjects);
+        requireCompleteBackup(firstStore);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"/tails/", "/history/", "/checkpoints/"})
-    void eachKindOfObjectShowsTheAbandonedLog(String directory) {
-        rollBackDisks(Rollback.RUNNING_COPY_WITHOUT_LATER_STATE);
-        firstStore.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/") && !key.contains(directory));
-        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
+    @ValueSource(strings = {"/tails/", "/history/", "/checkpoints/", "/snapshots/", "/ids/", "/roots/"})
+    void noKindOfAbandonedObjectEntersTheBackup(String directory) {
+        commitTransfers(300, 1);
+        Runnable restoreDisks = copyDisks();
+        Map<String, byte[]> oldObjects = Map.copyOf(firstStore.getObjects());
+        commitTransfers(800, 2);
+        restoreDisks.run();
+        firstStore.getObjects().keySet().removeIf(key -> !key.contains(directory));
+        assertThat(firstStore.getObjects().keySet()).anyMatch(key -> !oldObjects.containsKey(key));
+        firstStore.getObjects().putAll(oldObjects);
 
         continueDuringOutage();
         restartTogether(machines, "archive_url", FIRST_URL);
-        commitTransfers(100, 1);
 
-        requireUnchanged(expectedObjects);
-        assertThat(listMessages())
-                .anyMatch(message -> message.contains("another history") && message.contains(directory));
+        requireCompleteBackup(firstStore);
     }
 
     @Test
-    void returnBeforeTheFirstOperationIsRefused() {
-        rollBackDisks(Rollback.RUNNING_COPY_WITHOUT_LATER_STATE);
-        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
+    void returnBeforeTheFirstOperationGetsAnUnmixedBackup() {
+        rollBackDisks(Rollback.RUNNING_COPY_WITHOUT_LATER_MANIFEST);
         restartTogether(machines, "archive_url", SECOND_URL);
         cluster.runFor(10);
 
@@ -155,54 +104,31 @@ class LogBranchTest {
         firstStore.setFailureProbability(0);
         cluster.runFor(10);
 
-        requireUnchanged(expectedObjects);
-        assertThat(listMessages()).anyMatch(message -> message.contains("but the log ends at"));
         commitTransfers(1000, 1);
-        requireUnchanged(expectedObjects);
+        requireCompleteBackup(firstStore);
     }
 
     @Test
-    void replicaWithoutACatalogReadsNothingFromAnAbandonedStoreWithoutStates() {
+    void replicaWithoutACatalogReadsNothingFromAnAbandonedStoreWithoutManifests() {
         rollBackDisks(Rollback.RUNNING_COPY);
-        getStates(firstStore).clear();
+        StoredManifests.getObjects(firstStore).clear();
 
         // With equal lengths, the abandoned store has every segment that the read needs.
         requireNoReadFromTheAbandonedStore(800);
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
-    void abandonedRecordsThatAreNewerThanTheRollbackAreRefused() {
-        rollBackDisks(Rollback.RUNNING_COPY_WITHOUT_LATER_STATE);
-        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
+    void abandonedRecordsThatAreNewerThanTheRollbackDoNotEnterTheBackup() {
+        rollBackDisks(Rollback.RUNNING_COPY_WITHOUT_LATER_MANIFEST);
         shiftClocks(-HOUR_MILLIS);
 
         continueDuringOutage();
 
-        requireUnchanged(expectedObjects);
+        requireCompleteBackup(firstStore);
     }
 
+    /** The records of secondStore precede the last branch's start, and its only manifests are at the fork. */
     @Test
-    @ExpectedFailure(PROMISE)
-    void storeThatWasAbandonedBeforeTheUpgradeIsRefused() throws ReflectiveOperationException {
-        rollBackDisks(Rollback.RUNNING_COPY);
-        removeBranchesFromStates();
-
-        requireRefusalAfterUpgrade();
-    }
-
-    /** The states name a branch, but the upgraded log has none at their position. */
-    @Test
-    @ExpectedFailure(PROMISE)
-    void storeThatWasAbandonedWithADowngradeIsRefused() throws ReflectiveOperationException {
-        rollBackDisks(Rollback.STOPPED_COPY);
-
-        requireRefusalAfterUpgrade();
-    }
-
-    /** The records of secondStore precede the last branch's start, and its only states are at the fork. */
-    @Test
-    @ExpectedFailure(PROMISE)
     void storeOfARevertedRollbackIsRefused() {
         commitTransfers(300, 1);
         Runnable restoreOldDisks = copyDisks();
@@ -212,11 +138,11 @@ class LogBranchTest {
         restoreOldDisks.run();
         restartTogether(machines, "archive_url", SECOND_URL);
         cluster.runFor(10);
-        Map<String, byte[]> forkStates = Map.copyOf(getStates(secondStore));
-        assertThat(forkStates).isNotEmpty();
+        Map<String, byte[]> forkManifests = Map.copyOf(StoredManifests.getObjects(secondStore));
+        assertThat(forkManifests).isNotEmpty();
         commitTransfers(800, 2);
         restoreCurrentDisks.run();
-        replaceStates(secondStore, forkStates);
+        StoredManifests.replaceObjects(secondStore, forkManifests);
         Map<String, byte[]> expectedObjects = Map.copyOf(secondStore.getObjects());
 
         restartTogether(machines, "archive_url", SECOND_URL);
@@ -225,35 +151,21 @@ class LogBranchTest {
         requireUnchanged(secondStore, expectedObjects);
     }
 
-    /** As after a reverted rollback, the states name a writer branch that the lineage lacks. */
+    /** As after a reverted rollback, the manifests name a writer branch that the lineage lacks. */
     @Test
-    void statesOfAReplacedEmptyBranchKeepTheBackup() {
+    void manifestsOfAReplacedEmptyBranchKeepTheBackup() {
         commitTransfers(300, 1);
         restartTogether(machines, "archive_url", FIRST_URL);
         cluster.runFor(10);
-        Map<String, byte[]> oldStates = Map.copyOf(getStates(firstStore));
+        Map<String, byte[]> oldManifests = Map.copyOf(StoredManifests.getObjects(firstStore));
         restartTogether(machines, "archive_url", FIRST_URL);
         commitTransfers(800, 1);
         machines.forEach(SimulatedMachine::crash);
-        replaceStates(firstStore, oldStates);
+        StoredManifests.replaceObjects(firstStore, oldManifests);
 
         restartTogether(machines, "archive_url", FIRST_URL);
 
         requireCompleteBackup(firstStore);
-    }
-
-    private void requireRefusalAfterUpgrade() throws ReflectiveOperationException {
-        Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
-        firstStore.setFailureProbability(1);
-        restartTogether(machines, "trusted_sequencers", ALL_SEQUENCERS);
-        commitTransfers(1000, 1);
-        restartInTurn(sequencers, "trusted_sequencers", "");
-        simulateRollingUpgrade();
-
-        firstStore.setFailureProbability(0);
-        commitTransfers(100, 1);
-
-        requireUnchanged(expectedObjects);
     }
 
     @Test
@@ -266,19 +178,16 @@ class LogBranchTest {
     }
 
     @Test
-    @ExpectedFailure("a restore has every transfer through its position")
     void abandonedTailOfAnIdleLedgerIsNotRestoredBeforeItsReplacement() {
         rollBackIdleLedger("ledgers/EUR/tails/");
 
         restartInTurn(cluster.context.findMachines(node -> !node.ledgers().contains(1)), "archive_url", FIRST_URL);
         cluster.runFor(10);
 
-        var request = new Request.ListAccounts(new ClusterBackup(firstStore).getPosition(), 1, 0, 100, "");
-        SimulationContext restored = restoreCluster(firstStore);
-        assertThat(sendRequest(restored, new Workload(restored), request))
-                .isInstanceOf(Reply.Accounts.class)
-                .as("a restore has every transfer through its position")
-                .isEqualTo(sendRequest(cluster.context, cluster.started.workload, request));
+        assertThatThrownBy(() -> restoreCluster(firstStore))
+                .hasMessageContaining("the tree of ledger EUR is unreadable");
+        restartInTurn(cluster.context.findMachines(node -> node.ledgers().contains(1)), "archive_url", FIRST_URL);
+        requireCompleteBackup(firstStore);
     }
 
     @Test
@@ -307,9 +216,9 @@ class LogBranchTest {
     }
 
     @Test
-    void damagedStatesDoNotHideTheAbandonedBranch() {
+    void damagedManifestsDoNotHideTheAbandonedBranch() {
         rollBackDisks(Rollback.STOPPED_COPY);
-        firstStore.setDamagedResponses(key -> key.startsWith(ArchivedState.KEY));
+        firstStore.setDamagedResponses(StoredManifests::isManifestKey);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
 
         continueDuringOutage();
@@ -318,7 +227,7 @@ class LogBranchTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"STOPPED_COPY", "RUNNING_COPY"})
     void returnToTheAbandonedStoreKeepsTheTemporaryOne(Rollback rollback) {
         rollBackDisks(rollback);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
@@ -343,7 +252,7 @@ class LogBranchTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"STOPPED_COPY", "RUNNING_COPY"})
     void replicaThatKeepsTheAbandonedUrlWritesNothing(Rollback rollback) {
         rollBackDisks(rollback);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
@@ -420,22 +329,22 @@ class LogBranchTest {
 
     @Test
     void restartDuringTheOperatorsCopyKeepsTheNewStore() {
-        Map<String, byte[]> oldStates = commitAcrossRestart();
+        Map<String, byte[]> oldManifests = commitAcrossRestart();
         secondStore.getObjects().putAll(firstStore.getObjects());
-        replaceStates(secondStore, oldStates);
+        StoredManifests.replaceObjects(secondStore, oldManifests);
 
         restartInTurn(machines, "archive_url", SECOND_URL);
 
         requireCompleteBackup(secondStore);
     }
 
-    /** With SECOND_URL, the store whose objects are ahead of its states is the source of the replicas' copy. */
+    /** With SECOND_URL, the store whose objects are ahead of its manifests is the source of the replicas' copy. */
     @ParameterizedTest
     @ValueSource(strings = {FIRST_URL, SECOND_URL})
     void ledgerObjectsBeforeTheFirstStateOfTheirBranchKeepTheBackup(String url) {
-        Map<String, byte[]> oldStates = commitAcrossRestart();
+        Map<String, byte[]> oldManifests = commitAcrossRestart();
         machines.forEach(SimulatedMachine::crash);
-        replaceStates(firstStore, oldStates);
+        StoredManifests.replaceObjects(firstStore, oldManifests);
 
         restartTogether(machines, "archive_url", url);
 
@@ -444,8 +353,8 @@ class LogBranchTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void ownRecordsKeepTheBackupWhateverTheClocks(boolean hasOldStates) {
-        Map<String, byte[]> oldStates = commitAcrossRestart();
+    void ownRecordsKeepTheBackupWhateverTheClocks(boolean hasOldManifests) {
+        Map<String, byte[]> oldManifests = commitAcrossRestart();
         for (long shiftMillis : List.of(-HOUR_MILLIS, 2 * HOUR_MILLIS, -HOUR_MILLIS)) {
             machines.forEach(SimulatedMachine::crash);
             shiftClocks(shiftMillis);
@@ -455,7 +364,7 @@ class LogBranchTest {
             restartInTurn(sequencers, "archive_url", FIRST_URL);
             commitTransfers(200, 1);
 
-            replaceStates(firstStore, hasOldStates ? oldStates : Map.of());
+            StoredManifests.replaceObjects(firstStore, hasOldManifests ? oldManifests : Map.of());
             cluster.runFor(5);
 
             assertThat(listMessages()).isEmpty();
@@ -463,42 +372,8 @@ class LogBranchTest {
         requireCompleteBackup(firstStore);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void alteredTimeInATailKeepsTheBackup(boolean hasValidChecksum) {
-        Map<String, byte[]> oldStates = commitAcrossRestart();
-        String key = firstStore.getObjects().lowerKey("ledgers/USD/tails0");
-        byte[] original = firstStore.readAll(key);
-        byte[] altered = encodeWithEarlierLastRecord(original);
-        if (!hasValidChecksum) {
-            System.arraycopy(original, 0, altered, 0, ChecksummedBlock.HEADER_BYTES);
-        }
-        cluster.replicas.forEach(SimulatedMachine::crash);
-        firstStore.getObjects().put(key, altered);
-
-        replaceStates(firstStore, oldStates);
-        cluster.runFor(5);
-
-        assertThat(ArchivedState.read(firstStore).position()).isGreaterThan(1100);
-        restartTogether(cluster.replicas, "archive_url", FIRST_URL);
-        commitTransfers(300, 1);
-        requireCompleteBackup(firstStore);
-    }
-
     @Test
-    void ownStoreWithTheStatesOfAnEarlierBuildKeepsTheBackup() throws ReflectiveOperationException {
-        commitTransfers(300, 1);
-        simulateRollingUpgrade();
-        commitTransfers(300, 1);
-
-        removeBranchesFromStates();
-        cluster.restartWithEmptyDisk(cluster.replicas.getFirst());
-
-        requireCompleteBackup(firstStore);
-    }
-
-    @Test
-    void restoredClusterWithoutStatesKeepsItsBackup() {
+    void restoredClusterWithoutManifestsKeepsItsBackup() {
         commitAcrossRestart();
         long restoredPosition = cluster.started.getDecidedPosition();
         SimulationContext restored = restoreCluster(firstStore);
@@ -508,18 +383,18 @@ class LogBranchTest {
         commitTransfers(300, 2);
 
         for (int round = 0; round < 2; round++) {
-            store.getObjects().keySet().removeIf(key -> key.startsWith(ArchivedState.KEY));
+            store.getObjects().keySet().removeIf(StoredManifests::isManifestKey);
             RestoredBackupTest.commitOperations(restored, workload, createTransfers(200, 1));
         }
 
-        assertThat(new ClusterBackup(store).getPosition()).isEqualTo(restoredPosition + 400);
+        assertThat(SimulatedRestores.findPosition(store)).isEqualTo(restoredPosition + 400);
     }
 
     @Test
-    void delayedStatesOfEarlierBranchesKeepTheBackup() {
+    void delayedManifestsOfEarlierBranchesKeepTheBackup() {
         var delayedWrites = new HashMap<String, byte[]>();
         for (int transferCount : List.of(0, 300, 0, 300)) {
-            getStates(firstStore).forEach(delayedWrites::putIfAbsent);
+            StoredManifests.getObjects(firstStore).forEach(delayedWrites::putIfAbsent);
             restartTogether(machines, "archive_url", FIRST_URL);
             commitTransfers(transferCount, 1);
         }
@@ -566,7 +441,7 @@ class LogBranchTest {
             RestoredBackupTest.commitOperations(restored, workload, createTransfers(200, 1));
         }
 
-        assertThat(new ClusterBackup(restored.getCluster().getArchive()).getPosition())
+        assertThat(SimulatedRestores.findPosition(restored.getCluster().getArchive()))
                 .isEqualTo(restoredPosition + 600);
     }
 
@@ -574,12 +449,6 @@ class LogBranchTest {
         var settings = new HashMap<>(RestoredBackupTest.SETTINGS);
         settings.put("history_local_bytes", "1");
         return new DamageCluster(settings);
-    }
-
-    private static Field getField(Object owner, String name) throws NoSuchFieldException {
-        Field field = owner.getClass().getDeclaredField(name);
-        field.setAccessible(true);
-        return field;
     }
 
     private SimulatedArchive addStore(String url) {
@@ -604,7 +473,7 @@ class LogBranchTest {
     private void rollBackDisks(Rollback rollback) {
         commitTransfers(300, 1);
         Runnable restoreDisks = copyDisks();
-        Map<String, byte[]> oldStates = Map.copyOf(getStates(firstStore));
+        Map<String, byte[]> oldManifests = Map.copyOf(StoredManifests.getObjects(firstStore));
         if (rollback == Rollback.STOPPED_COPY) {
             restartTogether(machines, "archive_url", FIRST_URL);
         }
@@ -613,49 +482,18 @@ class LogBranchTest {
         // Equal ids give both logs records of equal sizes, and so equal segment boundaries.
         nextId = firstId;
         restoreDisks.run();
-        if (rollback == Rollback.RUNNING_COPY_WITHOUT_LATER_STATE) {
-            replaceStates(firstStore, oldStates);
+        if (rollback == Rollback.RUNNING_COPY_WITHOUT_LATER_MANIFEST) {
+            StoredManifests.replaceObjects(firstStore, oldManifests);
         }
     }
 
-    /** Commits transfers before and after a restart of the sequencers, and returns the states from before it. */
+    /** Commits transfers before and after a restart of the sequencers, and returns the manifests from before it. */
     private Map<String, byte[]> commitAcrossRestart() {
         commitTransfers(300, 1);
-        Map<String, byte[]> oldStates = Map.copyOf(getStates(firstStore));
+        Map<String, byte[]> oldManifests = Map.copyOf(StoredManifests.getObjects(firstStore));
         restartTogether(sequencers, "archive_url", FIRST_URL);
         commitTransfers(800, 1);
-        return oldStates;
-    }
-
-    private static Map<String, byte[]> getStates(SimulatedArchive store) {
-        return store.getObjects().subMap("cluster/", "cluster0");
-    }
-
-    private static void replaceStates(SimulatedArchive store, Map<String, byte[]> states) {
-        getStates(store).clear();
-        getStates(store).putAll(states);
-    }
-
-    /** Leaves only the versions, under keys without the two branch ids. */
-    private void removeBranchesFromStates() {
-        var states = new HashMap<String, byte[]>();
-        getStates(firstStore).forEach((key, state) -> states.put(key.replaceFirst("(-[0-9a-f]{16}){2}$", ""), state));
-        states.remove(ArchivedState.KEY);
-        replaceStates(firstStore, states);
-    }
-
-    private static byte[] encodeWithEarlierLastRecord(byte[] tail) {
-        var records = new ArrayList<HistoryRecord>();
-        for (int offset = ChecksummedBlock.HEADER_BYTES; offset < tail.length; ) {
-            records.add(new HistoryRecord());
-            offset = records.getLast().parse(tail, offset);
-        }
-        records.stream().filter(record -> !record.isMark()).toList().getLast().timeMillis -= HOUR_MILLIS;
-        var block = new ByteWriter();
-        ChecksummedBlock.begin(block);
-        records.forEach(record -> record.encode(block));
-        ChecksummedBlock.seal(block, 0, 0);
-        return block.toByteArray();
+        return oldManifests;
     }
 
     private void shiftClocks(long shiftMillis) {
@@ -728,11 +566,9 @@ class LogBranchTest {
     }
 
     private SimulationContext restoreCluster(SimulatedArchive store) {
-        SimulationContext restored =
-                SimulatedRestores.restoreCluster(cluster.context, new ClusterBackup(store), (_, _) -> true);
-        restored.getCluster().setRestoreSource(store);
+        SimulationContext restored = SimulatedRestores.restoreCluster(cluster.context, store);
         restored.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
-        cluster.runFor(10);
+        restored.getScheduler().runFor(10 * SECOND);
         return restored;
     }
 

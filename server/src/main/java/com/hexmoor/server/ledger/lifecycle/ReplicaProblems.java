@@ -30,6 +30,9 @@ record ReplicaProblems(
             return;
         }
         replica.maintenance.addProblems(problems, nowNanos);
+        if (replica.archiver != null) {
+            replica.archiver.addProblems(problems);
+        }
         String refusal = admission.getProblem();
         if (refusal != null) {
             problems.add(refusal);

@@ -2,7 +2,6 @@ package com.hexmoor.server.process.archive;
 
 import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.cluster.ClusterConfig;
-import com.hexmoor.server.ledger.archive.RestoredArchive;
 import com.hexmoor.server.runtime.Archive;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +9,8 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  * URL never read or overwrite each other's objects.
  */
 public final class Archives {
+    private static final Pattern URL_WITH_CLUSTER_ID = Pattern.compile("(.+)#([0-9a-f-]{36})");
+
     private Archives() {}
 
     /** Returns the archive of cluster, or null if it has no archive_url. A relative path starts at clusterDirectory. */
     public static @Nullable Archive openConfigured(ClusterConfig cluster, Path clusterDirectory) {
-        Archive own = openOwnObjects(cluster, clusterDirectory);
-        return own == null || cluster.settings().getLong("restored_position", 0) == 0 ? own : addInheritedObjects(own);
+        return openOwnObjects(cluster, clusterDirectory);
     }
 
     /** Like {@link #openConfigured}, without the objects that a restore has yet to copy. */
@@ -92,22 +94,24 @@ public final class Archives {
                 : null;
     }
 
-    /** Returns the objects of clusterId in the store at url. A relative path starts at clusterDirectory. */
+    /**
+     * Returns the objects of clusterId in the store at url, or those of the cluster whose id is the URL's fragment. A relative
+     * path starts at clusterDirectory.
+     */
     public static Archive openStore(String url, UUID clusterId, Path clusterDirectory) {
-        return open(url, clusterDirectory, clusterId + "/");
+        Matcher parts = URL_WITH_CLUSTER_ID.matcher(url);
+        return parts.matches()
+                ? open(parts.group(1), clusterDirectory, parts.group(2) + "/")
+                : open(url, clusterDirectory, clusterId + "/");
     }
 
     public static Archive openCluster(String url, UUID clusterId) {
-        return addInheritedObjects(open(url, Path.of(""), clusterId + "/"));
+        return openStore(url, clusterId, Path.of(""));
     }
 
     /** Returns the archive whose subdirectories are the clusters at url. */
     public static Archive openRoot(String url) {
         return open(url, Path.of(""), "");
-    }
-
-    private static Archive addInheritedObjects(Archive own) {
-        return new RestoredArchive(own, source -> openCluster(source.url(), source.clusterId()));
     }
 
     private static Archive open(String url, Path baseDirectory, String subdirectory) {

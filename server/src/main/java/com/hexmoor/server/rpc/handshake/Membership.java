@@ -6,10 +6,8 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.MessageType;
-import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.ForwardedLink;
@@ -19,14 +17,13 @@ import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.ShadowLink;
-import com.hexmoor.server.sequencer.archive.LeaderStoreCheck;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -53,9 +50,6 @@ public final class Membership implements Node {
 
     /** How long the open links of a removed node still carry its messages, so that it can finish its requests. */
     private static final long DRAIN_NANOS = 10_000_000_000L;
-
-    /** How long the status shows a refused link, and the least time between two log events for it. */
-    private static final long REFUSAL_INTERVAL_NANOS = 10_000_000_000L;
 
     private static final long MAX_HELD_BYTES = 16 << 20;
 
@@ -88,8 +82,6 @@ public final class Membership implements Node {
         }
     }
 
-    private record Refusal(String reason, long loggedNanos, long latestNanos) {}
-
     private final NodeRuntime runtime;
     private ClusterConfig fileConfig;
     private final FixedSettings fixedSettings;
@@ -97,11 +89,11 @@ public final class Membership implements Node {
     private final LayoutStore store;
     private final Consumer<ClusterConfig> onChanged;
     private final Map<Link, LinkState> links = new LinkedHashMap<>();
-    private final Map<Integer, Refusal> refusalsByPeer = new TreeMap<>();
+    private final LinkRefusals refusals;
     private final Map<Integer, Boolean> hasArchiveByPeer = new ConcurrentHashMap<>();
     private @Nullable BackgroundQueue storeQueue;
     private @Nullable Node node;
-    private @Nullable LeaderStoreCheck storeCheck;
+
     private Layout layout;
 
     /** Whether layout is the initial one, or is known to be committed. Only such a layout is stored. */
@@ -124,6 +116,7 @@ public final class Membership implements Node {
             String selfId,
             Consumer<ClusterConfig> onChanged) {
         this.runtime = runtime;
+        refusals = new LinkRefusals(runtime);
         this.fileConfig = fileConfig;
         fixedSettings = FixedSettings.of(fileConfig.settings());
         this.onChanged = onChanged;
@@ -147,11 +140,6 @@ public final class Membership implements Node {
 
     public void setNode(Node newNode) {
         node = newNode;
-        Archive archive = runtime.getArchive();
-        Role role = getSelf().role();
-        if (archive != null && (role.hostsReplicas() || role == Role.SEQUENCER)) {
-            storeCheck = new LeaderStoreCheck(runtime, archive, newNode);
-        }
     }
 
     public Node getNode() {
@@ -211,7 +199,7 @@ public final class Membership implements Node {
             // A peer's edited file can have the version that the sequencers have now given to another layout.
             String conflict = state.peerHandshake == null ? null : handshake.findConflict(state.peerHandshake);
             if (conflict != null) {
-                refuseLink(link, conflict);
+                refusals.refuseLink(link, conflict);
             }
             if (next.isRemoved(link.getPeer())) {
                 state.expiryNanos = Math.min(state.expiryNanos, runtime.getNanoTime() + DRAIN_NANOS);
@@ -242,21 +230,17 @@ public final class Membership implements Node {
         if (isReleaseDue) {
             releaseHeldMessages();
         }
-        long deadlineNanos = getNode().doWork(nowNanos);
-        return storeCheck == null ? deadlineNanos : Math.min(deadlineNanos, storeCheck.doWork(nowNanos));
+        return getNode().doWork(nowNanos);
     }
 
     @Override
     public NodeStatus getStatus() {
         NodeStatus status = getNode().getStatus();
         boolean lacksArchive = !hasArchive() && links.values().stream().anyMatch(state -> state.peerHasArchive);
-        refusalsByPeer
-                .values()
-                .removeIf(refusal -> runtime.getNanoTime() - refusal.latestNanos > REFUSAL_INTERVAL_NANOS);
+        List<String> refusalProblems = refusals.listProblems();
         boolean isDisputed = isLayoutDisputed();
-        // A leader reports the cause of its own failed uploads.
-        String storeProblem = storeCheck == null || status.leader() ? null : storeCheck.getProblem();
-        if (refusalsByPeer.isEmpty() && !isDisputed && !lacksArchive && storeProblem == null) {
+
+        if (refusalProblems.isEmpty() && !isDisputed && !lacksArchive) {
             return status;
         }
         var problems = new ArrayList<String>();
@@ -264,15 +248,12 @@ public final class Membership implements Node {
             problems.add("its cluster.toml has layout_version=" + layout.version()
                     + ", which no peer knows to be committed; if the file was edited, undo the edit");
         }
-        refusalsByPeer.forEach(
-                (peer, refusal) -> problems.add("it refuses links with " + getNodeId(peer) + ": " + refusal.reason));
+        problems.addAll(refusalProblems);
         if (lacksArchive) {
             problems.add("it has no archive_url although other nodes have one, so it takes no part in the backup");
         }
         problems.addAll(status.problems());
-        if (storeProblem != null) {
-            problems.add(storeProblem);
-        }
+
         return new NodeStatus(
                 status.ready() && !isDisputed,
                 status.leader(),
@@ -427,13 +408,13 @@ public final class Membership implements Node {
         Handshake peer = Handshake.decode(message);
         String conflict = handshake.findConflict(peer);
         if (conflict != null) {
-            refuseLink(link, conflict);
+            refusals.refuseLink(link, conflict);
             return;
         }
         boolean isPeerConfirmed = message.readBoolean();
         String difference = FixedSettings.decode(message).findDifference(fixedSettings);
         if (difference != null) {
-            refuseLink(
+            refusals.refuseLink(
                     link,
                     "it has " + difference + ", but that setting must be the same on every node and cannot change");
             return;
@@ -448,14 +429,14 @@ public final class Membership implements Node {
         if (peer.layoutVersion() > layout.version()) {
             link.send(new ByteWriter(1).writeByte(FETCH_LAYOUT));
         } else {
-            refusalsByPeer.remove(link.getPeer());
+            refusals.removeRefusal(link.getPeer());
         }
     }
 
     private void onLayout(Link source, Layout next) {
         if (next.version() > layout.version()) {
             if (!next.isExtensionOf(layout)) {
-                refuseLink(source, handshake.describeDifference(Handshake.createFor(next)));
+                refusals.refuseLink(source, handshake.describeDifference(Handshake.createFor(next)));
                 return;
             }
             ClusterConfig previous = cluster;
@@ -474,22 +455,6 @@ public final class Membership implements Node {
                 deliverMessage(state, state.heldMessages.removeFirst());
             }
         });
-    }
-
-    private void refuseLink(Link link, String reason) {
-        long nowNanos = runtime.getNanoTime();
-        Refusal earlier = refusalsByPeer.get(link.getPeer());
-        long loggedNanos = earlier == null ? nowNanos - REFUSAL_INTERVAL_NANOS : earlier.loggedNanos;
-        if (nowNanos - loggedNanos >= REFUSAL_INTERVAL_NANOS) {
-            loggedNanos = nowNanos;
-            runtime.log(Level.ERROR, "link_refused", "peer", getNodeId(link.getPeer()), "cause", reason);
-        }
-        refusalsByPeer.put(link.getPeer(), new Refusal(reason, loggedNanos, nowNanos));
-        link.close();
-    }
-
-    private String getNodeId(int nodeIndex) {
-        return layout.nodes().get(nodeIndex).id();
     }
 
     private static ByteReader skipType(ByteReader message) {
