@@ -67,8 +67,6 @@ public final class SequencerNode implements Node {
     /** Whether this process has caught up with a leader, or has committed as one. */
     private boolean hasBeenCurrent;
 
-    private long appliedIndex;
-    private long appliedTerm;
     private long nextTransferNanos;
     private boolean isStopping;
     private long stopDeadlineNanos;
@@ -298,8 +296,6 @@ public final class SequencerNode implements Node {
         // Recovery applies entries before any gateway is served.
         committedState.applyEntry(entry, proposer == null ? (_, _) -> {} : gateways::onPlacement);
         hasher.applyEntry(entry);
-        appliedIndex = entry.getIndex();
-        appliedTerm = entry.getTerm();
         checkFixedSettings();
         Layout layout = committedState.getLayout();
         if (layout != null) {
