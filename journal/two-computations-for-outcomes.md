@@ -30,6 +30,15 @@ on every ledger, and nothing tracks who may vote. `VotingLedgers`, `ZoneVoter`, 
 | Two roots | 32 | 24 |
 | Two roots, and a replica of the third zone | 24 | |
 
+On real processes, each scenario ran once at 20,000/s, with 200,000 accounts and faults of 12 s, and verified. The 32-core machine had a load average of 60 to 95, and no earlier build ran beside it.
+
+| Fault | Result |
+|---|---|
+| A replica is paused | The worst second's p99 is 21 ms during the pause, and 146 ms after it. **The whole run's is 94 ms**, against 50. |
+| A relay is paused | p99 23 ms |
+| A ledger loses two or three replicas, also with `tight-makers` | The other transfers keep 100% of their rate, with gaps of at most 36 ms. Up to 449 transfers were refused as `overloaded`. |
+| A ledger and its standby are paused, with 9,235 waiting | The others keep 92% over 10 s, but **18 to 27% for three seconds**, with 14,386 refused as `overloaded`. **Resident memory grew by 13%**, against 2% in a run of 600 s; the id filters grew too. |
+
 **Wrong guesses.**
 
 | Guess | Effect | Correction |
@@ -37,6 +46,8 @@ on every ledger, and nothing tracks who may vote. `VotingLedgers`, `ZoneVoter`, 
 | A replica can ignore fetched repeats, because it finds them itself. | One that had lost an id waited forever, in 3 of 60 seeds with random divergence. | Two equal repeats are an outcome conflict. |
 | A last copy's shadow votes as soon as it starts. | It waited 500 ms for a paused sibling's digest, and an FX transfer took 1.1 s. | A shadow requests no digest. |
 | Admission does not depend on when results arrive. | Two gateways opened 508 accounts with room for 500, because one used several reports while the other's openings were unreported. | Each uses its part of half of the free accounts. That narrows the race, and does not end it. |
+
+**Open.** On one build, seed 5008617 missed its deadline under `scheduling=locks` by 145 ms. It passes on a later one, and the cause was not traced.
 
 **Tests.** `OutcomeAgreementTest`, six new cases of `EvaluatorTest`, and the former expected failures of `StoredOutcomeQuorumTest`, `AdoptedOutcomeTest` and `DivergedReplicaTest`.
 
