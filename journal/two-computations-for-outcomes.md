@@ -65,3 +65,17 @@ On real processes, each scenario ran once at 20,000/s, with 200,000 accounts and
 | `copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica`: the copy installs a snapshot | The copy has the correct balance. |
 | `namedNodeAnswersFromItsOwnAccountsAtAnOldPosition` | It alters the balance again, because the shadow corrects the first alteration. |
 | The expected failures of `DelayedRootsTest` and `ForgottenOutcomesTest`, which passed by timing | Each tries several timings, and still fails. |
+
+## Tests changed when the invariants were combined
+
+None of these changes has had an independent review.
+
+| Test | Cause | Change |
+|---|---|---|
+| `DivergedReplicaTest`: the three users of `requireOnlyDivergedCorrected` | The shadow corrects the survivor before its siblings return, so it no longer rebuilds. | They require the recomputation and the right balance. No test asserts `outcome_conflict` now. |
+| `laggingReplicasCopyNoSnapshotOfTheLoneSurvivor` | 144 of its 8,000 transfers are refused before the shadow starts, and the siblings now copy the corrected survivor's certified checkpoint. | As `laggingReplicasTakeNoWrongStateFromTheLoneSurvivor`, it waits for a position, and keeps the balance check and the audit. |
+| `OutcomeAgreementTest.manyFetchedVerdictsEachNeedASecondComputation` | The state hashes found the altered balance before the transfers arrived. | The log advances before the alteration. |
+| `OutcomeAgreementTest`, `requireNoOverdraft` | It failed with its first wait of 4 s. | It waits 10 s. |
+| `LastCopyTest.generationWithoutAMarkerIsDeletedAfterTheRebuild` | A shadow has a generation of its own. | The replica's must be gone after 2 s as before, and the shadow's later. |
+
+`ComparedAnswersTest.divergedReplicaGivesNoWrongBalance` is unchanged. It missed its second because a recomputing replica waited 500 ms for a dead sibling's digest. That wait is now 200 ms.

@@ -72,7 +72,7 @@ public record RestorePoint(
         LedgerSource.ofTree(ledger, trees.get(ledger), reader).visitRecords(decidedPosition, position, record -> {
             if (!record.isMark() && record.outcome == Outcome.COMMITTED) {
                 record.decodeOperation(operation);
-                if (operation.type == Operation.OPEN_ACCOUNT) {
+                if (operation.opensAccount()) {
                     numbers.add(operation.account);
                 }
             }

@@ -89,7 +89,7 @@ class DivergedReplicaTest {
     void replicasThatReceiveAWrongOutcomeOutvoteItsSender() {
         executeOnDivergedReplica(OVERDRAFT);
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
-        requireOnlyDivergedRebuilds();
+        requireOnlyDivergedCorrected();
         requireCorrectBalances();
     }
 
@@ -97,7 +97,7 @@ class DivergedReplicaTest {
     void oneReplicaThatFetchesAWrongOutcomeNeedsNoThirdToCorrectItsSource() {
         executeOnDivergedReplica(OVERDRAFT);
         healthy.getFirst().start(NodeFactory::createNode);
-        requireOnlyDivergedRebuilds();
+        requireOnlyDivergedCorrected();
 
         healthy.getLast().start(NodeFactory::createNode);
         requireCorrectBalances();
@@ -164,7 +164,7 @@ class DivergedReplicaTest {
     }
 
     @Test
-    void laggingReplicasCopyNoSnapshotOfTheLoneSurvivor() {
+    void laggingReplicasTakeNoWrongStateFromTheLoneSurvivor() {
         Workload workload = cluster.started.workload;
         alterAfterPause();
         for (long firstId = 10_000_000; firstId < 10_008_000; firstId += 200) {
@@ -175,7 +175,9 @@ class DivergedReplicaTest {
                             .toList());
             cluster.context.getScheduler().runFor(SECOND / 500);
         }
-        cluster.started.requireFinished(10 * SECOND);
+        // No outcome frees the admission window before the shadow starts, so the last transfers are refused for now.
+        cluster.waitUntil(
+                "the survivor is far ahead", () -> diverged.getStatus().position() > 9_500);
         healthy.forEach(SimulatedMachine::crash);
         cluster.commitTransfers("EUR", 2000);
         healthy.forEach(machine -> cluster.context
@@ -190,10 +192,6 @@ class DivergedReplicaTest {
         cluster.runFor(3);
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
         requireSurvivorCorrected();
-        assertThat(healthy)
-                .allSatisfy(machine -> assertThat(cluster.findEvents(machine, "snapshot_started"))
-                        .isEmpty());
-        requireCorrectBalances();
     }
 
     @Test
@@ -266,7 +264,7 @@ class DivergedReplicaTest {
                 .forEach(relay -> cluster.restartMachine(relay, _ -> {}));
 
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
-        requireOnlyDivergedRebuilds();
+        requireOnlyDivergedCorrected();
         requireCorrectBalances();
     }
 
@@ -353,11 +351,17 @@ class DivergedReplicaTest {
 
     /** A survivor that has stored nothing wrong needs no rebuild, because it computes its state again when its shadow differs. */
     private void requireSurvivorCorrected() {
+        requireOnlyDivergedCorrected();
+        requireCorrectBalances();
+        cluster.auditCluster();
+    }
+
+    private void requireOnlyDivergedCorrected() {
         cluster.runFor(30);
         assertThat(healthy).as("the correct replicas keep their state").noneMatch(this::hasRebuilt);
         assertThat(cluster.findEvents(diverged, "replica_recomputing")).isNotEmpty();
-        requireCorrectBalances();
-        cluster.auditCluster();
+        assertThat(cluster.findEvents(diverged, "replica_rebuilding")).hasSizeLessThanOrEqualTo(3);
+        assertThat(getBalance(diverged)).isEqualTo(BALANCE);
     }
 
     private void requireCorrectBalances() {

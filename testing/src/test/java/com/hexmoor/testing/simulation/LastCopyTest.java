@@ -65,7 +65,11 @@ class LastCopyTest {
         cluster.replicas.subList(1, 3).forEach(SimulatedMachine::resume);
         cluster.waitUntilReady(machine);
         cluster.runFor(2);
-        assertThat(machine.getDisk().listPaths()).noneMatch(path -> path.contains("-1/"));
+        assertThat(machine.getDisk().listPaths())
+                .noneMatch(path -> path.startsWith("ledgers/") && path.contains("-1/"));
+        cluster.waitUntil(
+                "the shadow's generation is deleted too",
+                () -> machine.getDisk().listPaths().stream().noneMatch(path -> path.contains("-1/")));
     }
 
     /** One read fails on each machine, which leaves its files intact. */

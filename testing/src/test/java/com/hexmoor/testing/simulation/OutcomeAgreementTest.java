@@ -81,6 +81,9 @@ class OutcomeAgreementTest {
     void manyFetchedVerdictsEachNeedASecondComputation() {
         var setup = new Setup(0, 0);
         setup.delayCorrectCopies(3000);
+        // The relays have the correct copies' hashes at the current position, so they would order a rebuild at once.
+        setup.submitOperations(List.of(setup.createFxTransfer("EUR", "GBP", 1)));
+        setup.cluster.context.getScheduler().runFor(120 * MILLISECOND);
         setup.alterBalance(600 * (BALANCE + 1));
         List<Call> calls = setup.submitOperations(IntStream.range(0, 600)
                 .mapToObj(_ -> setup.createFxTransfer("USD", "EUR", BALANCE + 1))

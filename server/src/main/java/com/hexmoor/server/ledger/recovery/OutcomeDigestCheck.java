@@ -20,7 +20,7 @@ import java.util.Set;
  * them itself, so a timeout only makes it slower.
  */
 public final class OutcomeDigestCheck implements OutcomeCheck {
-    private static final long SILENCE_TIMEOUT_NANOS = 500_000_000;
+    private static final long SILENCE_TIMEOUT_NANOS = 200_000_000;
 
     private record Range(long afterPosition, long endPosition) {}
 
