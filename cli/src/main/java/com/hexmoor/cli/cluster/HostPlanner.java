@@ -110,9 +110,15 @@ final class HostPlanner {
                 }
             }
         }
-        return nodes.stream()
+        List<NodeConfig> completed = nodes.stream()
                 .map(node -> completeNode(node, entries.get(node.index()).id(), hosted.get(node.index()), ledgers))
                 .toList();
+        return LedgerPlacement.addSecondStandbys(
+                completed,
+                LedgerPlacement.listLedgers(ledgers.size()),
+                index -> entries.get(index).ledgers().isEmpty()
+                        ? entries.get(index).coreCount()
+                        : 0);
     }
 
     private static NodeConfig completeNode(

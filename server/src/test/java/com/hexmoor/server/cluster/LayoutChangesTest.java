@@ -50,6 +50,37 @@ class LayoutChangesTest {
     }
 
     @Test
+    void secondStandbyOfEveryLedgerIsInAnotherZone() {
+        ClusterConfig cluster = new Topology(LedgerLists.createDefaults(40), 2, 1, 5, 0, 2)
+                .createCluster(new UUID(0, 1), "hash", new Settings(Map.of()));
+        Layout layout = cluster.layout()
+                .withNodes(cluster.nodes().stream()
+                        .map(node -> node.withAddress("host", 1000 + 10 * node.index()))
+                        .toList());
+        ClusterConfig extended = cluster.withLayout(LayoutChanges.addLedger(layout, "NEW", List.of()));
+        for (int ledger = 0; ledger <= 40; ledger++) {
+            assertThat(extended.findReplicas(ledger))
+                    .filteredOn(node -> node.role() == Role.STANDBY)
+                    .extracting(NodeConfig::zone)
+                    .hasSize(2)
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void standbysAreAddedOnlyToAnEmptyStandbyNode() {
+        Layout withNode = LayoutChanges.addNode(LAYOUT, "standby-1", Role.STANDBY, 1, "host", 5000);
+        Layout added = LayoutChanges.addStandbys(withNode, List.of("usd"), "standby-1");
+        assertThat(added.getNode("standby-1").ledgers()).containsExactly(0);
+        assertThat(LayoutChanges.addStandbys(added, List.of("USD"), "standby-1"))
+                .isSameAs(added);
+        assertThatThrownBy(() -> LayoutChanges.addStandbys(added, List.of("EUR"), "standby-1"))
+                .hasMessageContaining("already has replicas");
+        assertThatThrownBy(() -> LayoutChanges.addStandbys(added, List.of("EUR"), "ledger-usd-0"))
+                .hasMessageContaining("not standby");
+    }
+
+    @Test
     void moveCanBeRepeatedOrCancelled() {
         Layout finished = LayoutChanges.finishMove(MOVING, MOVING.moves().getFirst());
         for (Layout layout : List.of(MOVING, finished)) {

@@ -10,6 +10,7 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -44,7 +45,6 @@ final class DivergenceFaults {
     private static final long SEED_SALT = 47285L << 40;
 
     private static final double RUN_PROBABILITY = 0.35;
-    private static final List<Kind> DRAWN_KINDS = List.of();
     private static final Set<Integer> INPUT_MESSAGE_TYPES =
             Set.of(MessageType.FEED, MessageType.SLICE, MessageType.HISTORY);
 
@@ -68,7 +68,13 @@ final class DivergenceFaults {
         this.workload = workload;
         this.damage = damage;
         random = new RandomChoices(new SplittableRandom(seed ^ SEED_SALT).split());
-        isDrawn = random.drawChance(RUN_PROBABILITY);
+        // One replica alone uploads a tail, so a diverged one fails ArchiveCheck; see journal/simulated-divergence.md.
+        boolean hasArchive = !context.getCluster()
+                .getConfig()
+                .settings()
+                .get(SettingKeys.ARCHIVE_URL)
+                .isEmpty();
+        isDrawn = random.drawChance(RUN_PROBABILITY) && !hasArchive;
         ledgerCodes = context.getLedgers().getCodes();
         ledger = random.drawInt(0, ledgerCodes.size() - 1);
         target = random.pickElement(context.findMachines(node -> node.ledgers().contains(ledger)));
@@ -79,7 +85,7 @@ final class DivergenceFaults {
     void scheduleFaults(long durationNanos, @Nullable String forcedKinds) {
         List<Kind> kinds = forcedKinds != null
                 ? Stream.of(forcedKinds.split(",", -1)).map(Kind::valueOf).toList()
-                : random.shuffleElements(DRAWN_KINDS).stream()
+                : random.shuffleElements(List.of(Kind.values())).stream()
                         .limit(isDrawn ? random.drawLogUniform(1, Kind.values().length) : 0)
                         .toList();
         if (kinds.isEmpty()) {
