@@ -116,6 +116,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [two-computations-for-outcomes](two-computations-for-outcomes.md) | Two computations for every outcome |
 | [two-computations-for-reads](two-computations-for-reads.md) | Two computations for reads |
 | [typed-settings](typed-settings.md) | Typed settings |
+| [last-copy](last-copy.md) | A second computation for a ledger's last copy |
+| [simulated-divergence](simulated-divergence.md) | Divergence in the simulator |
 
 ## Bugs
 

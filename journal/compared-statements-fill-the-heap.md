@@ -1,6 +1,6 @@
 # Statements that waited for a second replica filled a gateway's heap
 
-**Found by** a model's independent test of the [compared reads](../docs/architecture.md#reads), which caused it.
+**Found by** a model's independent test of the [compared reads](../docs/internals/architecture.md#reads), which caused it.
 
 **Symptom.** With one replica down and another's statement thread hung, pages of 10,000 entries ended a 256 MiB gateway with `OutOfMemoryError`.
 

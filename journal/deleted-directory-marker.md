@@ -10,7 +10,7 @@
 
 **Second fix.** A marker that was replaced, as by copying a backup over the directory, passed the check although the open files were unlinked. The check now compares the file key.
 
-A sequencer may thus start with any subset of its files. That is safe, because it [distrusts its disk](../docs/sequencer.md#the-restart-rule) after every start, and a deletion that spared the marker always had that result.
+A sequencer may thus start with any subset of its files. That is safe, because it [distrusts its disk](../docs/internals/sequencer.md#the-restart-rule) after every start, and a deletion that spared the marker always had that result.
 
 **Cost.** One `stat` for each opened file. Deleting only the marker now stops the node once.
 

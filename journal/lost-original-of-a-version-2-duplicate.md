@@ -20,4 +20,4 @@ record format. Writing the time 0 without consent would let replicas store diffe
 
 **Cost.** With a lost id file, step 2 of the restore reads the history up to the last original. Without consent, a lost segment of an original now fails `restore` before the cluster exists, and not during the copy.
 
-**Tests.** `LostOriginalRestoreTest`. The case on real processes became ready 134 s after the restore, because the [verification of version 2 ids](../docs/ids.md#ids-of-format-version-2) waits two minutes for a lost segment.
+**Tests.** `LostOriginalRestoreTest`. The case on real processes became ready 134 s after the restore, because the [verification of version 2 ids](../docs/ids.md) waits two minutes for a lost segment.

@@ -1,7 +1,7 @@
 # Open leads
 
 Models found these by reading the code, mostly in independent tests. None has a test, only those marked "seen once" were run, and a later change may have ended some.
-Bugs that a test shows are in the [known issues](../README.md#known-issues).
+Bugs that a test shows are in the [known issues](../docs/known-issues.md).
 
 ## Possible crash or hang
 

@@ -1,6 +1,6 @@
 # A relay that had lost the sequencers kept its vote
 
-**Found by** a model's independent test of the [outcome votes](../docs/architecture.md#outcome-votes), which caused it.
+**Found by** a model's independent test of the [outcome votes](../docs/internals/architecture.md#outcome-votes), which caused it.
 
 **Symptom.** With one replica down and another zone's relay cut off from the sequencers, the median latency stayed at 266 ms instead of 6 ms.
 

@@ -3,7 +3,7 @@
 **Problem.** The [roots' votes](diverged-replica-answers.md) gave way to one computation after a timeout, at a memory limit, for `id_conflict`, for a fetched outcome, and under two settings.
 With every node up, one replica diverged and its siblings delayed by 600 ms, an FX overdraft committed. A zone without its replica also voted on transfers that depended on a borrowed verdict.
 
-**Decision.** [One rule](../docs/architecture.md#outcome-votes): a result comes from the node's own zone, or from two other computations. One fault then changes at most one zone's vote, so every running root votes
+**Decision.** [One rule](../docs/internals/architecture.md#outcome-votes): a result comes from the node's own zone, or from two other computations. One fault then changes at most one zone's vote, so every running root votes
 on every ledger, and nothing tracks who may vote. `VotingLedgers`, `ZoneVoter`, `OutcomeQuorum`, `ReadQuorum`, the gateway's voting zones, the 100 ms delay of shared outcomes and `relay_evaluation` are gone.
 
 | Question | Option | Result |
@@ -75,7 +75,7 @@ None of these changes has had an independent review.
 | `DivergedReplicaTest`: the three users of `requireOnlyDivergedCorrected` | The shadow corrects the survivor before its siblings return, so it no longer rebuilds. | They require the recomputation and the right balance. No test asserts `outcome_conflict` now. |
 | `laggingReplicasCopyNoSnapshotOfTheLoneSurvivor` | 144 of its 8,000 transfers are refused before the shadow starts, and the siblings now copy the corrected survivor's certified checkpoint. | As `laggingReplicasTakeNoWrongStateFromTheLoneSurvivor`, it waits for a position, and keeps the balance check and the audit. |
 | `OutcomeAgreementTest.manyFetchedVerdictsEachNeedASecondComputation` | The state hashes found the altered balance before the transfers arrived. | The log advances before the alteration. |
-| `OutcomeAgreementTest`, `requireNoOverdraft` | It failed with its first wait of 4 s. | It waits 10 s. |
+| `DivergedReplicaTest.requireNoOverdraft` | It failed with its first wait of 4 s. | It waits 10 s. |
 | `LastCopyTest.generationWithoutAMarkerIsDeletedAfterTheRebuild` | A shadow has a generation of its own. | The replica's must be gone after 2 s as before, and the shadow's later. |
 
 `ComparedAnswersTest.divergedReplicaGivesNoWrongBalance` is unchanged. It missed its second because a recomputing replica waited 500 ms for a dead sibling's digest. That wait is now 200 ms.

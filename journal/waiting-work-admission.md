@@ -9,7 +9,7 @@ with EUR and had no waiting check, but after some thousands of payouts it execut
 less than half of their size. An operation that had passed on GBP and waited for USD counted nothing. Nothing related the burst in the 0.6 s before a loss is
 noticed to the replicas' heaps either. And at its limit, a ledger or account refused every debit, including those that would not have waited.
 
-**Fix.** [The architecture](../docs/architecture.md#waiting-work) has the rules.
+**Fix.** [The architecture](../docs/internals/architecture.md#waiting-work) has the rules.
 
 1. Saturation uses the same estimate as the pause, at 75% of it.
 2. Replicas report a heap credit, which bounds what gateways admit between reports.

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 /** Finds the last complete position of a backup, and makes a target store sufficient for a cluster that starts there. */
 public final class Restore {
     /**
+     * The choices of one restore.
+     *
      * @param acceptsDataLoss whether lost objects may lower the position
      * @param tailBytes the approximate size of the objects with the newest records
      */

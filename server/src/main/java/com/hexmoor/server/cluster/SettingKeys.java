@@ -45,7 +45,7 @@ public final class SettingKeys {
             SettingType.ofLong(0, MAX_LONG),
             4L << 20,
             OPERATOR,
-            "A node's [scrub](history.md#writing-and-recovery) rate, split evenly among its replicas; 0 turns"
+            "A node's [scrub](internals/history.md#writing-and-recovery) rate, split evenly among its replicas; 0 turns"
                     + " the scrubs off. Raise it as the history grows."));
 
     public static final Setting.WithDefault<Long> REPLICA_DISK_RESERVE_BYTES = register(new Setting.WithDefault<>(
@@ -201,7 +201,7 @@ public final class SettingKeys {
             8192,
             DEVELOPER,
             "A gateway sends a chunk of at least this size to [all sequencers and "
-                    + "relays](sequencer.md#chunk-replication)."));
+                    + "relays](internals/sequencer.md#chunk-replication)."));
 
     public static final Setting.Derived<Integer> CLIENT_BUFFER_BYTES = register(new Setting.Derived<>(
             "client_buffer_bytes",
@@ -432,7 +432,7 @@ public final class SettingKeys {
             "The heap for the index of the older segments that ledgers need, at about 42 bytes an entry. "
                     + "Above half of it, further segments are indexed in blocks of up to 1,024 entries or 128 KiB, at "
                     + "42 bytes a block and up to 16 KiB a segment. If that fills it too, [the ledgers that pin them "
-                    + "are refused](sequencer.md#retention). Segments kept only for a third replica or a standby may "
+                    + "are refused](internals/sequencer.md#retention). Segments kept only for a third replica or a standby may "
                     + "take half as much again."));
 
     public static final Setting.Derived<Long> LOG_LAGGING_BYTES = register(new Setting.Derived<>(
@@ -465,14 +465,14 @@ public final class SettingKeys {
                     1_000_000,
                     DEVELOPER,
                     "Above this, a replica takes no more slices, even if they [fit its "
-                            + "heap](architecture.md#memory-of-a-ledger-node). At half of it, a stalled replica is saturated."));
+                            + "heap](internals/architecture.md#memory-of-a-ledger-node). At half of it, a stalled replica is saturated."));
 
     public static final Setting.WithDefault<Integer> MAX_UNSETTLED_PER_ACCOUNT = register(new Setting.WithDefault<>(
             "max_unsettled_per_account",
             SettingType.ofInt(1, MAX_INT),
             2048,
             DEVELOPER,
-            "The waiting checks at which an account is [saturated](architecture.md#waiting-work)."));
+            "The waiting checks at which an account is [saturated](internals/architecture.md#waiting-work)."));
 
     public static final Setting.WithDefault<Integer> PARALLEL_THRESHOLD = register(new Setting.WithDefault<>(
             "parallel_threshold",

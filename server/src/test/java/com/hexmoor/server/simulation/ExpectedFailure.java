@@ -42,7 +42,8 @@ public @interface ExpectedFailure {
                 }
                 throw e;
             }
-            throw new AssertionError("the test passed; remove @ExpectedFailure and the known issue from docs/known-issues.md");
+            throw new AssertionError(
+                    "the test passed; remove @ExpectedFailure and the known issue from docs/known-issues.md");
         }
     }
 }

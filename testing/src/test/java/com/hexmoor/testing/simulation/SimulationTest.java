@@ -24,7 +24,7 @@ class SimulationTest {
 
     /**
      * Seeds that have failed. A change to a node shifts their delays, but they keep their topology, settings and bursts.
-     * Each cause also has a scripted test, which docs/testing.md lists.
+     * Each cause also has a scripted test, which docs/internals/testing.md lists.
      */
     @ParameterizedTest
     @ValueSource(

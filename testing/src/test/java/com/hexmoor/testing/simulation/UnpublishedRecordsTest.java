@@ -1,7 +1,5 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.ledger.history.TailObjects;
-import com.hexmoor.server.objects.tree.TreeEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,8 +12,10 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.ledger.history.TailObjects;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;

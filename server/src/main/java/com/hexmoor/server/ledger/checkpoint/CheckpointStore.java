@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's account checkpoints: one full file and the increments after it. A file is written under a temporary name
- * and renamed to commit it. docs/storage.md gives the format.
+ * and renamed to commit it. docs/internals/storage.md gives the format.
  */
 public final class CheckpointStore {
     private static final String INCREMENT_SUFFIX = ".increment";

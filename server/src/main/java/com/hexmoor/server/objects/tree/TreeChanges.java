@@ -21,7 +21,7 @@ public final class TreeChanges {
 
     /** Returns the segments and id files of base whose content tree lacks. */
     public static List<TreeEntry> listDroppedEntries(LedgerTree base, LedgerTree tree) {
-        return listAddedEntries(tree, base).stream()
+        return listAddedEntries(/* base= */ tree, /* tree= */ base).stream()
                 .filter(entry -> entry.kind().isPermanent() && !tree.hasContent(entry))
                 .toList();
     }

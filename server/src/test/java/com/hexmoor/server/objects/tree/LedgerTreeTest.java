@@ -28,7 +28,7 @@ class LedgerTreeTest {
             Set<TreeEntry> previousEntries = Set.copyOf(expected.values());
             LedgerTree previous = tree;
             TreeBuilder builder = tree.toBuilder();
-            EntryKind kind = EntryKind.values()[random.nextInt(EntryKind.values().length)];
+            EntryKind kind = List.of(EntryKind.values()).get(random.nextInt(EntryKind.values().length));
             boolean removes = random.nextInt(3) == 0;
             for (int ordinal = random.nextInt(1000), end = ordinal + random.nextInt(600); ordinal < end; ordinal++) {
                 TreeEntry entry = createEntry(kind, ordinal, round);
