@@ -69,7 +69,8 @@ class RestoreFaultTest {
             restoreCluster(
                     old, "--from", server.getArchiveUrl(), "--defer-copy", "--set", "archive_url=file:" + newArchive);
             try (Stream<Path> files = Files.walk(newArchive)) {
-                assertThat(files).noneMatch(path -> path.endsWith("history"));
+                // A segment that ends after the snapshot is copied at once, but a common checkpoint never is.
+                assertThat(files).noneMatch(path -> path.endsWith("checkpoints"));
             }
             try (var cluster = new FaultCluster(getNewDirectory())) {
                 cluster.startAllNodes();
