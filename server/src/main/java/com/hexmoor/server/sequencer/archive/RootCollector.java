@@ -10,6 +10,7 @@ import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.objects.proto.ReportRoots;
 import com.hexmoor.server.objects.proto.RootReportProto;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.state.LogCatalog;
 import java.util.ArrayList;
@@ -128,6 +129,6 @@ final class RootCollector {
                     .setCommitted(Manifests.getLedgerRoot(manifest, ledger))
                     .addAllCandidates(proposals.getOrDefault(ledger, Map.of()).values()));
         }
-        link.send(SchemaMessages.encodeMessage(MessageType.COMMITTED_ROOTS, body.build()));
+        MessageFragments.sendMessage(link, SchemaMessages.encodeMessage(MessageType.COMMITTED_ROOTS, body.build()));
     }
 }
