@@ -12,15 +12,16 @@ import com.hexmoor.cli.cluster.ReplaceCommand;
 import com.hexmoor.cli.cluster.RestoreCommand;
 import com.hexmoor.cli.cluster.RotateKeysCommand;
 import com.hexmoor.cli.cluster.StatusCommand;
+import com.hexmoor.cli.cluster.VerifyCommand;
 import com.hexmoor.cli.command.BalanceCommand;
 import com.hexmoor.cli.command.LogCommand;
 import com.hexmoor.cli.command.LookupCommand;
+import com.hexmoor.cli.command.RootCommand;
 import com.hexmoor.cli.command.StatementCommand;
 import com.hexmoor.cli.command.SubmitCommand;
 import com.hexmoor.cli.command.TokenCommand;
 import com.hexmoor.cli.command.TotalsCommand;
 import com.hexmoor.cli.demo.DemoCommand;
-import com.hexmoor.cli.verify.VerifyCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -40,7 +41,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Version.class,
         description = "A deterministic, replicated multi-ledger transaction engine.",
         synopsisSubcommandLabel = "COMMAND")
-public final class Main {
+public final class Main implements RootCommand {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
@@ -100,6 +101,16 @@ public final class Main {
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
         System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
+    }
+
+    @Override
+    public Path getDirectory() {
+        return directory;
+    }
+
+    @Override
+    public CommandLine createNestedCommandLine() {
+        return createCommandLine();
     }
 
     /** Returns the command, ready to execute; tests may redirect its output. */

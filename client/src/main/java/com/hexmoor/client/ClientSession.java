@@ -5,13 +5,13 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameType;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ReplyFrame;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.Welcome;
-import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.List;
@@ -29,7 +29,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     private static final long MIN_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final Refusal HELD = new Refusal(
+    private static final Refusal DEFERRED = new Refusal(
             ResultCode.GATEWAY_UNAVAILABLE, "the deadline passed before the gateway resumed the connection");
     private static final Refusal BACKLOGGED =
             new Refusal(ResultCode.OVERLOADED, "the client submits more than its connection carries");
@@ -386,7 +386,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     }
 
     private void expireCalls() {
-        Refusal unsentReason = connector.isConnected() ? HELD : connector.getLatestFailure();
+        Refusal unsentReason = connector.isConnected() ? DEFERRED : connector.getLatestFailure();
         if (!firstConnection.isDone() && connectSchedule.isExpired(nowNanos, false)) {
             failAll(unsentReason);
         }

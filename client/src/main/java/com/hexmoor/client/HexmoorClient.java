@@ -2,6 +2,7 @@ package com.hexmoor.client;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
@@ -13,7 +14,6 @@ import com.hexmoor.protocol.model.AccountPage;
 import com.hexmoor.protocol.model.AccountRange;
 import com.hexmoor.protocol.model.Balances;
 import com.hexmoor.protocol.model.HexmoorException;
-import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LedgerTotals;

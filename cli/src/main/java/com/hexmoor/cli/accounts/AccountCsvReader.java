@@ -1,9 +1,9 @@
 package com.hexmoor.cli.accounts;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Texts;
 import com.hexmoor.protocol.model.AccountState;
 import com.hexmoor.protocol.model.LedgerCodes;
-import com.hexmoor.protocol.model.Texts;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;

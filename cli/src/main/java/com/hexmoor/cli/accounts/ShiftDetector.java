@@ -3,7 +3,7 @@ package com.hexmoor.cli.accounts;
 import static com.hexmoor.cli.accounts.AccountCsvReader.createError;
 import static com.hexmoor.cli.accounts.AccountCsvReader.getField;
 
-import com.hexmoor.protocol.model.Texts;
+import com.hexmoor.protocol.codec.Texts;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.Arrays;
 import java.util.regex.Pattern;

@@ -1,6 +1,6 @@
 package com.hexmoor.cli.bench;
 
-import com.hexmoor.protocol.model.Texts;
+import com.hexmoor.protocol.codec.Texts;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -94,13 +94,13 @@ final class BenchRun {
                     pool.openConnections(connectionCount, instance.index() * connectionCount),
                     timeout,
                     () -> instance.index() == 0
-                            ? MetricSnapshot.fetchAll(directory, config)
-                            : new MetricSnapshot(Map.of()));
+                            ? MetricSample.fetchAll(directory, config)
+                            : new MetricSample(Map.of()));
         }
     }
 
     private RunResult measureLoad(
-            List<List<HexmoorClient>> connections, Duration timeout, Supplier<MetricSnapshot> metrics)
+            List<List<HexmoorClient>> connections, Duration timeout, Supplier<MetricSample> metrics)
             throws InterruptedException {
         RunVerifier verifier = new RunVerifier(HexmoorClient.await(client.readPosition()), idKey);
         List<LoadDriver> drivers = IntStream.range(0, traffic.size())

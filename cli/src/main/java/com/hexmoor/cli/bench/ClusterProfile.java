@@ -31,7 +31,7 @@ record ClusterProfile(
     record NodeLoad(String node, String role, double threadUtilization, double cpuCores, double sentBytesPerSecond) {}
 
     /** Summarizes the increase of the metrics over durationSeconds of load. */
-    static ClusterProfile computeFrom(MetricSnapshot increases, double durationSeconds) {
+    static ClusterProfile computeFrom(MetricSample increases, double durationSeconds) {
         Map<String, NavigableMap<Double, Double>> bucketsByStage = new TreeMap<>();
         Map<String, Long> refusals = new TreeMap<>();
         increases
@@ -78,7 +78,7 @@ record ClusterProfile(
                 : "no node thread is saturated; the busiest is " + thread;
     }
 
-    private static List<NodeLoad> findBusiestNodes(MetricSnapshot increases, double durationSeconds) {
+    private static List<NodeLoad> findBusiestNodes(MetricSample increases, double durationSeconds) {
         Comparator<NodeLoad> byUtilization = Comparator.comparingDouble(NodeLoad::threadUtilization);
         return increases.nodes().entrySet().stream()
                 .map(entry -> new NodeLoad(

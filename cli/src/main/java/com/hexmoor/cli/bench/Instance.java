@@ -1,6 +1,6 @@
 package com.hexmoor.cli.bench;
 
-import com.hexmoor.protocol.model.Texts;
+import com.hexmoor.protocol.codec.Texts;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -9,12 +9,12 @@ final class RunProfiler {
     /** The metrics are read this long before the warm-up ends, so that reading them is not measured. */
     private static final long LEAD_NANOS = 2_000_000_000L;
 
-    private final Supplier<MetricSnapshot> metrics;
-    private CompletableFuture<MetricSnapshot> startMetrics;
+    private final Supplier<MetricSample> metrics;
+    private CompletableFuture<MetricSample> startMetrics;
     private long startNanos;
 
     /** Reads the metrics once, because the first request loads the nodes' HTTP code, which must not delay the load. */
-    RunProfiler(Supplier<MetricSnapshot> metrics) {
+    RunProfiler(Supplier<MetricSample> metrics) {
         this.metrics = metrics;
         startMetrics = CompletableFuture.completedFuture(metrics.get());
     }
@@ -30,7 +30,7 @@ final class RunProfiler {
     /** Call when the load has ended. */
     ClusterProfile finishProfile() {
         double durationSeconds = (System.nanoTime() - startNanos) / 1e9;
-        MetricSnapshot earlier = startMetrics.join();
+        MetricSample earlier = startMetrics.join();
         return ClusterProfile.computeFrom(metrics.get().subtractEarlier(earlier), durationSeconds);
     }
 }

@@ -1,6 +1,6 @@
 package com.hexmoor.cli.bench;
 
-import com.hexmoor.protocol.model.Texts;
+import com.hexmoor.protocol.codec.Texts;
 
 /** The built-in workloads. Each has its own range of account numbers, so that all can run on one cluster. */
 public enum Workload {

@@ -1,7 +1,7 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.cli.ClusterDirectory;
 import com.hexmoor.cli.command.ClientCommand;
+import com.hexmoor.cli.command.ClusterDirectory;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.frame.Reply;

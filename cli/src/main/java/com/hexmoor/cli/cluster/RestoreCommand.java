@@ -1,6 +1,6 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.cli.command.ClusterDirectory;
 import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.backup.HistoryCopy;
@@ -379,7 +379,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     /** Throws if a node's accounts do not fit heap_mebibytes. Without that setting, only each machine knows its heap. */
     private static void checkHeaps(ClusterConfig cluster, RestorePoint point, Archive target) {
-        long heapMebibytes = cluster.settings().getLong("heap_mebibytes", 0);
+        long heapMebibytes = cluster.settings().getLong(SettingKeys.HEAP_MEBIBYTES, 0);
         if (heapMebibytes == 0) {
             return;
         }

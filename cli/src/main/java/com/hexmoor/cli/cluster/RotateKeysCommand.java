@@ -1,6 +1,6 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.cli.command.ClusterDirectory;
 import com.hexmoor.server.bootstrap.ClusterInitializer;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.ClusterToml;

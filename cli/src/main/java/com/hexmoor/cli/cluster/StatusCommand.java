@@ -1,6 +1,6 @@
 package com.hexmoor.cli.cluster;
 
-import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.cli.command.ClusterDirectory;
 import com.hexmoor.server.monitoring.ClusterStatus;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;

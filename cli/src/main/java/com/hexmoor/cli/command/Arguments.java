@@ -1,8 +1,8 @@
 package com.hexmoor.cli.command;
 
+import com.hexmoor.protocol.codec.Texts;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountRange;
-import com.hexmoor.protocol.model.Texts;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;

@@ -1,6 +1,5 @@
 package com.hexmoor.cli.command;
 
-import com.hexmoor.cli.ClusterDirectory;
 import com.hexmoor.cli.io.StandardOutput;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;

@@ -1,6 +1,7 @@
 package com.hexmoor.cli.demo;
 
 import com.hexmoor.cli.cluster.LocalCluster;
+import com.hexmoor.cli.command.RootCommand;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
@@ -47,7 +48,7 @@ public final class DemoCommand implements Callable<Integer> {
             ClientConfig config = ClientConfig.load(directory.resolve("client.toml"));
             try (HexmoorClient client = HexmoorClient.connect(config, ClientOptions.DEFAULTS.withTimeout(TIMEOUT))) {
                 new FxDemo(client, out).runTransfers();
-                new FailureDemo(cluster, directory, client, out).runFailure();
+                new FailureDemo(RootCommand.getRoot(command), cluster, directory, client, out).runFailure();
             }
         } catch (IOException | RuntimeException e) {
             cluster.stop();

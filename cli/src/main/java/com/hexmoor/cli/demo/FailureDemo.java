@@ -1,7 +1,7 @@
 package com.hexmoor.cli.demo;
 
-import com.hexmoor.cli.Main;
 import com.hexmoor.cli.cluster.LocalCluster;
+import com.hexmoor.cli.command.RootCommand;
 import com.hexmoor.cli.verify.Verification;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.server.cluster.Role;
@@ -21,12 +21,14 @@ final class FailureDemo {
     private static final int KILL_AFTER_SECONDS = WARM_UP_SECONDS + 2;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    private final RootCommand root;
     private final LocalCluster cluster;
     private final Path directory;
     private final HexmoorClient client;
     private final PrintWriter out;
 
-    FailureDemo(LocalCluster cluster, Path directory, HexmoorClient client, PrintWriter out) {
+    FailureDemo(RootCommand root, LocalCluster cluster, Path directory, HexmoorClient client, PrintWriter out) {
+        this.root = root;
         this.cluster = cluster;
         this.directory = directory;
         this.client = client;
@@ -68,7 +70,7 @@ final class FailureDemo {
     private String runBenchmark() {
         StringWriter report = new StringWriter();
         StringWriter diagnostics = new StringWriter();
-        int exitCode = Main.createCommandLine()
+        int exitCode = root.createNestedCommandLine()
                 .setOut(new PrintWriter(report))
                 .setErr(new PrintWriter(diagnostics))
                 .execute(

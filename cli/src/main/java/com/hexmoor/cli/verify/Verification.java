@@ -38,7 +38,7 @@ public record Verification(
     }
 
     /** Like {@link #verifyCluster}, from the last checkpoint of all ledgers at or before fromPosition. */
-    static Verification verifyFrom(
+    public static Verification verifyFrom(
             HexmoorClient client, CheckpointSource checkpoints, long fromPosition, PrintWriter diagnostics) {
         long position = HexmoorClient.await(client.readPosition());
         if (fromPosition > position) {

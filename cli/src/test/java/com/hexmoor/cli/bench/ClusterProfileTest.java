@@ -21,11 +21,11 @@ class ClusterProfileTest {
     }
 
     private static ClusterProfile computeProfile(int relayBusySeconds, int refusedCount) {
-        MetricSnapshot before = MetricSnapshot.parseAll(List.of(
+        MetricSample before = MetricSample.parseAll(List.of(
                 formatMetrics("relay-0", 10, 1000, 1000, 0),
                 formatMetrics("relay-1", 50, 0, 900, 0),
                 formatMetrics("gateway-0", 30, 0, 0, 7)));
-        MetricSnapshot after = MetricSnapshot.parseAll(List.of(
+        MetricSample after = MetricSample.parseAll(List.of(
                 formatMetrics("relay-0", 10 + relayBusySeconds, 1040, 1050, 0),
                 formatMetrics("relay-1", 1, 0, 1, 0),
                 formatMetrics("gateway-0", 32, 10, 50, 7 + refusedCount),

@@ -94,7 +94,7 @@ class JsonReportTest {
                 0,
                 measurements,
                 check,
-                ClusterProfile.computeFrom(MetricSnapshot.parseAll(List.of()), 1));
+                ClusterProfile.computeFrom(MetricSample.parseAll(List.of()), 1));
     }
 
     private static JsonNode parseReport(RunResult result) throws IOException {

@@ -3,7 +3,6 @@ package com.hexmoor.protocol.frame;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
-import com.hexmoor.protocol.model.HistoryMark;
 import java.util.List;
 
 /**

@@ -1,5 +1,6 @@
 package com.hexmoor.protocol.json;
 
+import com.hexmoor.protocol.codec.Texts;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.TokenRole;
@@ -8,7 +9,6 @@ import com.hexmoor.protocol.json.JsonInput.Schema;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountRange;
 import com.hexmoor.protocol.model.HexmoorException;
-import com.hexmoor.protocol.model.Texts;
 import java.io.IOException;
 import java.util.List;
 

@@ -1,5 +1,6 @@
 package com.hexmoor.protocol.model;
 
+import com.hexmoor.protocol.codec.Texts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;

@@ -2,6 +2,7 @@ package com.hexmoor.protocol.model;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.HistoryMark;
 import java.util.Locale;
 
 /** What happened to an operation, or why a call failed. */

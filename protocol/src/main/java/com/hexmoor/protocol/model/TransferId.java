@@ -1,5 +1,6 @@
 package com.hexmoor.protocol.model;
 
+import com.hexmoor.protocol.codec.Texts;
 import java.math.BigInteger;
 import java.util.HexFormat;
 import java.util.UUID;

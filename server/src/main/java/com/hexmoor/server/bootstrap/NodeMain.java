@@ -6,6 +6,7 @@ import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.ClusterValidator;
 import com.hexmoor.server.cluster.RemovedNodeException;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.HeapPrefaulter;
 import com.hexmoor.server.process.disk.DataDirectory;
@@ -77,7 +78,7 @@ public final class NodeMain {
         ClusterConfig stored = ClusterToml.read(files.getClusterFile());
         ClusterConfig cluster = stored.withSettings(stored.settings().withOverrides(overrides));
         ClusterValidator.validateSettings(cluster);
-        String level = cluster.settings().getString("log_level", "info");
+        String level = cluster.settings().get(SettingKeys.LOG_LEVEL);
         var log = new EventLog(nodeId, Level.valueOf(level.toUpperCase(Locale.ROOT)), System.err);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(log, failure));
         HeapPrefaulter.startIfEnabled();

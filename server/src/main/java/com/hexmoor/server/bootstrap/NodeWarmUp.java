@@ -24,7 +24,7 @@ final class NodeWarmUp {
         NodeConfig self = process.getSelf();
         Thread traffic = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> runTraffic(process));
         if (self.role() == Role.GATEWAY) {
-            holdClients(process, traffic);
+            deferClients(process, traffic);
             process.acceptClients();
         } else if (self.role() == Role.SEQUENCER) {
             SequencerWarmUp.runFailovers();
@@ -68,7 +68,7 @@ final class NodeWarmUp {
     }
 
     /** While the log advances, other gateways serve the clients; otherwise they may depend on this one. */
-    private static void holdClients(NodeProcess process, Thread traffic) {
+    private static void deferClients(NodeProcess process, Thread traffic) {
         NodeConfig self = process.getSelf();
         // Replicas that catch up take every core of their machine.
         List<NodeConfig> recovering = new ArrayList<>(process.getCluster().findActiveNodes());
@@ -76,7 +76,7 @@ final class NodeWarmUp {
                 || node.zone() != self.zone()
                 || !node.host().equals(self.host()));
         var activity = new LogActivity();
-        for (int heldMillis = 0; heldMillis < MAX_WAIT_MILLIS; heldMillis += LogActivity.POLL_MILLIS) {
+        for (int waitedMillis = 0; waitedMillis < MAX_WAIT_MILLIS; waitedMillis += LogActivity.POLL_MILLIS) {
             LogActivity.State state = activity.addSample(process.readNodeStatus());
             if (state == LogActivity.State.IDLE || state == LogActivity.State.UNREADY) {
                 return;

@@ -46,21 +46,6 @@ public record Settings(Map<String, String> values) {
         return getOrDefault(setting, defaultValue);
     }
 
-    public long getLong(String name, long defaultValue) {
-        return Long.parseLong(getString(name, Long.toString(defaultValue)));
-    }
-
-    public int getInt(String name, int defaultValue) {
-        return Math.toIntExact(getLong(name, defaultValue));
-    }
-
-    public String getString(String name, String defaultValue) {
-        if (SettingKeys.findSetting(name) == null) {
-            throw new IllegalStateException("the code reads setting " + name + ", which SettingKeys does not define");
-        }
-        return values.getOrDefault(name, defaultValue);
-    }
-
     private <T> T getOrDefault(Setting<T> setting, T defaultValue) {
         String text = values.get(setting.name());
         return text == null ? defaultValue : setting.type().parseValue(setting.name(), text);

@@ -167,7 +167,7 @@ public final class GatewayNode implements Node {
         admission.applyReports();
         long deadlineNanos = Math.min(queues.doWork(nowNanos), submissions.doWork(nowNanos));
         admission.doWork(nowNanos);
-        refuseHeldOperations();
+        refuseDeferredOperations();
         deadlineNanos = Math.min(deadlineNanos, sequencer.doWork(nowNanos));
         relayViews.doWork(nowNanos, sequencer.getCommittedPosition());
         deadlineNanos = Math.min(deadlineNanos, Math.min(lookups.doWork(nowNanos), retries.doWork(nowNanos)));
@@ -225,7 +225,7 @@ public final class GatewayNode implements Node {
                 nowNanos + DRAIN_POLL_NANOS, isDrained ? onStopped : () -> drainWork(deadlineNanos, onStopped));
     }
 
-    private void refuseHeldOperations() {
+    private void refuseDeferredOperations() {
         RefusalCause refusal = admission.getSequencerRefusal();
         if (refusal != null) {
             submissions.refuseUnsentOperations(refusal);

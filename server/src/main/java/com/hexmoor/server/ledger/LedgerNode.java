@@ -18,7 +18,7 @@ import com.hexmoor.server.ledger.recovery.RetiredReplicas;
 import com.hexmoor.server.ledger.recovery.SiblingStatus;
 import com.hexmoor.server.ledger.shadow.HostingNode;
 import com.hexmoor.server.ledger.shadow.ShadowHost;
-import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.runtime.Link;
@@ -260,8 +260,8 @@ public final class LedgerNode implements HostingNode {
                 ledger -> getHost(ledger)
                         .findReplica()
                         .filter(_ -> !isShadow())
-                        .map(replica -> replica.input.computeCredit())
-                        .orElse(HeapCredit.UNKNOWN),
+                        .map(replica -> replica.input.computeAllowance())
+                        .orElse(HeapAllowance.UNKNOWN),
                 nowNanos);
     }
 

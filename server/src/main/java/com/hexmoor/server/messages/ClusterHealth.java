@@ -28,8 +28,8 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             List<Long> saturatedAccounts,
             List<Integer> liveNodes,
             Load load,
-            HeapCredit credit) {
-        /** Creates the state of a ledger with {@link HeapCredit#UNKNOWN}. */
+            HeapAllowance allowance) {
+        /** Creates the state of a ledger with {@link HeapAllowance#UNKNOWN}. */
         public Ledger(
                 boolean available,
                 int lagMillis,
@@ -37,7 +37,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                 List<Long> saturatedAccounts,
                 List<Integer> liveNodes,
                 Load load) {
-            this(available, lagMillis, saturated, saturatedAccounts, liveNodes, load, HeapCredit.UNKNOWN);
+            this(available, lagMillis, saturated, saturatedAccounts, liveNodes, load, HeapAllowance.UNKNOWN);
         }
 
         /** Creates the state of a ledger with {@link Load#NONE}. */
@@ -50,7 +50,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             this(available, lagMillis, saturated, saturatedAccounts, liveNodes, Load.NONE);
         }
 
-        /** Omits the credit. */
+        /** Omits the allowance. */
         void encode(ByteWriter out) {
             out.writeBoolean(available).writeVarint(lagMillis).writeBoolean(saturated);
             out.writeVarint(load.backlogMillis)
@@ -64,7 +64,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             liveNodes.forEach(out::writeVarint);
         }
 
-        static Ledger decode(ByteReader in, HeapCredit credit) {
+        static Ledger decode(ByteReader in, HeapAllowance allowance) {
             var ledger = new Ledger(
                     in.readBoolean(),
                     in.readVarintAsInt(),
@@ -77,7 +77,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                             in.readVarint(),
                             IdStatus.decode(in),
                             in.readBoolean()),
-                    credit);
+                    allowance);
             for (int count = in.readCount(); count > 0; count--) {
                 ledger.saturatedAccounts.add(in.readVarint());
             }

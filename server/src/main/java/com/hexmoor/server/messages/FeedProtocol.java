@@ -1,6 +1,7 @@
 package com.hexmoor.server.messages;
 
 import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 
 /**
  * The kinds of {@link SectionWriter} sections in FEED and PUBLICATION messages, whose subject is a ledger. EXCHANGE
@@ -55,8 +56,8 @@ public final class FeedProtocol {
     public static final int DETACH = 16;
     /** Publication: the varint number of the next publication, which can continue only the one numbered 1 lower. */
     public static final int PUBLICATION_NUMBER = 17;
-    /** Publication: a {@link HeapCredit}, after each report. */
-    public static final int HEAP_CREDIT = 18;
+    /** Publication: a {@link HeapAllowance}, after each report. */
+    public static final int HEAP_ALLOWANCE = 18;
 
     /** Leaf to root: the varint peer index and ledger of a copy whose results need a second computation, and its {@link Publication}. */
     public static final int PUBLISH_COPY = 19;
@@ -70,7 +71,7 @@ public final class FeedProtocol {
 
     /** Returns the time that a relay allows for each message that it sends. */
     public static long getMessageIntervalNanos(ClusterConfig cluster) {
-        return cluster.settings().getLong("relay_message_interval_micros", 100) * 1000;
+        return cluster.settings().get(SettingKeys.RELAY_MESSAGE_INTERVAL_MICROS) * 1000;
     }
 
     /** Returns the time between a busy node's reports. It grows with the cluster, to cap a relay's message rate. */

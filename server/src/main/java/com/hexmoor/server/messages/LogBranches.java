@@ -2,7 +2,7 @@ package com.hexmoor.server.messages;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.model.HistoryMark;
+import com.hexmoor.protocol.frame.HistoryMark;
 import java.util.List;
 import java.util.stream.Stream;
 

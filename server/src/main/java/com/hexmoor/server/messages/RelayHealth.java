@@ -24,7 +24,7 @@ public record RelayHealth(long position, BitSet servedLedgers, SortedMap<Integer
         var entry = new ByteWriter();
         ledgers.forEach((index, ledger) -> {
             entry.clear().writeVarint(index);
-            ledger.credit().encode(entry);
+            ledger.allowance().encode(entry);
             ledger.encode(entry);
             if (message.getLength() + entry.getLength() > maxBytes) {
                 consumer.accept(message);
@@ -40,8 +40,8 @@ public record RelayHealth(long position, BitSet servedLedgers, SortedMap<Integer
         var health = new RelayHealth(in.readVarint(), BitSet.valueOf(in.readSizedBytes()), new TreeMap<>());
         while (in.hasRemaining()) {
             int index = in.readVarintAsInt();
-            HeapCredit credit = HeapCredit.decode(in);
-            health.ledgers.put(index, ClusterHealth.Ledger.decode(in, credit));
+            HeapAllowance allowance = HeapAllowance.decode(in);
+            health.ledgers.put(index, ClusterHealth.Ledger.decode(in, allowance));
         }
         return health;
     }

@@ -32,7 +32,7 @@ final class BalanceRouter {
 
     BalanceRouter(Gateways gateways, LedgerPeers peers, RelayLimits limits) {
         this.peers = peers;
-        maxWaitingBytes = limits.heldBytes() / 2;
+        maxWaitingBytes = limits.deferredBytes() / 2;
         votes = new BalanceVotes(gateways, Math.max(limits.windowPositions() / 16, 256), peers::reportTie);
     }
 

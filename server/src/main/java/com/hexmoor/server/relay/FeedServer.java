@@ -4,7 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.FeedProtocol;
-import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.messages.ReplicaReport;
@@ -45,7 +45,7 @@ final class FeedServer {
 
     private final RelayContext context;
     private final Feeds feeds;
-    private final Set<ReplicaPeer> holding = new LinkedHashSet<>();
+    private final Set<ReplicaPeer> deferringReplicas = new LinkedHashSet<>();
     private final List<SlicedBatch> spareBatches = new ArrayList<>();
     private final int minBackgroundBatchBytes;
     private LogCursor receivedCursor;
@@ -131,7 +131,7 @@ final class FeedServer {
                 case FeedProtocol.BALANCES -> ResultStream.decode(body, balances.votes.createHandler(link.getPeer()));
                 case FeedProtocol.REPORT ->
                     peers.onReport(replica, ReplicaReport.decodeSection(body), window, nowNanos);
-                case FeedProtocol.HEAP_CREDIT -> replica.credit = HeapCredit.decode(body);
+                case FeedProtocol.HEAP_ALLOWANCE -> replica.allowance = HeapAllowance.decode(body);
                 case FeedProtocol.SUBSCRIBE -> feeds.subscribe(replica, body.readVarint(), LogCursor.decode(body));
 
                 case FeedProtocol.UNSUBSCRIBE -> feeds.unsubscribe(replica);
@@ -144,13 +144,13 @@ final class FeedServer {
     /** Handles another relay's EXCHANGE message, after its type. */
     void onRelayMessage(Link link, ByteReader message, long nowNanos) {
         role.onRelayMessage(link, message, nowNanos);
-        role.applyHeldResults(window.getHead().position());
+        role.applyDeferredResults(window.getHead().position());
     }
 
     /** Continues whatever waited for the relay to advance, and returns the time at which to call again at the latest. */
     long advance(long nowNanos) {
-        holding.removeIf(this::applyHeldPublications);
-        role.applyHeldResults(window.getHead().position());
+        deferringReplicas.removeIf(this::applyDeferredPublications);
+        role.applyDeferredResults(window.getHead().position());
         if (role.pollRestartRequest()) {
             peers.restartPublications();
         }
@@ -199,28 +199,28 @@ final class FeedServer {
         }
         replica.recordExecution(publication.position(), context.stages(), nowNanos);
         context.stages().onPublication(exchange.table, replica.ledger, publication.position(), nowNanos);
-        replica.heldPublications.add(publication, nowNanos);
-        if (!applyHeldPublications(replica)) {
-            holding.add(replica);
-            long heldBytes = 0;
-            for (ReplicaPeer holder : holding) {
-                heldBytes += holder.heldPublications.getByteCount();
+        replica.deferredPublications.add(publication, nowNanos);
+        if (!applyDeferredPublications(replica)) {
+            deferringReplicas.add(replica);
+            long deferredBytes = 0;
+            for (ReplicaPeer deferring : deferringReplicas) {
+                deferredBytes += deferring.deferredPublications.getByteCount();
             }
-            if (heldBytes > context.limits().heldBytes()) {
+            if (deferredBytes > context.limits().deferredBytes()) {
                 peers.setPublishing(replica, false);
             }
         }
     }
 
     /** Returns whether none remains. */
-    private boolean applyHeldPublications(ReplicaPeer replica) {
-        replica.heldPublications.applyThrough(window.getHead().position(), publication -> {
+    private boolean applyDeferredPublications(ReplicaPeer replica) {
+        replica.deferredPublications.applyThrough(window.getHead().position(), publication -> {
             replica.hasRestarted |= publication.chainMode() == Publication.ChainMode.RESTART;
             if (replica.hasRestarted) {
                 replica.publishedPosition = publication.position();
                 role.applyPublication(replica, publication);
             }
         });
-        return replica.heldPublications.isEmpty();
+        return replica.deferredPublications.isEmpty();
     }
 }

@@ -24,7 +24,7 @@ final class LeafRole implements TreeRole {
     private final TickPolicy ticks;
     private final PeerLinks links;
     private final int rootIndex;
-    private final PublicationQueue held = new PublicationQueue();
+    private final PublicationQueue deferred = new PublicationQueue();
 
     private Link link;
     private SectionWriter output;
@@ -81,16 +81,16 @@ final class LeafRole implements TreeRole {
                     isRootIsolated = body.readBoolean();
                 }
                 case FeedProtocol.SET_PUBLISHING -> isRestartRequested = true;
-                case FeedProtocol.PUBLISH -> held.add(Publication.decode(subject, body), nowNanos);
+                case FeedProtocol.PUBLISH -> deferred.add(Publication.decode(subject, body), nowNanos);
                 default -> throw new IllegalStateException("unknown section kind=" + kind + " from the root relay");
             }
         });
     }
 
     @Override
-    public void applyHeldResults(long headPosition) {
-        held.applyThrough(headPosition, publication -> merger.applyRootResults(publication.results()));
-        held.trimTo(limits.heldBytes());
+    public void applyDeferredResults(long headPosition) {
+        deferred.applyThrough(headPosition, publication -> merger.applyRootResults(publication.results()));
+        deferred.trimTo(limits.deferredBytes());
     }
 
     @Override
@@ -102,7 +102,7 @@ final class LeafRole implements TreeRole {
 
     @Override
     public long getLeadNanos(long position, long nowNanos) {
-        return held.getLeadNanos(position, nowNanos);
+        return deferred.getLeadNanos(position, nowNanos);
     }
 
     @Override

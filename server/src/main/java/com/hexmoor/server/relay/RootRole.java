@@ -42,7 +42,7 @@ final class RootRole implements TreeRole {
 
         final Link link;
         final SectionWriter output;
-        final PublicationQueue held = new PublicationQueue();
+        final PublicationQueue deferred = new PublicationQueue();
         final Int2ObjectHashMap<ChainSet> chainsByPublisher = new Int2ObjectHashMap<>();
 
         boolean needsRestart = true;
@@ -137,8 +137,8 @@ final class RootRole implements TreeRole {
     private static void onLeafMessage(Leaf leaf, ByteReader message, long nowNanos) {
         SectionWriter.decodeSections(message, (kind, publisher, body) -> {
             switch (kind) {
-                case FeedProtocol.PUBLISH -> leaf.held.add(Publication.decode(publisher, body), nowNanos);
-                case FeedProtocol.PUBLISH_COPY -> leaf.held.add(Publication.decodeCopy(publisher, body), nowNanos);
+                case FeedProtocol.PUBLISH -> leaf.deferred.add(Publication.decode(publisher, body), nowNanos);
+                case FeedProtocol.PUBLISH_COPY -> leaf.deferred.add(Publication.decodeCopy(publisher, body), nowNanos);
                 case FeedProtocol.SUBSCRIBE -> {}
                 default -> throw new IllegalStateException("unknown section kind=" + kind + " from a leaf");
             }
@@ -151,12 +151,12 @@ final class RootRole implements TreeRole {
     }
 
     @Override
-    public void applyHeldResults(long headPosition) {
-        long maxHeldBytes = limits.heldBytes() / (leaves.size() + otherRoots.size());
+    public void applyDeferredResults(long headPosition) {
+        long maxDeferredBytes = limits.deferredBytes() / (leaves.size() + otherRoots.size());
         for (int index = leaves.size() - 1; index >= 0; index--) {
             Leaf leaf = leaves.get(index);
-            leaf.held.applyThrough(headPosition, publication -> applyLeafPublication(leaf, publication));
-            if (!leaf.link.isOpen() || leaf.held.getByteCount() > maxHeldBytes) {
+            leaf.deferred.applyThrough(headPosition, publication -> applyLeafPublication(leaf, publication));
+            if (!leaf.link.isOpen() || leaf.deferred.getByteCount() > maxDeferredBytes) {
                 leaf.link.close();
                 leaf.chainsByPublisher.values().forEach(evaluator::discardChains);
                 leaves.remove(index);
@@ -166,7 +166,7 @@ final class RootRole implements TreeRole {
         for (OtherRoot root : otherRoots.values()) {
             root.sharedOutcomes.applyThrough(
                     headPosition, publication -> evaluator.applySharedOutcomes(publication.results()));
-            root.sharedOutcomes.trimTo(maxHeldBytes);
+            root.sharedOutcomes.trimTo(maxDeferredBytes);
         }
     }
 

@@ -19,7 +19,7 @@ sealed interface TreeRole permits RootRole, LeafRole {
     void onRelayMessage(Link link, ByteReader message, long nowNanos);
 
     /** Applies the other relays' results for the positions through headPosition. */
-    void applyHeldResults(long headPosition);
+    void applyDeferredResults(long headPosition);
 
     /** Returns true once if every replica must restart its publication. */
     boolean pollRestartRequest();

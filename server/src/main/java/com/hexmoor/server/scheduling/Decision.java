@@ -29,7 +29,7 @@ public final class Decision extends ReadSet {
      * While the id check is pending: the smallest own read if all others passed and are not yet published, or else
      * UNSETTLED.
      */
-    public long withheldRead;
+    public long unpublishedRead;
 
     /** The rank of this ledger's id check while that is pending, or -1. */
     byte pendingIdRank;
@@ -207,7 +207,7 @@ public final class Decision extends ReadSet {
 
         pendingIdRank = -1;
         opensAccount = false;
-        withheldRead = LegRead.UNSETTLED;
+        unpublishedRead = LegRead.UNSETTLED;
         clearReads();
         knownOutcome = Outcome.UNDECIDED;
         hasAwaitedChecks = false;

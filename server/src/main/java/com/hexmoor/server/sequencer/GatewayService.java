@@ -38,7 +38,7 @@ final class GatewayService {
 
     private record TokenCheck(long checkNanos, long gatewayVersion) {}
 
-    private record HeldCommand(long requestId, AdminCommand command, long clockRound) {}
+    private record DeferredCommand(long requestId, AdminCommand command, long clockRound) {}
 
     private static final class Gateway {
         final Link link;
@@ -48,10 +48,10 @@ final class GatewayService {
         final ArrayDeque<PendingReply> replies = new ArrayDeque<>();
 
         /** Commands wait for the rollback check, because their versions could hide the loss of archived ones. */
-        final ArrayDeque<HeldCommand> commands = new ArrayDeque<>();
+        final ArrayDeque<DeferredCommand> commands = new ArrayDeque<>();
 
         /** The chunks that have arrived while a token command waits for the pending ones to get their time. */
-        final ArrayDeque<SubmittedChunk> heldChunks = new ArrayDeque<>();
+        final ArrayDeque<SubmittedChunk> deferredChunks = new ArrayDeque<>();
 
         @Nullable
         TokenTable sentTokens;
@@ -81,7 +81,7 @@ final class GatewayService {
     private @Nullable Proposer proposer;
     private boolean isAdmitting;
     private boolean isTokenCommandWaiting;
-    private long heldBytes;
+    private long deferredBytes;
     private long admissionEpoch;
     private BitSet refusedLedgers = new BitSet();
     private boolean dropsRefusedLedgers;
@@ -103,20 +103,20 @@ final class GatewayService {
     void setProposer(@Nullable Proposer newProposer) {
         proposer = newProposer;
         isTokenCommandWaiting = false;
-        heldBytes = 0;
+        deferredBytes = 0;
         for (Gateway gateway : gateways.values()) {
             gateway.reads.clear();
             gateway.replies.clear();
             gateway.commands.clear();
-            gateway.heldChunks.clear();
+            gateway.deferredChunks.clear();
             gateway.placements.clear();
             gateway.sentTokens = null;
             sendLeaderState(gateway);
         }
     }
 
-    long getHeldBytes() {
-        return heldBytes;
+    long getDeferredBytes() {
+        return deferredBytes;
     }
 
     void setAdmitting(boolean admits) {
@@ -155,7 +155,7 @@ final class GatewayService {
             case GatewayProtocol.READ_INDEX ->
                 gateway.reads.add(new PendingRead(message.readVarint(), raft.requestRound()));
             case GatewayProtocol.COMMAND -> {
-                gateway.commands.add(new HeldCommand(
+                gateway.commands.add(new DeferredCommand(
                         message.readVarint(),
                         AdminCommand.decode(message),
                         raft.getClockRounds().startRound()));
@@ -182,17 +182,17 @@ final class GatewayService {
         }
     }
 
-    /** Executes the commands that no longer wait, and then offers the chunks that were held for them. */
-    void executeHeldCommands(Proposer currentProposer) {
+    /** Executes the commands that no longer wait, and then offers the chunks that were deferred for them. */
+    void executeDeferredCommands(Proposer currentProposer) {
         isTokenCommandWaiting = false;
         for (Gateway gateway : gateways.values()) {
             executeCommands(gateway, currentProposer);
         }
-        if (heldBytes > 0 && !isTokenCommandWaiting) {
-            heldBytes = 0;
+        if (deferredBytes > 0 && !isTokenCommandWaiting) {
+            deferredBytes = 0;
             for (Gateway gateway : gateways.values()) {
-                while (!gateway.heldChunks.isEmpty()) {
-                    offerChunk(gateway, currentProposer, gateway.heldChunks.removeFirst());
+                while (!gateway.deferredChunks.isEmpty()) {
+                    offerChunk(gateway, currentProposer, gateway.deferredChunks.removeFirst());
                 }
             }
         }
@@ -253,8 +253,8 @@ final class GatewayService {
         } else if (dropsRefusedLedgers && submitted.ledgers().intersects(refusedLedgers)) {
             gateway.isBlocked = true;
         } else if (isAdmitting && isTokenCommandWaiting) {
-            gateway.heldChunks.add(submitted);
-            heldBytes += submitted.chunk().length();
+            gateway.deferredChunks.add(submitted);
+            deferredBytes += submitted.chunk().length();
         } else if (isAdmitting) {
             offerChunk(gateway, currentProposer, submitted);
         }
@@ -273,13 +273,13 @@ final class GatewayService {
 
     private void executeCommands(Gateway gateway, Proposer currentProposer) {
         while (!gateway.commands.isEmpty() && !mayLogBeLost.getAsBoolean()) {
-            HeldCommand held = gateway.commands.getFirst();
-            if (!currentProposer.canAppendCommand(held.command, held.clockRound)) {
-                isTokenCommandWaiting |= held.command.entryType() == SequencerState.TOKEN_ENTRY;
+            DeferredCommand deferred = gateway.commands.getFirst();
+            if (!currentProposer.canAppendCommand(deferred.command, deferred.clockRound)) {
+                isTokenCommandWaiting |= deferred.command.entryType() == SequencerState.TOKEN_ENTRY;
                 return;
             }
             gateway.commands.removeFirst();
-            onCommand(gateway, currentProposer, held.requestId, held.command);
+            onCommand(gateway, currentProposer, deferred.requestId, deferred.command);
         }
     }
 

@@ -23,6 +23,7 @@ import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.retention.LogRetention;
 import com.hexmoor.server.sequencer.state.BatchEntry;
 import com.hexmoor.server.sequencer.state.CommittedBatches;
+import com.hexmoor.server.sequencer.state.LogCutoffs;
 import com.hexmoor.server.sequencer.state.LogHasher;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import java.lang.System.Logger.Level;
@@ -348,7 +349,7 @@ public final class SequencerNode implements Node {
     }
 
     private long appendBatches(Proposer currentProposer, long nowNanos) {
-        gateways.executeHeldCommands(currentProposer);
+        gateways.executeDeferredCommands(currentProposer);
         boolean hasSpace = log.getDiskSpace() == DiskSpace.SUFFICIENT;
         boolean isDiskBehind = log.getUnwrittenBytes() > maxUnwrittenBytes;
         // Followers that have committed what this disk has not written, or that have space, would lead better.
@@ -358,7 +359,7 @@ public final class SequencerNode implements Node {
             raft.transferLeadership();
         }
         // Each gateway bounds its own chunks in flight, but their sum could exceed the heap.
-        boolean hasMemory = currentProposer.getPendingBytes() + gateways.getHeldBytes() < maxUnwrittenBytes;
+        boolean hasMemory = currentProposer.getPendingBytes() + gateways.getDeferredBytes() < maxUnwrittenBytes;
         gateways.setRefusedLedgers(retention.getRefusedLedgers(), retention.isIndexReserveExhausted());
         gateways.setAdmitting(hasSpace
                 && hasMemory

@@ -1,6 +1,7 @@
 package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Slice;
@@ -91,7 +92,7 @@ final class SliceService {
         this.hasher = hasher;
         this.committedState = committedState;
         readQueue = runtime.createBackgroundQueue("slice-read");
-        maxSliceBytes = runtime.getCluster().settings().getInt("slice_max_bytes", 1 << 20);
+        maxSliceBytes = runtime.getCluster().settings().get(SettingKeys.SLICE_MAX_BYTES);
     }
 
     /** The reply ends with the batch that brings it to maxBytes, because the replica executes it in one piece. */

@@ -49,12 +49,12 @@ class SettingsTest {
 
     @Test
     void codeReadsEverySetting() throws IOException {
-        var read = Pattern.compile("(?:SettingKeys\\.|get(?:Long|Int|String)\\(\\s*\")(\\w+)");
+        var read = Pattern.compile("SettingKeys\\.(\\w+)");
         Set<String> names = findMatches("server/src/main", read);
         names.addAll(findMatches("cli/src/main", read));
         assertThat(SettingKeys.listSettings())
                 .map(Setting::name)
-                .allMatch(name -> names.contains(name) || names.contains(name.toUpperCase(Locale.ROOT)));
+                .allMatch(name -> names.contains(name.toUpperCase(Locale.ROOT)));
     }
 
     private static ClusterConfig createCluster(String trustedIds) {

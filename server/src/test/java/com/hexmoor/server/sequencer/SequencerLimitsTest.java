@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Test;
 
 class SequencerLimitsTest {
     @Test
-    void deadGatewaysDoNotGrowTheSnapshot() {
+    void deadGatewaysDoNotGrowTheStartState() {
         var sessions = new SessionTable();
         for (long session = 1; session <= 1000; session++) {
             for (long number = 1; number <= 512; number++) {

@@ -98,9 +98,9 @@ class SequencerStorageTest {
         assertThat(usedBytes[9]).isLessThanOrEqualTo(usedBytes[2] + 4000);
     }
 
-    /** A snapshot lists each unconfirmed chunk, so with this backlog it exceeds log_segment_bytes. */
+    /** A start state lists each unconfirmed chunk, so with this backlog it exceeds log_segment_bytes. */
     @Test
-    void backlogDoesNotFillLogWithSnapshots() {
+    void backlogDoesNotFillLogWithStartStates() {
         group = new SequencerGroup(1, Map.of("batch_max_bytes", "200"));
         for (int gatewayIndex = 0; gatewayIndex < 2; gatewayIndex++) {
             group.runOnGateway(

@@ -104,20 +104,20 @@ final class CapacityScenarios {
         if (context.options.estimatedRate != null) {
             return context.options.estimatedRate;
         }
-        long heldRate = 0;
+        long sustainedRate = 0;
         long failedRate = context.options.rate;
         for (; probeRate(workload, failedRate); failedRate *= 2) {
-            heldRate = failedRate;
+            sustainedRate = failedRate;
         }
         for (int step = 0; step < BISECTION_STEPS; step++) {
-            long candidate = (heldRate + failedRate) / 2;
+            long candidate = (sustainedRate + failedRate) / 2;
             if (probeRate(workload, candidate)) {
-                heldRate = candidate;
+                sustainedRate = candidate;
             } else {
                 failedRate = candidate;
             }
         }
-        return heldRate;
+        return sustainedRate;
     }
 
     /** Returns whether a short run holds its p99. One pause fails such a run, so a near miss is repeated. */

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.model.HexmoorException;
-import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.List;
 import java.util.Map;

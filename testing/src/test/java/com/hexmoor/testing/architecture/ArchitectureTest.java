@@ -9,7 +9,6 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.model.OperationMapper;
 import com.tngtech.archunit.base.DescribedPredicate;
-import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.io.File;
@@ -51,10 +50,6 @@ class ArchitectureTest {
             .toArray(String[]::new);
 
     private static final String HTTP_API = "com.hexmoor.server.gateway.http..";
-
-    /** The classes that import a package above their own. The cycle rule ignores their dependencies. */
-    private static final Set<String> CLASSES_WITH_UPWARD_IMPORTS =
-            Set.of("Archives", "IdKeys", "LedgerNode", "Membership");
 
     private static final Set<String> NONDETERMINISTIC_METHODS = Set.of(
             "java.lang.System.nanoTime",
@@ -118,56 +113,28 @@ class ArchitectureTest {
     }
 
     @Test
-    void serverPackagesHaveNoCycle() {
-        slices().matching("com.hexmoor.server.(*)..")
-                .should()
-                .beFreeOfCycles()
-                .ignoreDependency(
-                        DescribedPredicate.<JavaClass>describe(
-                                "has upward imports",
-                                origin -> CLASSES_WITH_UPWARD_IMPORTS.contains(
-                                        origin.getName().replaceAll(".*\\.|\\$.*", ""))),
-                        DescribedPredicate.alwaysTrue())
-                .check(CLASSES);
+    void packagesHaveNoCycle() {
+        slices().matching("com.hexmoor.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test
-    void gatewayPackagesHaveNoCycle() {
-        slices().matching("com.hexmoor.server.gateway.(**)")
+    void serverComponentsHaveNoCycle() {
+        slices().matching("com.hexmoor.server.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void subpackagesOfAComponentHaveNoCycle() {
+        slices().matching("com.hexmoor.server.(*).(*)..")
                 .should()
                 .beFreeOfCycles()
                 .check(CLASSES);
     }
 
     @Test
-    void relayPackagesHaveNoCycle() {
-        slices().matching("com.hexmoor.server.(**)")
-                .that(DescribedPredicate.describe(
-                        "belong to the relay", slice -> slice.getNamePart(1).startsWith("relay")))
+    void noRoleImportsAnother() {
+        slices().matching("com.hexmoor.server.(gateway|ledger|relay|sequencer)..")
                 .should()
-                .beFreeOfCycles()
-                .check(CLASSES);
-    }
-
-    @Test
-    void theGatewayAndTheOtherRolesDoNotImportEachOther() {
-        String gateway = "com.hexmoor.server.gateway..";
-        String[] otherRoles = {
-            "com.hexmoor.server.ledger..", "com.hexmoor.server.relay..", "com.hexmoor.server.sequencer.."
-        };
-        noClasses()
-                .that()
-                .resideInAPackage(gateway)
-                .should()
-                .dependOnClassesThat()
-                .resideInAnyPackage(otherRoles)
-                .check(CLASSES);
-        noClasses()
-                .that()
-                .resideInAnyPackage(otherRoles)
-                .should()
-                .dependOnClassesThat()
-                .resideInAPackage(gateway)
+                .notDependOnEachOther()
                 .check(CLASSES);
     }
 

@@ -92,7 +92,7 @@ class DebitReservationTest {
 
     @Test
     @ExpectedFailure(PROMISE)
-    void heldRepeatDoesNotReleaseItsAdmittedOriginal() {
+    void deferredRepeatDoesNotReleaseItsAdmittedOriginal() {
         checkDebitsAroundAHold(true);
     }
 

@@ -165,13 +165,13 @@ class LostLedgerBacklogTest {
 
     @Test
     @ExpectedFailure(INDEPENDENCE_PROMISE)
-    void heldDebitDoesNotRefuseALargeFrameOfOtherAccounts() {
+    void deferredDebitDoesNotRefuseALargeFrameOfOtherAccounts() {
         checkLargeFrameBehindHeldDebit(false);
     }
 
     @Test
     @ExpectedFailure(INDEPENDENCE_PROMISE)
-    void heldDebitDoesNotRefuseALargeFrameOfItsOwnAccount() {
+    void deferredDebitDoesNotRefuseALargeFrameOfItsOwnAccount() {
         checkLargeFrameBehindHeldDebit(true);
     }
 

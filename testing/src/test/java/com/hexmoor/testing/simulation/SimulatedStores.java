@@ -1,5 +1,6 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.testing.history.PromiseViolation;
@@ -19,7 +20,7 @@ final class SimulatedStores {
 
     SimulatedStores(SimulatedCluster cluster) {
         this.cluster = cluster;
-        currentUrl = cluster.getConfig().settings().getString("archive_url", "");
+        currentUrl = cluster.getConfig().settings().get(SettingKeys.ARCHIVE_URL);
         storesByUrl.put(currentUrl, cluster.getArchive());
     }
 

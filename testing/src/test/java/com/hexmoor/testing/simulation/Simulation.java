@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -92,7 +93,7 @@ final class Simulation {
             if (!context.getCluster()
                     .getConfig()
                     .settings()
-                    .getString("archive_url", "")
+                    .get(SettingKeys.ARCHIVE_URL)
                     .isEmpty()) {
                 new ArchiveCheck(context, supervisor, context.getCluster().getArchive()).requireHistories(log);
                 if (scenario == Scenario.RANDOM_FAULTS) {

@@ -6,6 +6,7 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.StatementEntry;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -79,7 +80,7 @@ final class SimulationContext {
     }
 
     boolean usesLocks() {
-        return cluster.getConfig().settings().getString("scheduling", "").equals("locks");
+        return cluster.getConfig().settings().get(SettingKeys.SCHEDULING).equals("locks");
     }
 
     SimulatedCluster getCluster() {

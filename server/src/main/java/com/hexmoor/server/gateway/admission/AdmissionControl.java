@@ -46,8 +46,8 @@ public final class AdmissionControl {
     private final RefusalCause gatewayFull;
     private final RefusalCause principalFull;
 
-    private LedgerGate[] gates = {};
-    private HeapCreditPools creditPools;
+    private LedgerAdmission[] gates = {};
+    private HeapAllowancePools allowancePools;
     private int gatewayCount;
     private long operationsInFlight;
     private boolean isShuttingDown;
@@ -57,7 +57,7 @@ public final class AdmissionControl {
     private long relayOutageNanos;
     private long lastAppliedReportNanos;
     private long stallEndNanos;
-    private long creditRenewalCount;
+    private long allowanceRenewalCount;
     private boolean isSequencerSlow;
     private @Nullable RefusalCause sequencerRefusal;
 
@@ -108,7 +108,7 @@ public final class AdmissionControl {
         int previousCount = gates.length;
         gates = Arrays.copyOf(gates, runtime.getCluster().ledgers().size());
         for (int ledger = previousCount; ledger < gates.length; ledger++) {
-            var gate = new LedgerGate(runtime, ledger, new UnreportedUsage(sequencer));
+            var gate = new LedgerAdmission(runtime, ledger, new UnreportedUsage(sequencer));
             gate.costLimit = window.computeLimit(0);
             gates[ledger] = gate;
             runtime.registerMetric(
@@ -124,7 +124,7 @@ public final class AdmissionControl {
                     "ledger",
                     runtime.getCluster().ledgers().get(ledger));
         }
-        creditPools = new HeapCreditPools(runtime.getCluster(), gates);
+        allowancePools = new HeapAllowancePools(runtime.getCluster(), gates);
     }
 
     /** Returns why operation cannot be admitted now, or null. isCleared says that a probe found that it would not wait. */
@@ -147,14 +147,14 @@ public final class AdmissionControl {
         return canProbe(operation) ? checkSaturation(operation) : null;
     }
 
-    /** Returns whether operation lacks heap credit although the sequencer and its ledgers keep up, which is no overload. */
-    public boolean lacksOnlyCredit(Operation operation) {
+    /** Returns whether operation lacks heap allowance although the sequencer and its ledgers keep up, which is no overload. */
+    public boolean lacksOnlyAllowance(Operation operation) {
         for (int index = 0; index < operation.participantCount; index++) {
             if (gates[operation.participants[index]].backlogMillis > settings.targetDelayMillis()) {
                 return false;
             }
         }
-        return !isSequencerSlow && checkHeapCredits(operation) != null;
+        return !isSequencerSlow && checkHeapAllowances(operation) != null;
     }
 
     /** Returns the cause to report for an operation that cannot wait any longer for cause to end. */
@@ -178,7 +178,7 @@ public final class AdmissionControl {
         long nowNanos = runtime.getNanoTime();
         openings.onChunkAppended(nowNanos);
         var heapCharges = new ArrayList<UnreportedUsage.ChunkUnits>();
-        for (LedgerGate gate : gates) {
+        for (LedgerAdmission gate : gates) {
             UnreportedUsage.ChunkUnits charge = gate.unreportedBytes.onChunkAppended(nowNanos);
             if (charge != null) {
                 heapCharges.add(charge);
@@ -209,9 +209,9 @@ public final class AdmissionControl {
         return null;
     }
 
-    /** Returns how often a saturated ledger's report has freed the credit of operations that may still be undecided. */
-    long getCreditRenewalCount() {
-        return creditRenewalCount;
+    /** Returns how often a saturated ledger's report has freed the allowance of operations that may still be undecided. */
+    long getAllowanceRenewalCount() {
+        return allowanceRenewalCount;
     }
 
     public long getOperationsInFlight() {
@@ -223,7 +223,7 @@ public final class AdmissionControl {
         return serviceNanos;
     }
 
-    /** Returns the refusal for held operations once the sequencer's outage has outlasted an election, or null. */
+    /** Returns the refusal for deferred operations once the sequencer's outage has outlasted an election, or null. */
     public @Nullable RefusalCause getSequencerRefusal() {
         return sequencerRefusal;
     }
@@ -242,7 +242,7 @@ public final class AdmissionControl {
         if (leaderNotAccepting.equals(sequencerRefusal)) {
             causes.add(leaderNotAccepting);
         }
-        for (LedgerGate gate : gates) {
+        for (LedgerAdmission gate : gates) {
             if (!gate.isAvailable) {
                 causes.add(gate.unavailable);
             } else if (gate.hasSaturation()) {
@@ -257,7 +257,7 @@ public final class AdmissionControl {
     }
 
     public boolean isRelayOutage() {
-        return relayOutageNanos > settings.outageHoldNanos();
+        return relayOutageNanos > settings.outageGraceNanos();
     }
 
     /** Applies what the leader and the relays have reported since the last call. */
@@ -285,7 +285,7 @@ public final class AdmissionControl {
             serviceNanos += elapsedNanos;
         } else {
             sequencerOutageNanos += elapsedNanos;
-            if (sequencerOutageNanos > settings.outageHoldNanos()) {
+            if (sequencerOutageNanos > settings.outageGraceNanos()) {
                 sequencerRefusal = getSequencerOutageCause();
             }
         }
@@ -293,7 +293,7 @@ public final class AdmissionControl {
         int maxLagMillis = 0;
         boolean hasStalledLedger = false;
         long accountPosition = Long.MAX_VALUE;
-        for (LedgerGate gate : gates) {
+        for (LedgerAdmission gate : gates) {
             maxBacklogMillis = Math.max(maxBacklogMillis, gate.backlogMillis);
             maxLagMillis = Math.max(maxLagMillis, gate.isLagExcessive() ? 0 : gate.lagMillis);
             // Until a stalled ledger is unavailable, its operations would fill the window and block all others behind
@@ -312,11 +312,11 @@ public final class AdmissionControl {
                 * window.getMeanLatencyNanos()
                 / 1e6;
         double allowance = hasStalledLedger && nowNanos < stallEndNanos ? window.getStallAllowance() : 0;
-        for (LedgerGate gate : gates) {
+        for (LedgerAdmission gate : gates) {
             long chargedBytes = gate.unreportedBytes.getCount();
             gate.unreportedBytes.removeReported(
-                    gate.credit.isKnown() ? gate.credit.position() : Long.MAX_VALUE, nowNanos);
-            creditRenewalCount += gate.hasSaturation() && gate.unreportedBytes.getCount() < chargedBytes ? 1 : 0;
+                    gate.allowance.isKnown() ? gate.allowance.position() : Long.MAX_VALUE, nowNanos);
+            allowanceRenewalCount += gate.hasSaturation() && gate.unreportedBytes.getCount() < chargedBytes ? 1 : 0;
             gate.updateExpiredBytes(expiredCost);
             double limit = window.computeLimit(gate.backlogMillis);
             gate.costLimit = allowance
@@ -334,7 +334,7 @@ public final class AdmissionControl {
         }
         RefusalCause cause = null;
         for (int index = 0; index < operation.participantCount; index++) {
-            LedgerGate gate = gates[operation.participants[index]];
+            LedgerAdmission gate = gates[operation.participants[index]];
             if (!gate.isAvailable || sequencer.isLedgerRefused(operation.participants[index])) {
                 return gate.unavailable;
             }
@@ -370,16 +370,16 @@ public final class AdmissionControl {
     }
 
     private @Nullable RefusalCause checkLoad(PrincipalUsage principal, Operation operation, boolean isCleared) {
-        LedgerGate tightest = gates[operation.participants[0]];
+        LedgerAdmission tightest = gates[operation.participants[0]];
         boolean hasSaturation = tightest.hasSaturation();
         for (int index = 1; index < operation.participantCount; index++) {
-            LedgerGate gate = gates[operation.participants[index]];
+            LedgerAdmission gate = gates[operation.participants[index]];
             tightest = gate.costLimit < tightest.costLimit ? gate : tightest;
             hasSaturation |= gate.hasSaturation();
         }
         RefusalCause cause = hasSaturation && !isCleared ? checkSaturation(operation) : null;
         if (cause == null) {
-            cause = operation.opensAccount() ? checkAccountCapacity(tightest) : checkHeapCredits(operation);
+            cause = operation.opensAccount() ? checkAccountCapacity(tightest) : checkHeapAllowances(operation);
         }
         if (cause != null) {
             return cause;
@@ -391,11 +391,11 @@ public final class AdmissionControl {
         return sequencer.getUnplacedBytes() >= settings.maxUnplacedBytes() ? sequencerBacklogged : null;
     }
 
-    /** Replicas that report a credit also answer probes. */
+    /** Replicas that report an allowance also answer probes. */
     private boolean canProbe(Operation operation) {
         for (int index = 0; index < operation.participantCount; index++) {
-            LedgerGate gate = gates[operation.participants[index]];
-            if (!gate.isAvailable || !gate.credit.isKnown()) {
+            LedgerAdmission gate = gates[operation.participants[index]];
+            if (!gate.isAvailable || !gate.allowance.isKnown()) {
                 return false;
             }
         }
@@ -418,34 +418,34 @@ public final class AdmissionControl {
         }
     }
 
-    /** An operation that has its outcome needs no credit, reported or not. */
-    private @Nullable RefusalCause checkHeapCredits(Operation operation) {
-        long maxUnansweredBytes = window.getCostInFlight() * LedgerGate.MAX_HEAP_BYTES_PER_COST;
+    /** An operation that has its outcome needs no allowance, reported or not. */
+    private @Nullable RefusalCause checkHeapAllowances(Operation operation) {
+        long maxUnansweredBytes = window.getCostInFlight() * LedgerAdmission.MAX_HEAP_BYTES_PER_COST;
         for (int index = 0; index < operation.participantCount; index++) {
-            LedgerGate gate = gates[operation.participants[index]];
-            // Before the first report, an unknown credit may be an exhausted one.
+            LedgerAdmission gate = gates[operation.participants[index]];
+            // Before the first report, an unknown allowance may be an exhausted one.
             if (lastAppliedReportNanos == 0
-                    || !creditPools.hasCredit(operation.participants[index], maxUnansweredBytes)) {
+                    || !allowancePools.hasAllowance(operation.participants[index], maxUnansweredBytes)) {
                 return isSequencerSlow ? sequencerBacklogged : gate.backlogged;
             }
         }
         return null;
     }
 
-    /** Refuses only what could wait; a credit may be what settles the waiting checks. */
+    /** Refuses only what could wait; an allowance may be what settles the waiting checks. */
     private @Nullable RefusalCause checkSaturation(Operation operation) {
         if (operation.updatesAccount() && gates[operation.ledger].refusesUpdate(operation.account)) {
             return gates[operation.ledger].saturatedForUpdates;
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
-            LedgerGate gate = gates[operation.legLedgers[leg]];
+            LedgerAdmission gate = gates[operation.legLedgers[leg]];
             long account = operation.legAccounts[leg];
-            if (operation.legAmounts[leg] < 0 ? gate.refusesCheck(account) : gate.refusesCredit(account)) {
+            if (operation.legAmounts[leg] < 0 ? gate.refusesCheck(account) : gate.refusesAllowance(account)) {
                 return gate.saturated;
             }
         }
         for (int index = 0; index < operation.conditionCount; index++) {
-            LedgerGate gate = gates[operation.conditionLedgers[index]];
+            LedgerAdmission gate = gates[operation.conditionLedgers[index]];
             if (gate.refusesCheck(operation.conditionAccounts[index])) {
                 return gate.saturated;
             }
@@ -462,7 +462,7 @@ public final class AdmissionControl {
      * Between reports each gateway uses an equal part of half of the free accounts. The other half covers the openings that
      * other gateways have admitted under an earlier report.
      */
-    private @Nullable RefusalCause checkAccountCapacity(LedgerGate gate) {
+    private @Nullable RefusalCause checkAccountCapacity(LedgerAdmission gate) {
         long freeCount = gate.load.freeAccountCount();
         if (freeCount <= 0) {
             return gate.full;

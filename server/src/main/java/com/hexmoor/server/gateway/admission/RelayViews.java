@@ -7,7 +7,7 @@ import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.messages.ClusterHealth;
-import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.IdStatus;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RelayHealth;
@@ -249,9 +249,9 @@ public final class RelayViews implements ReplicaClient.Relays {
         int backlogMillis = Integer.MAX_VALUE;
         IdStatus ids = IdStatus.NONE;
         boolean silent = true;
-        HeapCredit credit = HeapCredit.UNKNOWN;
-        // A saturated replica's credit is only for operations that a probe has cleared.
-        boolean isCreditSaturated = false;
+        HeapAllowance allowance = HeapAllowance.UNKNOWN;
+        // A saturated replica's allowance is only for operations that a probe has cleared.
+        boolean isAllowanceSaturated = false;
         ClusterHealth.Load fullest = ClusterHealth.Load.NONE;
         ClusterHealth.Ledger leastSaturated = null;
         List<Integer> liveNodes = List.of();
@@ -265,9 +265,9 @@ public final class RelayViews implements ReplicaClient.Relays {
                 backlogMillis =
                         Math.clamp((long) view.load().backlogMillis() + report.relayLagMillis, 0, backlogMillis);
                 fullest = view.load().freeAccountCount() < fullest.freeAccountCount() ? view.load() : fullest;
-                if (view.credit().position() > credit.position()) {
-                    credit = view.credit();
-                    isCreditSaturated = view.saturated();
+                if (view.allowance().position() > allowance.position()) {
+                    allowance = view.allowance();
+                    isAllowanceSaturated = view.saturated();
                 }
                 ids = ids.mergeWith(view.load().ids());
                 if (leastSaturated == null || rankSaturation(view) < rankSaturation(leastSaturated)) {
@@ -278,7 +278,7 @@ public final class RelayViews implements ReplicaClient.Relays {
         return new ClusterHealth.Ledger(
                 available,
                 available ? lagMillis : 0,
-                isCreditSaturated || (leastSaturated != null && leastSaturated.saturated()),
+                isAllowanceSaturated || (leastSaturated != null && leastSaturated.saturated()),
                 leastSaturated == null ? List.of() : leastSaturated.saturatedAccounts(),
                 liveNodes,
                 new ClusterHealth.Load(
@@ -287,7 +287,7 @@ public final class RelayViews implements ReplicaClient.Relays {
                         fullest.accountPosition(),
                         ids,
                         available && silent),
-                credit);
+                allowance);
     }
 
     /** Allocates only if the zones disagree. */

@@ -34,9 +34,9 @@ public final class WaitProbes {
     private static final long UNSENT_RETRY_NANOS = 20_000_000;
 
     /** How long after its arrival an operation may wait for funds in flight. Later, those count as stalled. */
-    private static final long MAX_HOLD_NANOS = 200_000_000;
+    private static final long MAX_DELAY_NANOS = 200_000_000;
 
-    private static final long HELD_RETRY_NANOS = 20_000_000;
+    private static final long DEFERRED_RETRY_NANOS = 20_000_000;
 
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_REQUEST_COUNT = 16_384;
@@ -89,7 +89,7 @@ public final class WaitProbes {
         FrameProbe probe = frame.probe;
         return probe != null
                 && coversItem(probe, frame.nextItemIndex, nowNanos)
-                && !probe.isHeld(frame.nextItemIndex, nowNanos)
+                && !probe.isDeferred(frame.nextItemIndex, nowNanos)
                 && (probe.pendingCounts[frame.nextItemIndex] == 0 || probe.mayWait(frame.nextItemIndex));
     }
 
@@ -99,7 +99,7 @@ public final class WaitProbes {
         return probe != null && hasAnswer(frame, nowNanos) && !probe.mayWait(frame.nextItemIndex);
     }
 
-    /** Returns whether a probe has found that the item of frame at itemIndex may wait, so that it is held or refused. */
+    /** Returns whether a probe has found that the item of frame at itemIndex may wait, so that it is deferred or refused. */
     public static boolean predictsWait(QueuedFrame frame, int itemIndex) {
         return frame.probe != null && frame.probe.mayWait(itemIndex);
     }
@@ -110,7 +110,7 @@ public final class WaitProbes {
         if (first.probe != null && coversItem(first.probe, first.nextItemIndex, nowNanos)) {
             return;
         }
-        if (first.probe != null && first.probe.isHeld(first.nextItemIndex, nowNanos)) {
+        if (first.probe != null && first.probe.isDeferred(first.nextItemIndex, nowNanos)) {
             releaseCompetingDebits(connection, decoder);
         }
         first.probe = null;
@@ -219,7 +219,7 @@ public final class WaitProbes {
     private boolean probeFrame(
             ClientConnection connection, QueuedFrame frame, QueuedFrame.ItemDecoder decoder, long nowNanos) {
         var probe = new FrameProbe(
-                frame.itemCount, admission.getCreditRenewalCount(), nowNanos, frame.arrivalNanos + MAX_HOLD_NANOS);
+                frame.itemCount, admission.getAllowanceRenewalCount(), nowNanos, frame.arrivalNanos + MAX_DELAY_NANOS);
         frame.probe = probe;
         var requestsByLedger = new TreeMap<Integer, UnsentRequest>();
         ByteReader items = frame.createItemReader();
@@ -269,9 +269,9 @@ public final class WaitProbes {
     private boolean coversItem(FrameProbe probe, int itemIndex, long nowNanos) {
         return nowNanos < probe.expiryNanos
                 && probe.probedItems.get(itemIndex)
-                && (nowNanos < probe.startNanos + HELD_RETRY_NANOS || !probe.isHeld(itemIndex, nowNanos))
+                && (nowNanos < probe.startNanos + DEFERRED_RETRY_NANOS || !probe.isDeferred(itemIndex, nowNanos))
                 && (!probe.uncertainItems.get(itemIndex)
                         || probe.mayWait(itemIndex)
-                        || probe.creditRenewalCount == admission.getCreditRenewalCount());
+                        || probe.allowanceRenewalCount == admission.getAllowanceRenewalCount());
     }
 }

@@ -10,7 +10,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
  * A gateway's tunable values.
  *
  * @param fixedTickNanos the interval of chunks, result frames and balance reads; if negative, it adapts
- * @param outageHoldNanos how long operations are held while no leader takes chunks, or no relay reports
+ * @param outageGraceNanos how long operations are deferred while no leader takes chunks, or no relay reports
  * @param tokenLeaseNanos how long reads rely on a token table that no sequencer confirms
  * @param outcomeFetchNanos how long a placed operation waits for the relays before replicas are asked
  * @param readHedgeNanos the shortest wait before a balance read is repeated on another relay
@@ -29,7 +29,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 public record GatewaySettings(
         long fixedTickNanos,
         int maxChunkBytes,
-        long outageHoldNanos,
+        long outageGraceNanos,
         long tokenLeaseNanos,
         long outcomeFetchNanos,
         long readHedgeNanos,

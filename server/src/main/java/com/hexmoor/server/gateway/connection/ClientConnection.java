@@ -2,9 +2,9 @@ package com.hexmoor.server.gateway.connection;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ResultFrame;
-import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.retry.RetryScore;
 import com.hexmoor.server.runtime.Link;

@@ -8,11 +8,11 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * Decides when each connection's pending results and replies are written. A write is a packet and its acknowledgement,
- * so with many active connections, one that still awaits answers is held briefly and gets them together.
+ * so with many active connections, one that still awaits answers is delayed briefly and gets them together.
  */
 final class FlushScheduler {
-    private static final long HOLD_NANOS_PER_CONNECTION = 10_000;
-    private static final long MAX_HOLD_NANOS = 8_000_000;
+    private static final long DELAY_NANOS_PER_CONNECTION = 10_000;
+    private static final long MAX_DELAY_NANOS = 8_000_000;
     private static final long PERIOD_NANOS = 1_000_000_000;
 
     private final LongUnaryOperator findTickEndNanos;
@@ -25,12 +25,12 @@ final class FlushScheduler {
     private int activeCount;
 
     private long periodStartNanos = 1;
-    private long holdNanos;
+    private long delayNanos;
 
     FlushScheduler(LongUnaryOperator findTickEndNanos, Consumer<ClientConnection> flush) {
         this.findTickEndNanos = findTickEndNanos;
         this.flush = flush;
-        tick = new Tick(findTickEndNanos, () -> scheduled.removeIf(this::flushUnlessHeld));
+        tick = new Tick(findTickEndNanos, () -> scheduled.removeIf(this::flushUnlessDelayed));
     }
 
     void scheduleFlush(ClientConnection connection) {
@@ -45,8 +45,8 @@ final class FlushScheduler {
     long doWork(long currentNanos) {
         nowNanos = currentNanos;
         if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
-            holdNanos = Math.min(activeCount * HOLD_NANOS_PER_CONNECTION, MAX_HOLD_NANOS);
-            holdNanos = nowNanos + holdNanos > findTickEndNanos.applyAsLong(nowNanos) ? holdNanos : 0;
+            delayNanos = Math.min(activeCount * DELAY_NANOS_PER_CONNECTION, MAX_DELAY_NANOS);
+            delayNanos = nowNanos + delayNanos > findTickEndNanos.applyAsLong(nowNanos) ? delayNanos : 0;
             periodStartNanos = nowNanos;
             activeCount = 0;
         }
@@ -54,8 +54,8 @@ final class FlushScheduler {
         return scheduled.isEmpty() ? Long.MAX_VALUE : tick.getNextFlushNanos();
     }
 
-    private boolean flushUnlessHeld(ClientConnection connection) {
-        if (nowNanos - connection.flushScheduledNanos < holdNanos && connection.awaitsAnswers()) {
+    private boolean flushUnlessDelayed(ClientConnection connection) {
+        if (nowNanos - connection.flushScheduledNanos < delayNanos && connection.awaitsAnswers()) {
             return false;
         }
         connection.isFlushScheduled = false;

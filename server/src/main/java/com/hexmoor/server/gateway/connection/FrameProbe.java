@@ -16,21 +16,21 @@ public final class FrameProbe {
     /** The ledgers that have yet to answer. */
     public final byte[] pendingCounts;
 
-    public final long creditRenewalCount;
+    public final long allowanceRenewalCount;
     public final long startNanos;
     public long expiryNanos;
-    private final long holdEndNanos;
+    private final long deferralEndNanos;
 
-    public FrameProbe(int itemCount, long creditRenewalCount, long startNanos, long holdEndNanos) {
+    public FrameProbe(int itemCount, long allowanceRenewalCount, long startNanos, long deferralEndNanos) {
         pendingCounts = new byte[itemCount];
-        this.creditRenewalCount = creditRenewalCount;
+        this.allowanceRenewalCount = allowanceRenewalCount;
         this.startNanos = startNanos;
-        this.holdEndNanos = holdEndNanos;
+        this.deferralEndNanos = deferralEndNanos;
     }
 
     /** Returns whether only strictness refuses the item, so that it is probed again while operations in flight are decided. */
-    public boolean isHeld(int itemIndex, long nowNanos) {
-        return nowNanos < holdEndNanos && mayWait(itemIndex) && !waitingItems.get(itemIndex);
+    public boolean isDeferred(int itemIndex, long nowNanos) {
+        return nowNanos < deferralEndNanos && mayWait(itemIndex) && !waitingItems.get(itemIndex);
     }
 
     public boolean mayWait(int itemIndex) {

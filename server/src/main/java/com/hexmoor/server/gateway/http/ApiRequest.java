@@ -1,11 +1,11 @@
 package com.hexmoor.server.gateway.http;
 
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.codec.Texts;
 import com.hexmoor.protocol.json.JsonOutput.ValueWriter;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.ResultCode;
-import com.hexmoor.protocol.model.Texts;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.process.http.HttpExchange;
 import com.hexmoor.server.process.http.JsonResponses;

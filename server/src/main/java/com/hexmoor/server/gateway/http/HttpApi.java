@@ -4,11 +4,11 @@ import static com.hexmoor.server.process.http.HttpExchange.HISTORY_HEADER;
 
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.codec.Texts;
 import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.model.HexmoorException;
-import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.protocol.model.ResultCode;
-import com.hexmoor.protocol.model.Texts;
 import com.hexmoor.server.process.http.HttpExchange;
 import com.hexmoor.server.process.http.HttpResponses;
 import com.hexmoor.server.process.http.HttpRoutes;

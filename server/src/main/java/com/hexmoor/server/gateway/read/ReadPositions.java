@@ -1,9 +1,9 @@
 package com.hexmoor.server.gateway.read;
 
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.protocol.model.HistoryMark;
 import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.gateway.common.TokenLease;
 import com.hexmoor.server.gateway.sequencing.HistoryChecks;

@@ -1,8 +1,8 @@
 package com.hexmoor.server.gateway.sequencing;
 
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.protocol.model.HistoryMark;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package com.hexmoor.server.gateway.sequencing;
 
-import com.hexmoor.protocol.model.HistoryMark;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.server.messages.LogBranches;
 import org.jspecify.annotations.Nullable;
 

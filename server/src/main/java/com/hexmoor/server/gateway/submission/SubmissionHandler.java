@@ -147,7 +147,7 @@ public final class SubmissionHandler {
                 items.wrap(items.getArray(), offset, remainingBytes);
                 if (awaitsProbe) {
                     probes.startProbes(connection, this::decodeValidItem, nowNanos);
-                } else if (admittedCount > 0 && admission.lacksOnlyCredit(operation)) {
+                } else if (admittedCount > 0 && admission.lacksOnlyAllowance(operation)) {
                     connection.creditExhaustedServiceNanos = admission.getServiceNanos();
                 }
                 break;

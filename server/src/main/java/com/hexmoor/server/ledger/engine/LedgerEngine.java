@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
@@ -91,7 +92,7 @@ public final class LedgerEngine {
         commonPositions = new CommonPositions(ledger);
         this.history = history;
         idKeys = new IdKeys(idIndex.getHasher());
-        int hashRangeBits = settings.getInt("hash_range_bits", 20);
+        int hashRangeBits = settings.get(SettingKeys.HASH_RANGE_BITS);
         long hashRangePositions = 1L << hashRangeBits;
 
         recorder = new OutcomeRecorder(ledger, history, accounts, new OutcomeHash(hashRangeBits));
@@ -125,7 +126,7 @@ public final class LedgerEngine {
 
     /** Returns the number of operations that are worth waking a worker. */
     public static int getParallelThreshold(Settings settings) {
-        return settings.getInt("parallel_threshold", 512);
+        return settings.get(SettingKeys.PARALLEL_THRESHOLD);
     }
 
     /** Returns the end of the executed input; operations through it may still be undecided. */

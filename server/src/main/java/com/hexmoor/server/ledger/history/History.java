@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ResultStream;
@@ -68,7 +69,8 @@ public final class History {
             long checkpointPosition,
             long memoryBytes,
             @Nullable LedgerObjects archive) {
-        long configuredPageBytes = runtime.getCluster().settings().getLong("history_page_bytes", memoryBytes / 4096);
+        long configuredPageBytes =
+                runtime.getCluster().settings().getLong(SettingKeys.HISTORY_PAGE_BYTES, memoryBytes / 4096);
         int pageBytes = Math.clamp(configuredPageBytes, 4 << 10, 256 << 10);
         store = new SegmentStore(new HistoryDirectory(runtime.getDisk(), directory), archive, pageBytes);
         try {
@@ -207,7 +209,7 @@ public final class History {
 
     /** Like {@link #setOutcomeAt(long, int)}, but faster because slot is what {@link #reserve} returned for position. */
     public void setOutcomeAt(long position, long slot, int outcome) {
-        if (tail.blocks.updateIfHeld(slot, outcome)) {
+        if (tail.blocks.updateIfBuffered(slot, outcome)) {
             tail.markDirty();
         } else {
             setOutcomeAt(position, outcome);

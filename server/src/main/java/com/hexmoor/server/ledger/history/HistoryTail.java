@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /**
  * The part of a history that still changes, and the node-thread side of writing it. A block normally reaches its segment
- * once, with all of its outcomes. A sync puts the rest in the journal: the held blocks, late outcomes and marks.
+ * once, with all of its outcomes. A sync puts the rest in the journal: the buffered blocks, late outcomes and marks.
  *
  * <pre>
  * first frame: byte version, varint segment size, then the fields of any frame
@@ -53,7 +53,7 @@ final class HistoryTail {
     private final SegmentStore store;
     private final HistoryTasks tasks;
     private final SegmentWriter writer;
-    /** The blocks of one write take at most a fifth of the memory for held blocks. */
+    /** The blocks of one write take at most a fifth of the memory for buffered blocks. */
     private final int blocksPerWrite;
 
     final SyncTimer syncTimer = new SyncTimer();
@@ -106,7 +106,7 @@ final class HistoryTail {
         writer.recoverFiles(state);
         written = writer.getProgress();
         durable = written;
-        state.getHeldBlocks().forEach(blocks::restoreBlock);
+        state.getBufferedBlocks().forEach(blocks::restoreBlock);
         lateOutcomes = state.lateOutcomes.copyRange(store.sealed.lastPosition(), Long.MAX_VALUE);
         writeQueue = runtime.createBackgroundQueue("history-write");
         syncQueue = runtime.createBackgroundQueue("history-sync");
@@ -259,8 +259,8 @@ final class HistoryTail {
 
     /** Encodes a frame up to the writer's state. */
     private ByteWriter encodeFrame(boolean isComplete) {
-        List<RecordBlock.Encoded> held = blocks.encodeHeldBlocks(mark.position());
-        List<RecordBlock.Encoded> changed = held.stream()
+        List<RecordBlock.Encoded> buffered = blocks.encodeBufferedBlocks(mark.position());
+        List<RecordBlock.Encoded> changed = buffered.stream()
                 .filter(block -> isComplete || !journaledBlocks.contains(block))
                 .toList();
         int blockBytes =
@@ -275,7 +275,7 @@ final class HistoryTail {
         (isComplete ? lateOutcomes : unjournaledOutcomes).encode(frame);
         frame.writeVarint(changed.size());
         changed.forEach(block -> frame.writeSizedBytes(block.bytes()));
-        journaledBlocks = Set.copyOf(held);
+        journaledBlocks = Set.copyOf(buffered);
         journaledPosition = mark.position();
         unjournaledOutcomes = new LateOutcomes();
         return frame;

@@ -79,8 +79,8 @@ public final class HistoryVerifier {
             }
         }
         var block = new RecordBlock(0);
-        for (byte[] held : journal.getHeldBlocks()) {
-            block.decode(new ByteReader(held));
+        for (byte[] buffered : journal.getBufferedBlocks()) {
+            block.decode(new ByteReader(buffered));
             verifyOutcomes(block, isUndecidedInCheckpoint);
         }
     }

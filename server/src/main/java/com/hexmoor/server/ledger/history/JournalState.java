@@ -58,7 +58,7 @@ final class JournalState {
     }
 
     /** Returns the encoded blocks that are in no segment yet, in order. */
-    Collection<byte[]> getHeldBlocks() {
+    Collection<byte[]> getBufferedBlocks() {
         return blocksByFirstPosition.tailMap(getWrittenPosition(), false).values();
     }
 

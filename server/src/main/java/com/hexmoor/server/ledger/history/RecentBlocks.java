@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * The newest blocks of a history, in recycled memory. A block is <em>held</em> until it is full and decided, then handed
+ * The newest blocks of a history, in recycled memory. A block is <em>buffered</em> until it is full and decided, then handed
  * to the writer, and kept for a while after it is written, for retries. A slot is a block's sequence number and an index.
  */
 final class RecentBlocks {
@@ -19,7 +19,7 @@ final class RecentBlocks {
     private static final int HEAP_BYTES_PER_BLOCK = 16 << 10;
 
     private final int blockBytes;
-    private final int maxHeldCount;
+    private final int maxBufferedCount;
     private final ArrayDeque<RecordBlock> freeBlocks = new ArrayDeque<>();
     private final ByteWriter encodingBuffer = new ByteWriter();
     private RecordBlock[] ring = new RecordBlock[4];
@@ -36,7 +36,7 @@ final class RecentBlocks {
 
     RecentBlocks(long segmentBytes, long memoryBytes) {
         blockBytes = (int) Math.min(MAX_BLOCK_BYTES, segmentBytes / MIN_BLOCKS_PER_SEGMENT);
-        maxHeldCount = (int) Math.min(memoryBytes / HEAP_BYTES_PER_BLOCK, segmentBytes / blockBytes / 4);
+        maxBufferedCount = (int) Math.min(memoryBytes / HEAP_BYTES_PER_BLOCK, segmentBytes / blockBytes / 4);
     }
 
     long reserve(long position, long timeMillis, int payloadLength) {
@@ -123,7 +123,7 @@ final class RecentBlocks {
     }
 
     /** Sets the outcome of a record unless its block has been taken, and returns whether it did. */
-    boolean updateIfHeld(long slot, int outcome) {
+    boolean updateIfBuffered(long slot, int outcome) {
         long sequence = slot >>> RecordBlock.INDEX_BITS;
         if (sequence >= handedSequence) {
             getBlock(sequence).update(getIndex(slot), outcome, RecordDetails.NONE);
@@ -140,7 +140,7 @@ final class RecentBlocks {
             RecordBlock block = getBlock(handedSequence);
             if (!block.isFull(blockBytes)
                     || block.getLastPosition() > markPosition
-                    || (!block.isDecided() && nextSequence - handedSequence <= maxHeldCount)) {
+                    || (!block.isDecided() && nextSequence - handedSequence <= maxBufferedCount)) {
                 return;
             }
             if (block.isDecided()) {
@@ -158,8 +158,8 @@ final class RecentBlocks {
         for (int remaining = blockCount; remaining > 0; remaining--) {
             getBlock(writtenSequence++).releaseEncoding();
         }
-        for (; writtenSequence - firstSequence > maxHeldCount / 2; firstSequence++) {
-            if (freeBlocks.size() < maxHeldCount / 4) {
+        for (; writtenSequence - firstSequence > maxBufferedCount / 2; firstSequence++) {
+            if (freeBlocks.size() < maxBufferedCount / 4) {
                 freeBlocks.push(getBlock(firstSequence));
             }
             ring[(int) firstSequence & (ring.length - 1)] = null;
@@ -171,7 +171,7 @@ final class RecentBlocks {
         return (handedSequence - writtenSequence - excludedCount) * (HEAP_BYTES_PER_BLOCK + blockBytes);
     }
 
-    List<RecordBlock.Encoded> encodeHeldBlocks(long markPosition) {
+    List<RecordBlock.Encoded> encodeBufferedBlocks(long markPosition) {
         return encodeBlocks(handedSequence, markPosition);
     }
 

@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.messages.IdStatus;
@@ -76,7 +77,7 @@ public final class IdIndex {
     private final IdFilterRebuilder rebuilder;
     private final ColdCheckRunner runner;
     private final ColdChecks checks;
-    private final @Nullable IdArchiveProbe probe;
+    private final @Nullable IdArchiveMonitor monitor;
     private final ArchivedIntervals archivedIntervals;
     private final IdFileScrubber scrubber;
     private IdView view;
@@ -123,7 +124,7 @@ public final class IdIndex {
         IdManifest stored = manifest == null ? null : new IdManifest(manifest);
         directory = new IdDirectory(runtime, path, stored == null ? clusterHasher : stored.hasher);
         // The default budget can be gigabytes, which are allocated in the background so that they delay no start.
-        boolean isPreallocated = runtime.getCluster().settings().getInt("id_memory_percent", 0) > 0;
+        boolean isPreallocated = runtime.getCluster().settings().isSet(SettingKeys.ID_MEMORY_PERCENT);
         filter = new IdFilter(limits.filterBytes(), isPreallocated);
         jobs = new IdRunJobs(directory, limits);
         tiers = new IdTiers(
@@ -140,7 +141,7 @@ public final class IdIndex {
                 this::claimFresh,
                 key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()));
         archivedIntervals = new ArchivedIntervals(directory.queue, partitions);
-        probe = archive == null ? null : new IdArchiveProbe(runtime, archive);
+        monitor = archive == null ? null : new IdArchiveMonitor(runtime, archive);
         try {
             if (stored != null) {
                 restoreManifest(stored);
@@ -360,7 +361,7 @@ public final class IdIndex {
 
     /** Also probes the archive, if it alone has the records of some unordered or unsealed ids. */
     public IdStatus pollStatus() {
-        if (probe == null) {
+        if (monitor == null) {
             return IdStatus.NONE;
         }
         long nowNanos = runtime.getNanoTime();
@@ -372,7 +373,7 @@ public final class IdIndex {
                         && partitions.getLocalIntervals().getCount() > 0);
         return new IdStatus(
                 Math.max(pollArchivedIntervals().position(), records.getDeletionPosition()),
-                (needsProbe && probe.pollOutage(nowNanos)) || isStalled);
+                (needsProbe && monitor.pollOutage(nowNanos)) || isStalled);
     }
 
     /** Returns intervals that cover the ids whose checks may need the archive. */
@@ -412,8 +413,8 @@ public final class IdIndex {
     /** Abandons background work. No file is created or deleted after this returns. */
     public void close() {
         scrubber.close();
-        if (probe != null) {
-            probe.close();
+        if (monitor != null) {
+            monitor.close();
         }
         runner.close();
         sealedFiles.close();

@@ -89,7 +89,7 @@ public final class BalanceReader {
      * Returns the part of creditBytes that gateways may use. A leg behind a waiting read keeps the read's queue, which then counts as
      * the operation's, although gateways charge a leg that cannot wait only for an entry.
      */
-    long reserveQueueCredit(long creditBytes) {
+    long reserveQueueAllowance(long creditBytes) {
         int legBytes = DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.ENTRY_BYTES;
         return Math.max(
                 creditBytes - estimateQueueBytes(), creditBytes * legBytes / (legBytes + QueuePool.QUEUE_BYTES));

@@ -195,7 +195,7 @@ public final class HeapBudget {
         }
 
         /** Returns the heap for account pages, which the replicas share in proportion to their accounts. */
-        public long getSnapshotBytes() {
+        public long getCaptureBytes() {
             double accountFraction = (accountCount + 1.0) / (double) sumShares(share -> share.accountCount + 1);
             return (long) (getNodeBytes(SNAPSHOT_PERCENT) * accountFraction);
         }
@@ -256,7 +256,7 @@ public final class HeapBudget {
         }
 
         /** Returns the size of the operations that gateways may admit before the next report. */
-        long getCreditBytes() {
+        long getAllowanceBytes() {
             double minFraction = hasStalledReplica() ? MIN_STALLED_CREDIT_FRACTION : MIN_CREDIT_FRACTION;
             return Math.max(getFreeGraphBytes(), (long) (maxGraphBytes * minFraction * fraction));
         }

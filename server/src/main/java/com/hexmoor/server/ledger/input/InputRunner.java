@@ -5,11 +5,12 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.cluster.LedgerPlacement;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.engine.SliceInput;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.ids.IdIndex;
-import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -39,7 +40,7 @@ public final class InputRunner {
     /** A replica is stalled once its oldest undecided operation has been the same for this long. */
     private static final long STALL_NANOS = 200_000_000;
 
-    /** Without progress for this long, a replica may be stalling, so it offers no credit beyond its free heap until that is known. */
+    /** Without progress for this long, a replica may be stalling, so it offers no allowance beyond its free heap until that is known. */
     private static final long SUSPECTED_STALL_NANOS = 25_000_000;
 
     /** The heap that a byte of input takes if its operation waits: about 1,300 bytes for a leg of 10. */
@@ -92,8 +93,8 @@ public final class InputRunner {
         this.idIndex = idIndex;
 
         this.repairDelayNanos = repairDelayNanos;
-        maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 1_000_000);
-        maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
+        maxUndecidedCount = runtime.getCluster().settings().get(SettingKeys.MAX_UNDECIDED_OPERATIONS);
+        maxUnsettledPerAccount = runtime.getCluster().settings().get(SettingKeys.MAX_UNSETTLED_PER_ACCOUNT);
         this.memory = memory;
         engine.setMaxNewChainBytes(memory::getFreeGraphBytes);
         maxJoinedBytes = Math.min(TURN_BYTES, memory.getTotalBytes() / 1024);
@@ -106,7 +107,7 @@ public final class InputRunner {
                                 ledger, runtime.getSelf().ledgers()));
         historyByteCost = TURN_BYTES / historyTurnBytes;
         inbox.setHistoryItemBytes((int) Math.min(TURN_BYTES, historyTurnBytes));
-        inbox.setRestoredPosition(runtime.getCluster().settings().getLong("restored_position", 0));
+        inbox.setRestoredPosition(runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION));
         inbox.setCursor(engine.getCursor());
         inbox.setBatchListener(engine::announceRecord);
         prefetcher = new HistoryPrefetcher(history, inbox, storedOutcomeCheck, memory.getMaxInboxBytes());
@@ -143,7 +144,7 @@ public final class InputRunner {
 
     /**
      * Returns whether the history needs a sync before its interval ends. A crash forgets the unsynced outcomes, and no
-     * credit covers their operations if they then wait for a lost ledger.
+     * allowance covers their operations if they then wait for a lost ledger.
      */
     public boolean isSyncDue() {
         return unsyncedBytes * WAITING_BYTES_PER_INPUT_BYTE > memory.getMaxUnsyncedGraphBytes();
@@ -172,11 +173,13 @@ public final class InputRunner {
                 engine.getAccountCount());
     }
 
-    public HeapCredit computeCredit() {
+    public HeapAllowance computeAllowance() {
         long byteCount =
-                isStallSuspected && !memory.isSaturated() ? memory.getFreeGraphBytes() : memory.getCreditBytes();
-        return new HeapCredit(
-                engine.getCursor().position(), balances.reserveQueueCredit(byteCount), engine.getUndecidedCount() > 0);
+                isStallSuspected && !memory.isSaturated() ? memory.getFreeGraphBytes() : memory.getAllowanceBytes();
+        return new HeapAllowance(
+                engine.getCursor().position(),
+                balances.reserveQueueAllowance(byteCount),
+                engine.getUndecidedCount() > 0);
     }
 
     /** Answers a PROBE_WAITS message, after its ledger. */

@@ -1,7 +1,7 @@
 package com.hexmoor.server.ledger.lifecycle;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.checkpoint.Certifier;
 import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
@@ -9,13 +9,13 @@ import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
+import com.hexmoor.server.ledger.snapshot.CheckpointMetadata;
 import com.hexmoor.server.ledger.snapshot.OpenSnapshot;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,27 +24,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Certifier} has confirmed its state.
  */
 public final class Checkpointer {
-    /** What a checkpoint holds besides the accounts. It has no undecided operation through decidedPosition. */
-    public record Metadata(long historyPosition, long decidedPosition, byte[] idManifest, byte[] engineState) {
-        byte[] encode() {
-            return new ByteWriter()
-                    .writeVarint(historyPosition)
-                    .writeVarint(decidedPosition)
-                    .writeSizedBytes(idManifest)
-                    .writeSizedBytes(engineState)
-                    .toByteArray();
-        }
-
-        public LongHashSet decodeUndecidedPositions() {
-            return LedgerEngine.decodeUndecidedPositions(new ByteReader(engineState));
-        }
-
-        public static Metadata decode(byte[] bytes) {
-            var in = new ByteReader(bytes);
-            return new Metadata(in.readVarint(), in.readVarint(), in.readSizedBytes(), in.readSizedBytes());
-        }
-    }
-
     /** A restart executes the operations since the checkpoint, so this many shorten the interval. */
     private static final long BUSY_OPERATION_COUNT = 100_000;
 
@@ -81,7 +60,7 @@ public final class Checkpointer {
             History history,
             IdIndex idIndex,
             CheckpointStore store,
-            @Nullable Metadata loaded,
+            @Nullable CheckpointMetadata loaded,
             Certifier certifier) {
         this.certifier = certifier;
         this.runtime = runtime;
@@ -89,8 +68,8 @@ public final class Checkpointer {
         this.history = history;
         this.idIndex = idIndex;
         this.store = store;
-        intervalNanos = runtime.getCluster().settings().getLong("checkpoint_interval_millis", 20_000) * 1_000_000;
-        slotBudget = runtime.getCluster().settings().getInt("scan_step_slots", 16_384);
+        intervalNanos = runtime.getCluster().settings().get(SettingKeys.CHECKPOINT_INTERVAL_MILLIS) * 1_000_000;
+        slotBudget = runtime.getCluster().settings().get(SettingKeys.SCAN_STEP_SLOTS);
         checkpointPosition = engine.getCursor().position();
         checkpointDecidedPosition = loaded == null ? 0 : loaded.decidedPosition();
         history.retainAfter(checkpointDecidedPosition);
@@ -213,7 +192,8 @@ public final class Checkpointer {
             if (historyDurable && idManifest != null && certified && !committing) {
                 committing = true;
                 writer.commit(
-                        new Metadata(historyPosition, decidedPosition, idManifest, engineState.toByteArray()).encode(),
+                        new CheckpointMetadata(historyPosition, decidedPosition, idManifest, engineState.toByteArray())
+                                .encode(),
                         () -> {
                             idIndex.confirmCheckpoint();
                             completedCount++;

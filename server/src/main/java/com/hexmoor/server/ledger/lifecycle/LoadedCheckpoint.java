@@ -6,6 +6,7 @@ import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.history.HistoryVerifier;
 import com.hexmoor.server.ledger.recovery.Generation;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
+import com.hexmoor.server.ledger.snapshot.CheckpointMetadata;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.NodeRuntime;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param metadata null if there is no checkpoint
  */
-record LoadedCheckpoint(CheckpointStore store, Accounts accounts, Checkpointer.@Nullable Metadata metadata) {
+record LoadedCheckpoint(
+        CheckpointStore store, Accounts accounts, @Nullable CheckpointMetadata metadata) {
     /**
      * Throws {@link com.hexmoor.server.runtime.CorruptDataException} if the files fail their checks, or the history does
      * not match them. isCopy also checks the sealed segments, which a start must not spend time on.
@@ -28,7 +30,7 @@ record LoadedCheckpoint(CheckpointStore store, Accounts accounts, Checkpointer.@
         byte[] metadata = store.load(accounts::restoreAccount);
         accounts.markCheckpointed();
         var loaded =
-                new LoadedCheckpoint(store, accounts, metadata == null ? null : Checkpointer.Metadata.decode(metadata));
+                new LoadedCheckpoint(store, accounts, metadata == null ? null : CheckpointMetadata.decode(metadata));
         loaded.verifyHistory(runtime.getDisk(), generation.getDirectory(ReplicaPart.HISTORY), isCopy);
         return loaded;
     }

@@ -6,7 +6,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.messages.FeedProtocol;
-import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.LastCopyNotice;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.SectionWriter;
@@ -194,7 +194,7 @@ public final class RelayConnections {
     public long addReportsIfDue(
             long progress,
             IntFunction<ReplicaReport> createReport,
-            IntFunction<HeapCredit> computeCredit,
+            IntFunction<HeapAllowance> computeAllowance,
             long nowNanos) {
         long busyIntervalNanos = FeedProtocol.getReportIntervalNanos(runtime.getCluster());
         long idleIntervalNanos = FeedProtocol.getHeartbeatIntervalNanos(runtime.getCluster());
@@ -207,7 +207,7 @@ public final class RelayConnections {
         var report = new ByteWriter();
         routes.forEach((ledger, zones) -> {
             createReport.apply(ledger).encodeSection(report.clear(), runtime.getMaxMessageBytes() / 2);
-            HeapCredit credit = computeCredit.apply(ledger);
+            HeapAllowance allowance = computeAllowance.apply(ledger);
             for (Route route : zones) {
                 for (int relay : route.attached) {
                     RelayConnection connection = getConnection(relay);
@@ -215,7 +215,7 @@ public final class RelayConnections {
                             .output
                             .addSection(FeedProtocol.REPORT, ledger, report.getLength())
                             .writeBytes(report);
-                    credit.encode(connection.addSection(FeedProtocol.HEAP_CREDIT, ledger));
+                    allowance.encode(connection.addSection(FeedProtocol.HEAP_ALLOWANCE, ledger));
                 }
             }
         });

@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.lifecycle;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.archive.ReplicaArchiver;
 import com.hexmoor.server.ledger.archive.RestoreLoader;
@@ -30,6 +31,7 @@ import com.hexmoor.server.ledger.recovery.OutcomeServer;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.recovery.SiblingCertifier;
+import com.hexmoor.server.ledger.snapshot.CheckpointMetadata;
 import com.hexmoor.server.ledger.snapshot.SnapshotServer;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.objects.ObjectRef;
@@ -103,7 +105,7 @@ public final class Replica implements ReplicaView {
         memory = services.memory().getShare(ledger);
 
         checkpoints = loaded.store();
-        Checkpointer.Metadata metadata = loaded.metadata();
+        CheckpointMetadata metadata = loaded.metadata();
         long checkpointPosition = metadata == null ? 0 : metadata.historyPosition();
 
         Archive archive = runtime.getArchive();
@@ -194,7 +196,7 @@ public final class Replica implements ReplicaView {
                     directory.getDirectory(ReplicaPart.UPLOADS),
                     checkpointer::openSnapshot);
         }
-        long restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
+        long restoredPosition = runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION);
         restore = objects == null || restoredPosition == 0
                 ? null
                 : new RestoreLoader(
@@ -328,8 +330,8 @@ public final class Replica implements ReplicaView {
     }
 
     @Override
-    public long getSnapshotBytes() {
-        return memory.getSnapshotBytes();
+    public long getCaptureBytes() {
+        return memory.getCaptureBytes();
     }
 
     @Override

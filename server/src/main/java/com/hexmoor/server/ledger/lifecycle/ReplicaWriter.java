@@ -16,6 +16,7 @@ import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.recovery.Generation;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
+import com.hexmoor.server.ledger.snapshot.CheckpointMetadata;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.function.BooleanSupplier;
@@ -46,7 +47,7 @@ public final class ReplicaWriter implements AutoCloseable {
         this.runner = runner;
         HeapBudget.Share memory = new HeapBudget(runtime).getShare(ledger);
         LoadedCheckpoint loaded = LoadedCheckpoint.load(runtime, generation, false);
-        Checkpointer.Metadata metadata = loaded.metadata();
+        CheckpointMetadata metadata = loaded.metadata();
         checkpoints = loaded.store();
         accounts = loaded.accounts();
         history = new History(

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class PastAccounts {
     /** A statement sums this many summaries faster than it reads a checkpoint. */
     private static final int MAX_SUMMED_SEGMENTS = 8;
-    /** Bounds the history that a named node undoes on the queue for local snapshots, in checkpoint intervals. */
+    /** Bounds the history that a named node undoes on the queue for local captures, in checkpoint intervals. */
     private static final int MAX_NAMED_INTERVALS = 16;
 
     private final NodeRuntime runtime;
@@ -60,8 +60,8 @@ final class PastAccounts {
     }
 
     /** Returns the accounts of earlier, if any, and those that collector keeps. */
-    AccountSnapshot computeSnapshot(
-            HistoryScanner scanner, long position, AccountCollector collector, @Nullable AccountSnapshot earlier) {
+    CapturedAccounts computeCapture(
+            HistoryScanner scanner, long position, AccountCollector collector, @Nullable CapturedAccounts earlier) {
         long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
         checkpoints.readAccounts(checkpointPosition, collector);
         visitOpenings(
@@ -70,9 +70,9 @@ final class PastAccounts {
                 position,
                 opening -> collector.visitAccount(
                         opening.account, opening.openingBalance, opening.overdraftLimit, opening.state));
-        var snapshot = new AccountSnapshot(position, collector, earlier);
-        snapshot.redoOperations(scanner, ledger, checkpointPosition);
-        return snapshot;
+        var captured = new CapturedAccounts(position, collector, earlier);
+        captured.redoOperations(scanner, ledger, checkpointPosition);
+        return captured;
     }
 
     /** A transfer's legs on a ledger sum to zero, so only openings are added. */

@@ -18,7 +18,7 @@ public final class QueryQueues {
     private static final int RECORD_QUEUE_COUNT = 16;
 
     final BackgroundQueue statementQueue;
-    final BackgroundQueue snapshotQueue;
+    final BackgroundQueue captureQueue;
     final QueryPermits statementPermits = new QueryPermits(1);
     final QueryPermits totalsPermits = new QueryPermits(2);
     final QueryPermits logPermits;
@@ -37,7 +37,7 @@ public final class QueryQueues {
 
     public QueryQueues(NodeRuntime runtime) {
         statementQueue = runtime.createBackgroundQueue("query-statement");
-        snapshotQueue = runtime.createBackgroundQueue("query-snapshot");
+        captureQueue = runtime.createBackgroundQueue("query-snapshot");
         int archiveQueueCount =
                 Math.clamp(runtime.getMemoryBytes() / HEAP_BYTES_PER_ARCHIVE_QUEUE, 1, MAX_ARCHIVE_QUEUES);
         archiveQueues = new QueuePool(runtime, "query-archive", archiveQueueCount);

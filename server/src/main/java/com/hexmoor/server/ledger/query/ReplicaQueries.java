@@ -55,10 +55,10 @@ public final class ReplicaQueries {
     private final NodeRuntime runtime;
     private final ReplicaView view;
     private final QueryQueues queues;
-    private final SnapshotCache snapshotCache;
-    private final SnapshotQueries snapshots;
+    private final CaptureCache captureCache;
+    private final CaptureQueries captures;
     /** For old positions on a named node. It never runs while a checkpoint is read, because they share one memory budget. */
-    private final SnapshotQueries oldSnapshots;
+    private final CaptureQueries oldCaptures;
 
     private final SummarySpace summarySpace;
     private final @Nullable PastAccounts pastAccounts;
@@ -69,7 +69,7 @@ public final class ReplicaQueries {
 
     private final TailFilters tailFilters = new TailFilters();
     private final HistoryRecord record = new HistoryRecord();
-    /** The account pages that wait for a snapshot from a checkpoint, of which one is built at a time. */
+    /** The account pages that wait for a capture from a checkpoint, of which one is built at a time. */
     private final ArrayDeque<PendingQuery> checkpointPages = new ArrayDeque<>();
 
     private boolean isReadingCheckpoint;
@@ -81,10 +81,10 @@ public final class ReplicaQueries {
         this.view = view;
         this.queues = queues;
         pastAccounts = PastAccounts.create(runtime, view.getLedger(), archive);
-        snapshotCache = new SnapshotCache(runtime, view, queues);
-        snapshots = new SnapshotQueries(view, queues, snapshotCache, () -> queues.snapshotQueue, this::deferQuery);
-        oldSnapshots =
-                new SnapshotQueries(view, queues, snapshotCache, queues.archiveQueues::chooseQueue, this::deferQuery);
+        captureCache = new CaptureCache(runtime, view, queues);
+        captures = new CaptureQueries(view, queues, captureCache, () -> queues.captureQueue, this::deferQuery);
+        oldCaptures =
+                new CaptureQueries(view, queues, captureCache, queues.archiveQueues::chooseQueue, this::deferQuery);
         summarySpace = new SummarySpace(runtime);
     }
 
@@ -121,7 +121,7 @@ public final class ReplicaQueries {
     public long doWork(long nowNanos) {
         summarySpace.doWork(nowNanos, view.getHistory(), queues.statementQueue);
         if (pendingQueries.isEmpty()) {
-            return advanceSnapshots(nowNanos);
+            return advanceCaptures(nowNanos);
         }
         boolean isCheckDue = nowNanos >= nextCheckNanos;
         boolean isProgressDue = nowNanos >= nextProgressNanos;
@@ -153,7 +153,7 @@ public final class ReplicaQueries {
         pendingQueries.removeIf(PendingQuery::isFinished);
         nextCheckNanos = isCheckDue ? nowNanos + CHECK_INTERVAL_NANOS : nextCheckNanos;
         nextProgressNanos = isProgressDue ? nowNanos + PROGRESS_INTERVAL_NANOS : nextProgressNanos;
-        return Math.min(advanceSnapshots(nowNanos), nextCheckNanos);
+        return Math.min(advanceCaptures(nowNanos), nextCheckNanos);
     }
 
     /** Refuses the pending queries, so that their gateways ask another replica. */
@@ -195,15 +195,15 @@ public final class ReplicaQueries {
         return pending.awaitedPosition > view.getDecidedPosition() && view.isUndecided(pending.awaitedPosition);
     }
 
-    private long advanceSnapshots(long nowNanos) {
+    private long advanceCaptures(long nowNanos) {
         if (!checkpointPages.isEmpty()) {
             serveCheckpointPages();
         }
         if (!isReadingCheckpoint) {
-            oldSnapshots.doWork();
+            oldCaptures.doWork();
         }
-        snapshots.doWork();
-        return snapshotCache.doWork(nowNanos);
+        captures.doWork();
+        return captureCache.doWork(nowNanos);
     }
 
     private static long findPosition(HistoryScanner scanner, Query.PositionAt search) {
@@ -256,11 +256,11 @@ public final class ReplicaQueries {
                 pending.fail(ErrorCode.INVALID_REQUEST, "only a sequencer answers query=" + pending.query);
             case Query.Accounts _, Query.Totals _ -> {
                 if (pastAccounts == null || !pending.readsArchive) {
-                    snapshots.add(pending);
+                    captures.add(pending);
                 } else if (!pending.query.namesNode()) {
                     answerFromCheckpoint(pending, pastAccounts);
                 } else if (view.getExecutedPosition() - position <= MAX_NAMED_AGE_POSITIONS) {
-                    oldSnapshots.add(pending);
+                    oldCaptures.add(pending);
                 } else {
                     pending.fail(
                             ErrorCode.INVALID_REQUEST,
@@ -321,27 +321,27 @@ public final class ReplicaQueries {
     }
 
     private void serveCheckpointPages() {
-        checkpointPages.removeIf(pending -> pending.isFinished() || snapshotCache.servePage(pending));
-        if (!isReadingCheckpoint && !checkpointPages.isEmpty() && !oldSnapshots.hasActivePass()) {
+        checkpointPages.removeIf(pending -> pending.isFinished() || captureCache.servePage(pending));
+        if (!isReadingCheckpoint && !checkpointPages.isEmpty() && !oldCaptures.hasActivePass()) {
             isReadingCheckpoint = true;
             startCheckpointPass(checkpointPages.remove(), Objects.requireNonNull(pastAccounts), null);
         }
     }
 
-    private void startCheckpointPass(PendingQuery pending, PastAccounts past, @Nullable AccountSnapshot earlier) {
+    private void startCheckpointPass(PendingQuery pending, PastAccounts past, @Nullable CapturedAccounts earlier) {
         var query = (Query.Accounts) pending.query;
-        AccountCollector collector = snapshotCache.createCollector(query, earlier);
+        AccountCollector collector = captureCache.createCollector(query, earlier);
         view.getHistory()
                 .scan(
                         queues.archiveQueues.chooseQueue(),
-                        scanner -> past.computeSnapshot(scanner, query.position(), collector, earlier),
-                        snapshot -> {
-                            if (snapshot.canAnswer(query)) {
+                        scanner -> past.computeCapture(scanner, query.position(), collector, earlier),
+                        captured -> {
+                            if (captured.canAnswer(query)) {
                                 isReadingCheckpoint = false;
-                                snapshotCache.addSnapshot(snapshot);
-                                snapshotCache.servePage(pending);
+                                captureCache.addCapture(captured);
+                                captureCache.servePage(pending);
                             } else {
-                                startCheckpointPass(pending, past, snapshot);
+                                startCheckpointPass(pending, past, captured);
                             }
                         },
                         cause -> {
@@ -353,7 +353,7 @@ public final class ReplicaQueries {
     /** If the later history is all local, undoing that gives the answer instead. */
     private void answerWithoutArchive(PendingQuery pending, HistoryUnavailableException cause) {
         if (pending.query.position() >= view.getHistory().getLocalPosition()) {
-            snapshots.add(pending);
+            captures.add(pending);
         } else {
             failUnavailable(pending, cause);
         }

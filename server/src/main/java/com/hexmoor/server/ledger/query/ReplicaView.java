@@ -27,12 +27,12 @@ public interface ReplicaView {
 
     long getAccountCount();
 
-    /** Returns the heap that the replica's account snapshots may take together. */
-    long getSnapshotBytes();
+    /** Returns the heap that the replica's account captures may take together. */
+    long getCaptureBytes();
 
     /**
-     * Takes a snapshot at the current executed position without pausing execution. visitor sees each account once,
-     * unordered and spread over time. The snapshot omits the effects of the operations that are undecided now, so onCaptured
+     * Takes a capture at the current executed position without pausing execution. visitor sees each account once,
+     * unordered and spread over time. The capture omits the effects of the operations that are undecided now, so onCaptured
      * waits for no outcome.
      */
     void captureAccounts(AccountVisitor visitor, Consumer<CaptureExtent> onCaptured);

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.messages.LogCursor;
@@ -86,7 +87,7 @@ public final class CatchUp {
         double relativeLoad = Math.max(
                 MIN_RELATIVE_WINDOW,
                 LedgerPlacement.estimateRelativeLoad(ledger, runtime.getSelf().ledgers()));
-        int maxWindowBytes = runtime.getCluster().settings().getInt("history_fetch_bytes", 8 << 20);
+        int maxWindowBytes = runtime.getCluster().settings().get(SettingKeys.HISTORY_FETCH_BYTES);
         windowBytes = (int)
                 Math.min(maxWindowBytes, Math.max(4096, Math.min(memoryBytes / 32.0, maxWindowBytes * relativeLoad)));
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);

@@ -5,7 +5,6 @@ import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.checkpoint.CheckpointReader;
 import com.hexmoor.server.ledger.history.HistoryVerifier;
 import com.hexmoor.server.ledger.ids.IdIndex;
-import com.hexmoor.server.ledger.lifecycle.Checkpointer;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -27,7 +26,7 @@ public final class SnapshotVerifier {
      */
     public static void verifySnapshot(
             String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
-        Checkpointer.Metadata metadata = readMetadata(location, owner, manifest, openFile);
+        CheckpointMetadata metadata = readMetadata(location, owner, manifest, openFile);
         if (metadata.historyPosition() != manifest.checkpointPosition()
                 || metadata.decidedPosition() != manifest.decidedPosition()) {
             throw new CorruptDataException(
@@ -62,19 +61,19 @@ public final class SnapshotVerifier {
         readCheckpoint(location, owner, manifest, openFile, visitor);
     }
 
-    private static Checkpointer.Metadata readMetadata(
+    private static CheckpointMetadata readMetadata(
             String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
         return readCheckpoint(location, owner, manifest, openFile, (_, _, _, _) -> {});
     }
 
-    private static Checkpointer.Metadata readCheckpoint(
+    private static CheckpointMetadata readCheckpoint(
             String location,
             FileOwner owner,
             SnapshotManifest manifest,
             Function<FileEntry, DiskFile> openFile,
             AccountVisitor visitor) {
         Map<String, FileEntry> checkpoints = selectFiles(manifest, ReplicaPart.CHECKPOINTS);
-        return Checkpointer.Metadata.decode(new CheckpointReader(owner, visitor)
+        return CheckpointMetadata.decode(new CheckpointReader(owner, visitor)
                 .readChain(
                         location,
                         List.copyOf(checkpoints.keySet()),

@@ -2,6 +2,7 @@ package com.hexmoor.server.process.archive;
 
 import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.runtime.Archive;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ public final class Archives {
 
     /** Like {@link #openConfigured}, without the objects that a restore has yet to copy. */
     public static @Nullable Archive openOwnObjects(ClusterConfig cluster, Path clusterDirectory) {
-        String url = cluster.settings().getString("archive_url", "");
+        String url = cluster.settings().get(SettingKeys.ARCHIVE_URL);
         return url.isEmpty() ? null : openStore(url, cluster.clusterId(), clusterDirectory);
     }
 
@@ -77,7 +78,7 @@ public final class Archives {
             return;
         }
         // A mount point exists even without its volume.
-        boolean isNew = previous.settings().getString("archive_url", "").isEmpty()
+        boolean isNew = previous.settings().get(SettingKeys.ARCHIVE_URL).isEmpty()
                 || Files.notExists(Objects.requireNonNull(root.getParent()), LinkOption.NOFOLLOW_LINKS);
         if (!isNew
                 || !root.startsWith(clusterDirectory.toAbsolutePath().normalize())

@@ -1,9 +1,9 @@
 package com.hexmoor.server.process.http;
 
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.hexmoor.protocol.codec.Texts;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
-import com.hexmoor.protocol.model.Texts;
 import com.hexmoor.server.process.net.BufferBudget;
 import com.hexmoor.server.process.net.ConnectionTable;
 import io.netty.buffer.ByteBufUtil;

@@ -4,7 +4,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.FeedProtocol;
-import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.IdStatus;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.log.BatchWindow;
@@ -32,8 +32,8 @@ public final class LedgerMonitor {
     /** How much further behind than the fastest copy this zone's replica may be before the other copies publish. */
     private static final long HOME_LAG_TOLERANCE_NANOS = 500_000_000;
 
-    /** A replica that is this much further behind than the second limits no credit, because it is catching up or has stopped. */
-    private static final long MAX_CREDIT_LAG_NANOS = 1_000_000_000;
+    /** A replica that is this much further behind than the second limits no allowance, because it is catching up or has stopped. */
+    private static final long MAX_ALLOWANCE_LAG_NANOS = 1_000_000_000;
 
     private static final long PUBLISHER_LINGER_NANOS = 1_000_000_000;
     private static final long MAX_READER_LAG_NANOS = 1_000_000_000;
@@ -220,32 +220,33 @@ public final class LedgerMonitor {
         }
         ReplicaReport fastest = live.isEmpty() ? null : live.getFirst().report;
         long majorityLagNanos = live.isEmpty() ? 0 : Math.max(live.getFirst().lagNanos, secondLagNanos);
-        ReplicaPeer creditSource = findCreditSource(majorityLagNanos + MAX_CREDIT_LAG_NANOS);
-        boolean isCreditSaturated =
-                creditSource != null && creditSource.report != null && creditSource.report.saturated();
+        ReplicaPeer allowanceSource = findAllowanceSource(majorityLagNanos + MAX_ALLOWANCE_LAG_NANOS);
+        boolean isAllowanceSaturated =
+                allowanceSource != null && allowanceSource.report != null && allowanceSource.report.saturated();
         return new ClusterHealth.Ledger(
                 servingCount >= 2,
                 (int) Math.min(secondLagNanos / 1_000_000, Integer.MAX_VALUE),
-                isCreditSaturated || saturatedCount >= 2 || (fastest != null && fastest.saturated()),
+                isAllowanceSaturated || saturatedCount >= 2 || (fastest != null && fastest.saturated()),
                 fastest == null ? List.of() : fastest.saturatedAccounts(),
                 liveNodes,
                 describeLoad(),
-                creditSource == null ? HeapCredit.UNKNOWN : computeCredit(creditSource, majorityLagNanos));
+                allowanceSource == null ? HeapAllowance.UNKNOWN : computeAllowance(allowanceSource, majorityLagNanos));
     }
 
-    /** Returns the replica or standby with the smallest credit of those with at most maxLagNanos, so that waiting work fits on each. */
-    private @Nullable ReplicaPeer findCreditSource(long maxLagNanos) {
+    /** Returns the replica or standby with the smallest allowance of those with at most maxLagNanos, so that waiting work fits on each. */
+    private @Nullable ReplicaPeer findAllowanceSource(long maxLagNanos) {
         return live.stream()
                 .filter(replica -> replica.lagNanos <= maxLagNanos)
-                .min(Comparator.comparingLong(replica -> replica.credit.byteCount()))
+                .min(Comparator.comparingLong(replica -> replica.allowance.byteCount()))
                 .orElse(null);
     }
 
-    /** Gateways charge operations until the credit's position passes them, so that position must not be a slow replica's. */
-    private HeapCredit computeCredit(ReplicaPeer source, long majorityLagNanos) {
-        HeapCredit current = Objects.requireNonNull(findCreditSource(majorityLagNanos + LAG_TOLERANCE_NANOS)).credit;
+    /** Gateways charge operations until the allowance's position passes them, so that position must not be a slow replica's. */
+    private HeapAllowance computeAllowance(ReplicaPeer source, long majorityLagNanos) {
+        HeapAllowance current =
+                Objects.requireNonNull(findAllowanceSource(majorityLagNanos + LAG_TOLERANCE_NANOS)).allowance;
         return current.isKnown()
-                ? new HeapCredit(current.position(), source.credit.byteCount(), current.hasUndecided())
+                ? new HeapAllowance(current.position(), source.allowance.byteCount(), current.hasUndecided())
                 : current;
     }
 

@@ -11,7 +11,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
  * @param unslicedBytes the batches that wait for the slicer
  * @param operationBytes the undecided operations that no chain names
  * @param chainLinkCount the links of undecided operations; a small window lowers it, so that tests reach it
- * @param heldBytes the results that are ahead of the relay's position, for replicas and for other relays each
+ * @param deferredBytes the results that are ahead of the relay's position, for replicas and for other relays each
  * @param queuedBytes the output that peers have not read, for ledger nodes, gateways and other relays each; off the heap
  */
 public record RelayLimits(
@@ -20,7 +20,7 @@ public record RelayLimits(
         long unslicedBytes,
         long operationBytes,
         long chainLinkCount,
-        long heldBytes,
+        long deferredBytes,
         long queuedBytes) {
     /** The simulator's heaps are nominal, and far below this. */
     private static final long MIN_SIZING_BYTES = 16 << 20;

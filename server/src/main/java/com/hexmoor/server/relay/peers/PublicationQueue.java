@@ -11,9 +11,9 @@ import java.util.function.Consumer;
 public final class PublicationQueue {
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
-    private record Held(Publication publication, int byteCount, long receivedNanos) {}
+    private record Deferred(Publication publication, int byteCount, long receivedNanos) {}
 
-    private final ArrayDeque<Held> entries = new ArrayDeque<>(2);
+    private final ArrayDeque<Deferred> entries = new ArrayDeque<>(2);
     private long byteCount;
     /** The number of entries added since the last {@link #copyNewEntries}, which still refer to their whole messages. */
     private int uncopiedCount;
@@ -27,7 +27,7 @@ public final class PublicationQueue {
     }
 
     public void add(Publication publication, long nowNanos) {
-        entries.add(new Held(publication, publication.results().getRemaining() + ENTRY_OVERHEAD_BYTES, nowNanos));
+        entries.add(new Deferred(publication, publication.results().getRemaining() + ENTRY_OVERHEAD_BYTES, nowNanos));
         byteCount += entries.getLast().byteCount;
         uncopiedCount++;
     }
@@ -41,7 +41,7 @@ public final class PublicationQueue {
     }
 
     private void copyNewEntries() {
-        for (Iterator<Held> newest = entries.descendingIterator();
+        for (Iterator<Deferred> newest = entries.descendingIterator();
                 uncopiedCount > 0 && newest.hasNext();
                 uncopiedCount--) {
             ByteReader results = newest.next().publication.results();
@@ -61,7 +61,7 @@ public final class PublicationQueue {
 
     /** Returns for how long the sender has been known to be past position. */
     public long getLeadNanos(long position, long nowNanos) {
-        Held oldest = entries.peek();
+        Deferred oldest = entries.peek();
         return oldest != null && oldest.publication.position() > position ? nowNanos - oldest.receivedNanos : 0;
     }
 

@@ -3,7 +3,7 @@ package com.hexmoor.server.relay.peers;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.messages.FeedProtocol;
-import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.messages.ReplicaReport;
@@ -61,7 +61,7 @@ public final class ReplicaPeer {
     /** The executed position of the last publication that was applied. */
     public long publishedPosition;
 
-    public final PublicationQueue heldPublications = new PublicationQueue();
+    public final PublicationQueue deferredPublications = new PublicationQueue();
 
     /** When this replica was last needed as a publisher. */
     public long neededNanos;
@@ -72,7 +72,7 @@ public final class ReplicaPeer {
     /** Whether any report over this link was of a serving replica. */
     public boolean hasServed;
 
-    public HeapCredit credit = HeapCredit.UNKNOWN;
+    public HeapAllowance allowance = HeapAllowance.UNKNOWN;
     public long reportNanos;
     public long lagAtReportNanos;
 
@@ -173,7 +173,7 @@ public final class ReplicaPeer {
         publishing = isPublishing;
         hasRestarted = false;
         publishedPosition = 0;
-        heldPublications.trimTo(0);
+        deferredPublications.trimTo(0);
         unansweredSlices.clear();
     }
 }

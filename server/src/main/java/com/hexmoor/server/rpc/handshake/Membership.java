@@ -51,15 +51,15 @@ public final class Membership implements Node {
     /** How long the open links of a removed node still carry its messages, so that it can finish its requests. */
     private static final long DRAIN_NANOS = 10_000_000_000L;
 
-    private static final long MAX_HELD_BYTES = 16 << 20;
+    private static final long MAX_DEFERRED_BYTES = 16 << 20;
 
     /** A message to forward is dropped if the link to its target has more unsent. */
     private static final long MAX_FORWARDING_QUEUE_BYTES = 1 << 20;
 
     private static final class LinkState {
         final MessageFragments fragments = new MessageFragments();
-        final ArrayDeque<ByteReader> heldMessages = new ArrayDeque<>(0);
-        long heldBytes;
+        final ArrayDeque<ByteReader> deferredMessages = new ArrayDeque<>(0);
+        long deferredBytes;
         boolean peerHasArchive;
 
         @Nullable
@@ -228,7 +228,7 @@ public final class Membership implements Node {
     @Override
     public long doWork(long nowNanos) {
         if (isReleaseDue) {
-            releaseHeldMessages();
+            deliverDeferredMessages();
         }
         return getNode().doWork(nowNanos);
     }
@@ -357,13 +357,13 @@ public final class Membership implements Node {
     }
 
     private void onNodeMessage(Link link, LinkState state, ByteReader message) {
-        if (state.getPeerLayoutVersion() <= layout.version() && state.heldMessages.isEmpty()) {
+        if (state.getPeerLayoutVersion() <= layout.version() && state.deferredMessages.isEmpty()) {
             deliverMessage(state, message);
             return;
         }
-        state.heldMessages.add(message);
-        state.heldBytes += message.getRemaining();
-        if (state.heldBytes > MAX_HELD_BYTES) {
+        state.deferredMessages.add(message);
+        state.deferredBytes += message.getRemaining();
+        if (state.deferredBytes > MAX_DEFERRED_BYTES) {
             link.close();
         }
     }
@@ -443,16 +443,18 @@ public final class Membership implements Node {
             adoptLayout(next);
             getNode().onClusterChanged(previous);
         }
-        releaseHeldMessages();
+        deliverDeferredMessages();
     }
 
-    private void releaseHeldMessages() {
+    private void deliverDeferredMessages() {
         isReleaseDue = false;
         // The node may open links while it handles a message.
         new LinkedHashMap<>(links).forEach((link, state) -> {
-            while (state.getPeerLayoutVersion() <= layout.version() && !state.heldMessages.isEmpty() && link.isOpen()) {
-                state.heldBytes -= state.heldMessages.getFirst().getRemaining();
-                deliverMessage(state, state.heldMessages.removeFirst());
+            while (state.getPeerLayoutVersion() <= layout.version()
+                    && !state.deferredMessages.isEmpty()
+                    && link.isOpen()) {
+                state.deferredBytes -= state.deferredMessages.getFirst().getRemaining();
+                deliverMessage(state, state.deferredMessages.removeFirst());
             }
         });
     }

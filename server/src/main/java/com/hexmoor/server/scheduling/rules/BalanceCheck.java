@@ -21,12 +21,12 @@ public final class BalanceCheck extends Padded {
      * Returns whether a leg on an open account passes, far from any overflow. The amount and the account's undecided amounts
      * must be small enough for {@link com.hexmoor.server.scheduling.PendingSums}.
      */
-    public static boolean passesClearly(long lowestBalance, long overdraftLimit, long amount) {
+    public static boolean passesAtLowerBound(long lowestBalance, long overdraftLimit, long amount) {
         return (lowestBalance + (1L << ORDINARY_BALANCE_BITS)) >>> (ORDINARY_BALANCE_BITS + 1) == 0
                 && ((lowestBalance + amount) & amount >> 63) >= -overdraftLimit;
     }
 
-    /** Returns the read of a leg that {@link #passesClearly}. */
+    /** Returns the read of a leg that {@link #passesAtLowerBound}. */
     public static long encodePassingRead(long lowestBalance, long overdraftLimit, long amount) {
         return LegRead.encodeMargin(lowestBalance + amount + overdraftLimit) & amount >> 63;
     }

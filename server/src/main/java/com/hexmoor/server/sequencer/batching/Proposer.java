@@ -12,6 +12,7 @@ import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
@@ -94,13 +95,14 @@ public final class Proposer {
         clockRounds = raft.getClockRounds();
         this.log = log;
         term = raft.getTerm();
-        maxBatchBytes = runtime.getCluster().settings().getInt("batch_max_bytes", 1 << 20);
+        maxBatchBytes = runtime.getCluster().settings().get(SettingKeys.BATCH_MAX_BYTES);
         // A sequencer sends each batch to every relay of its zone.
         long relaysPerZone = runtime.getCluster().findNodes(Role.RELAY).size() / ClusterConfig.ZONE_COUNT;
         long defaultIntervalMicros = Math.max(1000, 200 * relaysPerZone);
         batchIntervalNanos =
-                runtime.getCluster().settings().getLong("batch_interval_micros", defaultIntervalMicros) * 1000;
-        // Every snapshot and every gateway holds the table, and each change sends all of it.
+                runtime.getCluster().settings().getLong(SettingKeys.BATCH_INTERVAL_MICROS, defaultIntervalMicros)
+                        * 1000;
+        // Every start state and every gateway holds the table, and each change sends all of it.
         maxTokenTableBytes = Math.clamp(runtime.getMemoryBytes() / 128, 256 << 10, 2 << 20);
         state = committedState.createCopy();
         for (long index = raft.getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
@@ -406,7 +408,7 @@ public final class Proposer {
                 && segment.getEndPosition() > segment.getStartPosition()
                 && !hasRoom(segment, buffer.getLength())) {
             endSegment();
-        } else if (segment != null && !segment.isSealed() && !LedgerHashes.isPresent(segment.readSnapshot())) {
+        } else if (segment != null && !segment.isSealed() && !LedgerHashes.isPresent(segment.readStartState())) {
             // A batch in a segment of an earlier format version would not be hashed.
             endSegment();
         }
@@ -420,8 +422,9 @@ public final class Proposer {
             endSegment();
         }
         if (segment == null || segment.isSealed()) {
-            ByteWriter snapshot = state.encodeSnapshot(hasher.computeAtLogEnd().encode(LogEntry.createBuffer(1024)));
-            state.applyEntry(raft.append(LogEntry.SEGMENT_START, state.getPosition(), snapshot), (_, _) -> {});
+            ByteWriter startState =
+                    state.encodeStartState(hasher.computeAtLogEnd().encode(LogEntry.createBuffer(1024)));
+            state.applyEntry(raft.append(LogEntry.SEGMENT_START, state.getPosition(), startState), (_, _) -> {});
             if (type != SequencerState.NO_OP_ENTRY) {
                 ByteWriter noOp = state.encodeNoOp(
                         LogEntry.createBuffer(256),

@@ -1,6 +1,5 @@
 package com.hexmoor.server.sequencer.clock;
 
-import com.hexmoor.server.sequencer.raft.ClockProbe;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -85,8 +84,8 @@ public final class ClockRounds {
         deferredRounds.removeIf(deferred -> deferred.round <= confirmedRound);
     }
 
-    /** Asks the witnesses if no probe has confirmed a round in time, and returns when that is next due. */
-    public long askWitnessesIfDue(List<ClockProbe> probes, long nowNanos) {
+    /** Asks the witnesses if no peer has confirmed a round in time, and returns when that is next due. */
+    public long askWitnessesIfDue(List<? extends PeerClock> peerClocks, long nowNanos) {
         if (confirmedRound == startedRound || witnessRound != null) {
             return Long.MAX_VALUE;
         }
@@ -94,11 +93,11 @@ public final class ClockRounds {
         if (nowNanos < peerDeadlineNanos) {
             return peerDeadlineNanos;
         }
-        ClockProbe probe = Collections.max(probes, Comparator.comparingLong(ClockProbe::getAnsweredRequestNanos));
-        long epochMillis = clock.getCurrentEpochMillis(probe.getGeneration());
+        PeerClock peerClock = Collections.max(peerClocks, Comparator.comparingLong(PeerClock::getAnsweredRequestNanos));
+        long epochMillis = clock.getCurrentEpochMillis(peerClock.getGeneration());
         if (epochMillis != GroupClock.UNKNOWN_TIME) {
             witnessRound = new WitnessRound(
-                    startedRound, epochMillis, clock.expediteWitnessRequests(), probe.getAnsweredRequestNanos());
+                    startedRound, epochMillis, clock.expediteWitnessRequests(), peerClock.getAnsweredRequestNanos());
         }
         return Long.MAX_VALUE;
     }

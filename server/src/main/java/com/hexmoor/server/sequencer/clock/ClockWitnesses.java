@@ -6,7 +6,6 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.sequencer.raft.ClockProbe;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -14,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Selects and probes the nodes whose clocks decide between the sequencers'. Every zone has the same number of them. */
+/** Selects and queries the nodes whose clocks decide between the sequencers'. Every zone has the same number of them. */
 final class ClockWitnesses {
     private static final int COUNT_PER_ZONE = 2;
     static final int MAX_COUNT = COUNT_PER_ZONE * ClusterConfig.ZONE_COUNT;
@@ -61,7 +60,7 @@ final class ClockWitnesses {
     void sendRequestsIfDue(long nowNanos) {
         boolean isIntervalOver = nowNanos >= nextRequestNanos;
         if (isIntervalOver) {
-            nextRequestNanos = nowNanos + ClockProbe.INTERVAL_NANOS;
+            nextRequestNanos = nowNanos + PeerClock.INTERVAL_NANOS;
             updateSelection();
         }
         for (WitnessClock clock : clocks) {

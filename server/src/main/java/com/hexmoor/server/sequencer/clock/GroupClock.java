@@ -8,7 +8,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * The median of the sequencers' wall clocks, which one wrong clock cannot move. Every Raft message has its sender's
- * time, which is a lower bound of that clock, and the reply to a {@link ClockProbe} also gives an upper bound. The
+ * time, which is a lower bound of that clock, and the reply to a clock request also gives an upper bound. The
  * previous median stands in for a silent peer, so it decides between two clocks that disagree. A majority of all
  * clocks, with those of the {@link ClockWitnesses}, overrules the median if it includes a sequencer's. Each clock is held as
  * its offset from the monotonic clock, in milliseconds.
@@ -34,21 +34,21 @@ public final class GroupClock {
     /** The caller updates this clock at least this often, so that a gap of MIN_JUMP_MILLIS is a pause or a jump. */
     public static final long MAX_UPDATE_INTERVAL_NANOS = 25_000_000;
 
-    /** After a gap, every clock that runs has answered a probe within this time. */
+    /** After a gap, every clock that runs has answered a request within this time. */
     private static final long GAP_TIMEOUT_MILLIS = 500;
 
     private static final class PeerClock {
         long lowerOffset = UNKNOWN_OFFSET;
         long sampleMillis;
         long upperOffset = NO_UPPER_OFFSET;
-        long probeMillis;
+        long replyMillis;
 
         boolean isSilent(long nowMillis) {
             return lowerOffset == UNKNOWN_OFFSET || nowMillis - sampleMillis > SAMPLE_LIFETIME_MILLIS;
         }
 
         long getUpperOffset(long nowMillis) {
-            return nowMillis - probeMillis > SAMPLE_LIFETIME_MILLIS ? NO_UPPER_OFFSET : upperOffset;
+            return nowMillis - replyMillis > SAMPLE_LIFETIME_MILLIS ? NO_UPPER_OFFSET : upperOffset;
         }
     }
 
@@ -72,7 +72,7 @@ public final class GroupClock {
     private long gapEndMillis;
     private long gapDeadlineMillis;
     private long gapGeneration;
-    private boolean hasProbedSinceGap;
+    private boolean hasReplySinceGap;
 
     /** Whether this node's clock had jumped or drifted away from both peers, when neither was silent. */
     private boolean isOwnClockWrong;
@@ -119,9 +119,9 @@ public final class GroupClock {
     public void addUpperBound(int peer, long epochMillis, long requestNanos) {
         PeerClock clock = peerClocks[peers.indexOf(peer)];
         clock.upperOffset = epochMillis - requestNanos / 1_000_000;
-        clock.probeMillis = getMonotonicMillis();
-        discountGap(clock.probeMillis);
-        hasProbedSinceGap |= requestNanos / 1_000_000 >= gapEndMillis;
+        clock.replyMillis = getMonotonicMillis();
+        discountGap(clock.replyMillis);
+        hasReplySinceGap |= requestNanos / 1_000_000 >= gapEndMillis;
     }
 
     /** Returns the group's time, or this node's before any sample. A leader has at least the sample of a vote. */
@@ -176,7 +176,7 @@ public final class GroupClock {
 
     private boolean isGapUnresolved(long nowMillis) {
         return groupOffset < offsetBeforeGap - MIN_JUMP_MILLIS / 2
-                && (nowMillis < gapDeadlineMillis || !hasProbedSinceGap);
+                && (nowMillis < gapDeadlineMillis || !hasReplySinceGap);
     }
 
     /**
@@ -198,7 +198,7 @@ public final class GroupClock {
         }
         gapEndMillis = nowMillis;
         gapGeneration = witnesses.expediteRequests();
-        hasProbedSinceGap = false;
+        hasReplySinceGap = false;
         groupOffset -= gapMillis;
         for (PeerClock clock : peerClocks) {
             clock.lowerOffset -= clock.lowerOffset == UNKNOWN_OFFSET ? 0 : gapMillis;

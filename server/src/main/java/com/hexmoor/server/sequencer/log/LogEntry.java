@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The previous checksum keeps stale bytes in a recycled or truncated file from passing as the next entry.
  */
 public final class LogEntry {
-    /** The first entry of every segment. Its payload is a snapshot of the state machine. */
+    /** The first entry of every segment. Its payload is a start state of the state machine. */
     public static final int SEGMENT_START = 1;
 
     /** The last entry of a complete segment. Higher types belong to the state machine. */

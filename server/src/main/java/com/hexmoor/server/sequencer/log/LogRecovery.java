@@ -25,7 +25,7 @@ final class LogRecovery {
         final List<Segment> segments = new ArrayList<>();
         long commitIndex;
 
-        /** After a gap, only a committed snapshot can rebuild the state. */
+        /** After a gap, only a committed start state can rebuild the state. */
         boolean hasUsableStart() {
             return segments.getFirst().getFirstIndex() <= Math.max(1, commitIndex);
         }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * last entry of a block. A block is one entry until {@link #compactIndex} merges them.
  */
 public final class Segment {
-    /** Every retained segment holds this much of its snapshot in memory, however large the state grows. */
-    private static final int MAX_SNAPSHOT_PREFIX_BYTES = 16 << 10;
+    /** Every retained segment holds this much of its start state in memory, however large the state grows. */
+    private static final int MAX_START_STATE_PREFIX_BYTES = 16 << 10;
 
     /** The five lists take 28 bytes for each entry, and grow by half. */
     private static final int INDEX_BYTES_PER_ENTRY = 42;
@@ -27,7 +27,7 @@ public final class Segment {
     private static final int MAX_BLOCK_BYTES = 128 << 10;
 
     private final long firstIndex;
-    private final byte[] snapshot;
+    private final byte[] startState;
     private final long commitIndexAtStart;
     private final int previousChecksum;
     private IntArrayList endOffsets = new IntArrayList();
@@ -57,10 +57,10 @@ public final class Segment {
         firstIndex = startEntry.getIndex();
         commitIndexAtStart = startEntry.getCommitIndex();
         previousChecksum = startEntry.getPreviousChecksum();
-        snapshot = Arrays.copyOfRange(
+        startState = Arrays.copyOfRange(
                 startEntry.bytes,
                 startEntry.offset + LogEntry.HEADER_BYTES,
-                startEntry.offset + Math.min(startEntry.length, MAX_SNAPSHOT_PREFIX_BYTES));
+                startEntry.offset + Math.min(startEntry.length, MAX_START_STATE_PREFIX_BYTES));
     }
 
     /** Indexes, without caching them, a run of entries that begins with a SEGMENT_START. */
@@ -98,7 +98,7 @@ public final class Segment {
 
     /** Estimates the heap of this object, without the cached entries. */
     public long getIndexBytes() {
-        return snapshot.length + (long) INDEX_BYTES_PER_ENTRY * endOffsets.size();
+        return startState.length + (long) INDEX_BYTES_PER_ENTRY * endOffsets.size();
     }
 
     /** Returns whether the last entry is a SEGMENT_END. */
@@ -106,9 +106,9 @@ public final class Segment {
         return isSealed;
     }
 
-    /** Returns a new reader of the first 16 KB of the state machine's snapshot at the start of this segment. */
-    public ByteReader readSnapshot() {
-        return new ByteReader(snapshot);
+    /** Returns a new reader of the first 16 KB of the state machine's start state at the start of this segment. */
+    public ByteReader readStartState() {
+        return new ByteReader(startState);
     }
 
     /**

@@ -31,7 +31,7 @@ public final class SegmentLog {
     private static final int MAX_SEGMENT_BYTES = 32 << 20;
 
     private static final int MIN_SEGMENT_BYTES = 256;
-    private static final int MIN_SEGMENT_TO_SNAPSHOT_RATIO = 8;
+    private static final int MIN_SEGMENT_TO_START_STATE_RATIO = 8;
 
     private final NodeRuntime runtime;
     private final int segmentBytes;
@@ -72,12 +72,12 @@ public final class SegmentLog {
     }
 
     /**
-     * Returns the size at which a leader should end segment. Snapshots grow with the gateways' backlog, so with a fixed
+     * Returns the size at which a leader should end segment. Start states grow with the gateways' backlog, so with a fixed
      * size they would take most of the log's bandwidth exactly when it is overloaded.
      */
     public int getByteLimit(Segment segment) {
-        long snapshotBytes = segment.getOffset(segment.getFirstIndex() + 1);
-        return Math.clamp(MIN_SEGMENT_TO_SNAPSHOT_RATIO * snapshotBytes, segmentBytes, MAX_SEGMENT_BYTES);
+        long startStateBytes = segment.getOffset(segment.getFirstIndex() + 1);
+        return Math.clamp(MIN_SEGMENT_TO_START_STATE_RATIO * startStateBytes, segmentBytes, MAX_SEGMENT_BYTES);
     }
 
     /** Returns a live view of the segments by first index. */

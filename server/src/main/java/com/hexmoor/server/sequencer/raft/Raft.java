@@ -33,9 +33,9 @@ public final class Raft {
     /** Message types up to this one belong to the group. */
     public static final int LAST_MESSAGE_TYPE = 19;
 
-    private static final long MAX_ROUND_TRIP_AGE_NANOS = 5 * ClockProbe.INTERVAL_NANOS;
+    private static final long MAX_ROUND_TRIP_AGE_NANOS = 5 * PeerClockReader.INTERVAL_NANOS;
 
-    /** Receives the committed entries in order. After a gap, the next entry is a SEGMENT_START with a snapshot. */
+    /** Receives the committed entries in order. After a gap, the next entry is a SEGMENT_START with a start state. */
     @FunctionalInterface
     public interface StateMachine {
         void applyEntry(LogEntry entry);
@@ -59,7 +59,7 @@ public final class Raft {
     private final BackgroundQueue readQueue;
     private final SegmentRepair repair;
     private final ClockRounds clockRounds;
-    private final List<ClockProbe> clockProbes;
+    private final List<PeerClockReader> peerClocks;
     private @Nullable Leader leader;
     private @Nullable Follower follower;
 
@@ -73,8 +73,8 @@ public final class Raft {
         readQueue = runtime.createBackgroundQueue("log-read");
         repair = new SegmentRepair(state, readQueue);
         clockRounds = new ClockRounds(state.clock);
-        clockProbes = state.peers.stream()
-                .map(peer -> new ClockProbe(state, clockRounds, peer))
+        peerClocks = state.peers.stream()
+                .map(peer -> new PeerClockReader(state, clockRounds, peer))
                 .toList();
         state.commitThrough(log.getRecoveredCommitIndex());
         registerMetrics(runtime);
@@ -129,10 +129,10 @@ public final class Raft {
      */
     public boolean hasRecentRoundTrip() {
         long sinceNanos = state.runtime.getNanoTime() - MAX_ROUND_TRIP_AGE_NANOS;
-        return clockProbes.stream()
-                .filter(probe -> follower == null
-                        || probe.getPeer() == follower.getLeaderLink().getPeer())
-                .anyMatch(probe -> probe.hasAnsweredSince(sinceNanos));
+        return peerClocks.stream()
+                .filter(reader -> follower == null
+                        || reader.getPeer() == follower.getLeaderLink().getPeer())
+                .anyMatch(reader -> reader.hasAnsweredSince(sinceNanos));
     }
 
     /** Returns whether this node leads and has applied everything that any earlier leader committed. */
@@ -208,7 +208,7 @@ public final class Raft {
             case RaftState.TIMESTAMPED_MESSAGE -> {
                 long epochMillis = message.readLong();
                 state.clock.addSample(link.getPeer(), epochMillis);
-                clockProbes.forEach(probe -> probe.onTimestamp(link, epochMillis));
+                peerClocks.forEach(reader -> reader.onTimestamp(link, epochMillis));
                 decodeOrClose(link, message).ifPresent(decoded -> onRaftMessage(link, decoded));
             }
             default -> throw new MalformedDataException("unknown message type=" + type + " between sequencers");
@@ -259,11 +259,11 @@ public final class Raft {
         repair.requestSegment(nowNanos);
         log.getWriter().flush(nowNanos);
         log.evictEntries(getCommitIndex());
-        state.sendHeldMessages();
+        state.sendDeferredMessages();
         restartRule.sendQueries(nowNanos);
-        clockProbes.forEach(probe -> probe.sendRequestIfDue(nowNanos));
+        peerClocks.forEach(reader -> reader.sendRequestIfDue(nowNanos));
         long clockDeadlineNanos = Math.min(
-                clockRounds.askWitnessesIfDue(clockProbes, nowNanos), nowNanos + GroupClock.MAX_UPDATE_INTERVAL_NANOS);
+                clockRounds.askWitnessesIfDue(peerClocks, nowNanos), nowNanos + GroupClock.MAX_UPDATE_INTERVAL_NANOS);
         state.clock.doWork(nowNanos);
         if (leader != null) {
             return Math.min(clockDeadlineNanos, leader.replicate(nowNanos, expectsAppend));

@@ -17,7 +17,7 @@ final class RaftState {
     /** The type of the envelope of every {@link RaftMessage}: long wall-clock time of the sender, then the message. */
     static final int TIMESTAMPED_MESSAGE = 10;
 
-    private record HeldMessage(Link link, RaftMessage message) {}
+    private record DeferredMessage(Link link, RaftMessage message) {}
 
     final NodeRuntime runtime;
     final SegmentLog log;
@@ -29,7 +29,7 @@ final class RaftState {
 
     private final Raft.StateMachine stateMachine;
     private final Raft.AppendSender appendSender;
-    private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
+    private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
     private final ByteWriter out = new ByteWriter();
     private long term;
     private long commitIndex;
@@ -96,19 +96,19 @@ final class RaftState {
 
     /** Sends message once its term is durable, so that no peer sees a term that a crash could erase. */
     void send(Link link, RaftMessage message) {
-        heldMessages.add(new HeldMessage(link, message));
-        sendHeldMessages();
+        deferredMessages.add(new DeferredMessage(link, message));
+        sendDeferredMessages();
     }
 
-    void sendHeldMessages() {
-        while (!heldMessages.isEmpty()
-                && heldMessages.getFirst().message.term() <= log.getWriter().getDurableTerm()) {
-            HeldMessage held = heldMessages.removeFirst();
-            held.message.encode(out.clear().writeByte(TIMESTAMPED_MESSAGE).writeLong(runtime.getEpochMillis()));
-            if (held.message instanceof RaftMessage.Append append) {
-                appendSender.sendAppend(held.link, out, append.entries());
+    void sendDeferredMessages() {
+        while (!deferredMessages.isEmpty()
+                && deferredMessages.getFirst().message.term() <= log.getWriter().getDurableTerm()) {
+            DeferredMessage deferred = deferredMessages.removeFirst();
+            deferred.message.encode(out.clear().writeByte(TIMESTAMPED_MESSAGE).writeLong(runtime.getEpochMillis()));
+            if (deferred.message instanceof RaftMessage.Append append) {
+                appendSender.sendAppend(deferred.link, out, append.entries());
             } else {
-                held.link.send(out);
+                deferred.link.send(out);
             }
         }
     }

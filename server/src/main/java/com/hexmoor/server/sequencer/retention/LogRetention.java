@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Link;
@@ -56,7 +57,8 @@ public final class LogRetention {
         this.raft = raft;
         this.log = log;
         this.runtime = runtime;
-        maxLaggingBytes = runtime.getCluster().settings().getLong("log_lagging_bytes", 64L * log.getSegmentBytes());
+        maxLaggingBytes =
+                runtime.getCluster().settings().getLong(SettingKeys.LOG_LAGGING_BYTES, 64L * log.getSegmentBytes());
         maxIndexBytes = log.getMaxIndexBytes();
         startNanos = runtime.getNanoTime();
     }

@@ -2,7 +2,6 @@ package com.hexmoor.server.sequencer.state;
 
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.sequencer.LogCutoffs;
 import com.hexmoor.server.sequencer.log.Segment;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.raft.Raft;

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 public final class LedgerHashes {
     static final LedgerHashes EMPTY = new LedgerHashes(0, new long[0]);
 
-    /** A varint with a redundant byte, so no snapshot of an earlier format version starts with it. */
-    private static final byte[] SNAPSHOT_TAG = {(byte) 0x80, 0};
+    /** A varint with a redundant byte, so no start state of an earlier format version starts with it. */
+    private static final byte[] START_STATE_TAG = {(byte) 0x80, 0};
 
     private final long position;
     private final long[] hashes;
@@ -67,28 +67,33 @@ public final class LedgerHashes {
                         .anyMatch(ledger -> getHash(ledger) != other.getHash(ledger));
     }
 
-    /** Writes the first part of a segment's snapshot. */
+    /** Writes the first part of a segment's start state. */
     public ByteWriter encode(ByteWriter out) {
-        out.writeBytes(SNAPSHOT_TAG, 0, SNAPSHOT_TAG.length).writeVarint(hashes.length);
+        out.writeBytes(START_STATE_TAG, 0, START_STATE_TAG.length).writeVarint(hashes.length);
         Arrays.stream(hashes).forEach(out::writeLong);
         return out;
     }
 
     /** Returns false for a segment from before format version 4, whose batches add nothing to the hashes. */
-    public static boolean isPresent(ByteReader snapshot) {
-        int offset = snapshot.getOffset();
+    public static boolean isPresent(ByteReader startState) {
+        int offset = startState.getOffset();
         return Arrays.equals(
-                snapshot.getArray(), offset, offset + SNAPSHOT_TAG.length, SNAPSHOT_TAG, 0, SNAPSHOT_TAG.length);
+                startState.getArray(),
+                offset,
+                offset + START_STATE_TAG.length,
+                START_STATE_TAG,
+                0,
+                START_STATE_TAG.length);
     }
 
-    /** Consumes the hashes, if any, of the snapshot of a segment that starts at position. */
-    public static LedgerHashes decode(long position, ByteReader snapshot) {
-        if (!isPresent(snapshot)) {
+    /** Consumes the hashes, if any, of the start state of a segment that starts at position. */
+    public static LedgerHashes decode(long position, ByteReader startState) {
+        if (!isPresent(startState)) {
             return new LedgerHashes(position, EMPTY.hashes);
         }
-        snapshot.skip(SNAPSHOT_TAG.length);
-        var hashes = new long[snapshot.readCount()];
-        Arrays.setAll(hashes, _ -> snapshot.readLong());
+        startState.skip(START_STATE_TAG.length);
+        var hashes = new long[startState.readCount()];
+        Arrays.setAll(hashes, _ -> startState.readLong());
         return new LedgerHashes(position, hashes);
     }
 }

@@ -127,7 +127,7 @@ public final class LogHasher {
 
     /** Returns whether the first retained batch after position, which must exist, adds to the hashes. */
     public boolean isHashedAfter(long position) {
-        return LedgerHashes.isPresent(getSegmentAfter(position).readSnapshot());
+        return LedgerHashes.isPresent(getSegmentAfter(position).readStartState());
     }
 
     /** Returns the batches among entries with their hashes, or none if one of those is not in memory. */
@@ -187,7 +187,7 @@ public final class LogHasher {
                 .filter(cached -> cached.getKey() > segment.getStartPosition())
                 .max(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)
-                .orElseGet(() -> LedgerHashes.decode(segment.getStartPosition(), segment.readSnapshot()));
+                .orElseGet(() -> LedgerHashes.decode(segment.getStartPosition(), segment.readStartState()));
     }
 
     private void readStep(BackgroundQueue readQueue, LedgerHashes start, Consumer<List<HashedBatch>> onRead) {

@@ -17,7 +17,7 @@ public final class LogSummary {
 
     /** Returns the summary of everything before segment. */
     public static LogSummary readAtStart(Segment segment) {
-        return decode(segment.readSnapshot());
+        return decode(segment.readStartState());
     }
 
     public LogCursor getCursor() {
@@ -50,7 +50,7 @@ public final class LogSummary {
         Arrays.stream(lastPositions).forEach(out::writeVarint);
     }
 
-    /** Skips the {@link LedgerHashes} with which the snapshot of a segment starts. */
+    /** Skips the {@link LedgerHashes} with which the start state of a segment starts. */
     static LogSummary decode(ByteReader in) {
         LedgerHashes.decode(0, in);
         var summary = new LogSummary();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state machine. Every node keeps it at its commit index, and a leader also at its last index. */
 public final class SequencerState {
-    /** Opens a term, or follows a snapshot. Its payload is a prefix of what {@link #encodeNoOp} writes. */
+    /** Opens a term, or follows a start state. Its payload is a prefix of what {@link #encodeNoOp} writes. */
     public static final int NO_OP_ENTRY = 3;
 
     public static final int BATCH_ENTRY = 4;
@@ -35,7 +35,7 @@ public final class SequencerState {
     /** A {@link LogCatalog}, which replaces the previous one. */
     public static final int CATALOG_ENTRY = 8;
 
-    /** Tells a snapshot's optional log id from its optional layout, which starts with a positive version. */
+    /** Tells a start state's optional log id from its optional layout, which starts with a positive version. */
     private static final int LOG_ID_TAG = 0;
 
     /** Likewise for the optional catalog, which follows the log id. */
@@ -150,7 +150,7 @@ public final class SequencerState {
         switch (entry.getType()) {
             case LogEntry.SEGMENT_START -> {
                 if (entry.getIndex() != lastIndex + 1 || lastIndex == 0) {
-                    restoreSnapshot(entry.readPayload());
+                    restoreStartState(entry.readPayload());
                 }
             }
             case LogEntry.SEGMENT_END -> {}
@@ -166,8 +166,8 @@ public final class SequencerState {
         lastIndex = entry.getIndex();
     }
 
-    /** Writes a snapshot, which begins with the {@link LogSummary}. */
-    public ByteWriter encodeSnapshot(ByteWriter out) {
+    /** Writes a start state, which begins with the {@link LogSummary}. */
+    public ByteWriter encodeStartState(ByteWriter out) {
         summary.encode(out);
         sessions.encode(out.writeVarint(timeMillis));
         tokens.encode(out);
@@ -180,7 +180,7 @@ public final class SequencerState {
     /**
      * Writes the payload of a no-op: long log id, varint restart term, a count of varints that are ignored,
      * the fixed settings or NO_SETTINGS_TAG, hashes, the new {@link #getAdminTokenHashes}, the lineage, and the varint
-     * {@link ClusterVersion}. The snapshot has only the first.
+     * {@link ClusterVersion}. The start state has only the first.
      */
     public ByteWriter encodeNoOp(
             ByteWriter out,
@@ -209,7 +209,7 @@ public final class SequencerState {
 
     public SequencerState createCopy() {
         var copy = new SequencerState();
-        copy.restoreSnapshot(new ByteReader(encodeSnapshot(new ByteWriter()).toByteArray()));
+        copy.restoreStartState(new ByteReader(encodeStartState(new ByteWriter()).toByteArray()));
 
         copy.fixedSettings = fixedSettings;
         copy.adminTokenHashes = adminTokenHashes;
@@ -243,7 +243,7 @@ public final class SequencerState {
         return isPresent;
     }
 
-    private void restoreSnapshot(ByteReader in) {
+    private void restoreStartState(ByteReader in) {
 
         // The skipped entries may have started a branch, and a leader of an earlier build does not repeat the lineage.
         lineage = LogLineage.EMPTY;

@@ -12,7 +12,7 @@ public final class SessionTable {
     /** An evicted session resumes at its first unplaced chunk; a chunk sequenced twice yields only duplicates. */
     private static final int MAX_SESSION_COUNT = 4096;
 
-    /** Bounds the snapshot: a gateway that dies with a full window leaves 512 placements. */
+    /** Bounds the start state: a gateway that dies with a full window leaves 512 placements. */
     private static final int MAX_PLACEMENT_COUNT = 1 << 16;
 
     /** In order of last use. */

@@ -192,7 +192,7 @@ class BalanceReaderTest {
                 + QueuePool.QUEUE_BYTES
                 + (legCount + 1L) * (DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.ENTRY_BYTES);
 
-        long transferCount = reader.reserveQueueCredit(creditBytes) / chargedBytes;
+        long transferCount = reader.reserveQueueAllowance(creditBytes) / chargedBytes;
         for (long index = 0; index < transferCount; index++) {
             var transfer = new Operation().resetTransfer(1, index).addLeg(0, PAYEE_COUNT + 1, -legCount);
             LongStream.rangeClosed(index * legCount + 1, (index + 1) * legCount)

@@ -26,7 +26,7 @@ final class ModelReplica implements ReplicaView {
     final ReplicaQueries queries;
     final @Nullable LedgerObjects objects;
     int captureCount;
-    long snapshotBytes = 1 << 20;
+    long captureBytes = 1 << 20;
     /** The position whose outcome is never stored, as after a flipped bit. */
     long lostOutcomePosition;
     /** Whether a duplicate's outcome must be read from its original's record. */
@@ -151,8 +151,8 @@ final class ModelReplica implements ReplicaView {
     }
 
     @Override
-    public long getSnapshotBytes() {
-        return snapshotBytes;
+    public long getCaptureBytes() {
+        return captureBytes;
     }
 
     @Override

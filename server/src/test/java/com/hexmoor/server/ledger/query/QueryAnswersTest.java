@@ -151,11 +151,11 @@ class QueryAnswersTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void aLedgerThatExceedsTheSnapshotMemoryIsReadInPasses(long seed) {
+    void aLedgerThatExceedsTheCaptureMemoryIsReadInPasses(long seed) {
         // With an archive, old positions are computed forward from the empty ledger.
         var cluster = new QueryCluster(seed, 1, ITEM_COUNT, seed % 2 == 0 ? Map.of() : ARCHIVE_SETTINGS);
         cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
-        cluster.replicas.forEach(zone -> zone.getFirst().snapshotBytes = 20 * SnapshotCache.BYTES_PER_ROW);
+        cluster.replicas.forEach(zone -> zone.getFirst().captureBytes = 20 * CaptureCache.BYTES_PER_ROW);
         var random = new Random(seed);
         List<ScopeRange> scope = List.of(new ScopeRange(0, 100, 1500), new ScopeRange(0, 2000, 1L << 62));
         for (long position : new long[] {0, 40, random.nextInt(ITEM_COUNT), ITEM_COUNT}) {
@@ -232,30 +232,30 @@ class QueryAnswersTest {
     }
 
     @Test
-    void oneSnapshotAnswersEveryPage() {
-        checkSnapshotPages(200_000, true);
+    void oneCaptureAnswersEveryPage() {
+        checkCapturePages(200_000, true);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {30_000, 200_000})
-    void snapshotsKeepTheLowestNumbersThatFit(int maxRowCount) {
-        checkSnapshotPages(maxRowCount, false);
+    void capturesKeepTheLowestNumbersThatFit(int maxRowCount) {
+        checkCapturePages(maxRowCount, false);
     }
 
-    private static void checkSnapshotPages(int maxRowCount, boolean reusesSnapshot) {
-        AccountSnapshot snapshot = null;
+    private static void checkCapturePages(int maxRowCount, boolean reusesCapture) {
+        CapturedAccounts captured = null;
         long[] numbers = new Random(1).longs(200_000, 0, Long.MAX_VALUE).toArray();
         var actual = new ArrayList<Reply.Account>();
         for (long next = 0; next >= 0; ) {
             var query = new Query.Accounts(0, List.of(new ScopeRange(0, next, Long.MAX_VALUE)), 9999, false);
-            if (snapshot == null || !reusesSnapshot) {
+            if (captured == null || !reusesCapture) {
                 var collector = new AccountCollector(query.ranges(), 0, maxRowCount);
                 LongStream.of(numbers).forEach(number -> collector.visitAccount(number, -number, number / 2, 1));
                 assertThat(collector.finishRows()).isLessThanOrEqualTo(maxRowCount);
-                snapshot = new AccountSnapshot(0, collector, null);
+                captured = new CapturedAccounts(0, collector, null);
             }
-            assertThat(snapshot.canAnswer(query)).isTrue();
-            Reply.Accounts page = snapshot.readPage(query.ranges(), query.limit());
+            assertThat(captured.canAnswer(query)).isTrue();
+            Reply.Accounts page = captured.readPage(query.ranges(), query.limit());
             actual.addAll(page.accounts());
             next = page.nextAccount();
         }

@@ -23,15 +23,15 @@ class StalledPageTest {
 
     private QueryCluster cluster = new QueryCluster(4, 1, ITEM_COUNT);
 
-    /** A snapshotBytes of 3000 needs several captures. With an archive, PAGE_POSITION counts as old. */
+    /** A captureBytes of 3000 needs several captures. With an archive, PAGE_POSITION counts as old. */
     @ParameterizedTest
     @CsvSource({"true,1000000,false", "true,3000,false", "false,1000000,false", "true,1000000,true"})
-    void onlyPagesWithANamedAccountWait(boolean isTransfer, long snapshotBytes, boolean hasArchive) {
+    void onlyPagesWithANamedAccountWait(boolean isTransfer, long captureBytes, boolean hasArchive) {
         if (hasArchive) {
             cluster = new QueryCluster(
                     4, 1, ITEM_COUNT, Map.of("archive_url", "file:/archive", "common_checkpoint_positions", "64"));
         }
-        cluster.replicas.forEach(zone -> zone.getFirst().snapshotBytes = snapshotBytes);
+        cluster.replicas.forEach(zone -> zone.getFirst().captureBytes = captureBytes);
         Operation stalled = stallOperation(isTransfer ? Operation.TRANSFER : Operation.UPDATE_ACCOUNT)
                 .operation();
         var waitingReplies = new HashMap<Reply.Account, List<Reply>>();

@@ -9,7 +9,7 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.messages.Batch;
-import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.log.BatchWindow;
@@ -48,7 +48,7 @@ class LedgerMonitorTest {
             for (ReplicaPeer replica : monitor.replicas) {
                 boolean isStopped = replica.equals(monitor.replicas.getFirst());
                 long executedPosition = isStopped ? 1 : position;
-                replica.credit = new HeapCredit(executedPosition, isStopped ? 1000 : 2000, false);
+                replica.allowance = new HeapAllowance(executedPosition, isStopped ? 1000 : 2000, false);
                 monitor.onReport(
                         replica,
                         new ReplicaReport(executedPosition, true, false, List.of(), List.of()),
@@ -57,7 +57,7 @@ class LedgerMonitorTest {
             }
             // Four batches span 150 ms, which is more than the tolerated lag.
             assertThat(monitor.update(window, false, nowNanos, (_, _) -> {})
-                            .credit()
+                            .allowance()
                             .position())
                     .isGreaterThan(position - 4);
         }

@@ -97,7 +97,7 @@ public final class Decider {
         if (plan.isPending[operation]) {
             decision.waitForIdCheck(plan.getIdRank(operation));
             decision.opensAccount = plan.isOpen(operation);
-            decision.withheldRead = passed ? tightestRead : LegRead.UNSETTLED;
+            decision.unpublishedRead = passed ? tightestRead : LegRead.UNSETTLED;
         } else {
             if (passed) {
                 recorder.results.addPassed(decision.position, plan.getIdRank(operation), tightestRead);

@@ -85,12 +85,12 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
         }
         int idRank = decision.getPendingIdRank();
         graph.completeIdCheck(decision);
-        if (decision.withheldRead == LegRead.UNSETTLED) {
+        if (decision.unpublishedRead == LegRead.UNSETTLED) {
             graph.addOwnRead(decision, idRank, LegRead.PASSED);
         } else {
             decision.markPassed(idRank);
             if (decision.getParticipantCount() > 0) {
-                recorder.results.addPassed(position, idRank, decision.withheldRead);
+                recorder.results.addPassed(position, idRank, decision.unpublishedRead);
             }
         }
     }

@@ -112,7 +112,8 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
             long amount = checks.amounts[check];
             long lowestBalance = sums.getLowestBalance(tag, table.getBalance(slot));
             long overdraftLimit = table.getOverdraftLimit(slot);
-            if (!sums.acceptsUnorderedLeg(tag) || !BalanceCheck.passesClearly(lowestBalance, overdraftLimit, amount)) {
+            if (!sums.acceptsUnorderedLeg(tag)
+                    || !BalanceCheck.passesAtLowerBound(lowestBalance, overdraftLimit, amount)) {
                 return check;
             }
             if (checks.awaitsOtherLedgers[check]) {

@@ -1,4 +1,4 @@
-package com.hexmoor.server.sequencer;
+package com.hexmoor.server.sequencer.state;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;

@@ -5,6 +5,7 @@ import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.sequencer.clock.ClockRounds;
 import com.hexmoor.server.sequencer.clock.GroupClock;
 import com.hexmoor.server.sequencer.clock.OffsetMonitor;
+import com.hexmoor.server.sequencer.clock.PeerClock;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one peer's clock for each of the {@link ClockRounds}, and periodically, since followers exchange no other Raft
  * messages. It sends only TermQuery on a link of its own, so each message on that link answers the oldest request.
  */
-public final class ClockProbe {
-    public static final long INTERVAL_NANOS = 200_000_000;
+public final class PeerClockReader implements PeerClock {
     private static final int MAX_REQUEST_COUNT = 64;
 
     /** epochMillis is the result of {@link GroupClock#getCurrentEpochMillis} at sendNanos. */
@@ -33,7 +33,7 @@ public final class ClockProbe {
     /** The generation of the witnesses' requests that started when the peer's offset last changed. */
     private long generation;
 
-    ClockProbe(RaftState state, ClockRounds rounds, int peer) {
+    PeerClockReader(RaftState state, ClockRounds rounds, int peer) {
         this.state = state;
         this.rounds = rounds;
         this.peer = peer;
@@ -62,10 +62,12 @@ public final class ClockProbe {
         }
     }
 
+    @Override
     public long getGeneration() {
         return generation;
     }
 
+    @Override
     public long getAnsweredRequestNanos() {
         return answeredRequestNanos;
     }

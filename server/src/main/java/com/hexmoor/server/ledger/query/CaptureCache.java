@@ -8,24 +8,24 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One replica's account snapshots, which stay cached while they are being paged. It sizes them to fit the heap. */
-final class SnapshotCache {
+/** One replica's account captures, which stay cached while they are being paged. It sizes them to fit the heap. */
+final class CaptureCache {
     /**
-     * The most that one row of a snapshot's size can take: 25 bytes in each of three cached snapshots, and those and up to 30
+     * The most that one row of a capture's size can take: 25 bytes in each of three cached captures, and those and up to 30
      * bytes of varints in the two that are being built, locally and from the archive.
      */
     static final int BYTES_PER_ROW = 3 * 25 + 2 * 55;
 
-    private static final int MAX_CACHED_SNAPSHOTS = 3;
+    private static final int MAX_CACHED_CAPTURES = 3;
     private static final long CACHE_NANOS = 30_000_000_000L;
     private static final long CACHE_AFTER_LAST_PAGE_NANOS = 2_000_000_000;
 
-    private static final class CachedSnapshot {
-        final AccountSnapshot snapshot;
+    private static final class CachedCapture {
+        final CapturedAccounts captured;
         long expiryNanos;
 
-        CachedSnapshot(AccountSnapshot snapshot, long expiryNanos) {
-            this.snapshot = snapshot;
+        CachedCapture(CapturedAccounts captured, long expiryNanos) {
+            this.captured = captured;
             this.expiryNanos = expiryNanos;
         }
     }
@@ -33,17 +33,17 @@ final class SnapshotCache {
     private final NodeRuntime runtime;
     private final ReplicaView view;
     private final QueryQueues queues;
-    private final List<CachedSnapshot> cache = new ArrayList<>();
+    private final List<CachedCapture> cache = new ArrayList<>();
 
-    SnapshotCache(NodeRuntime runtime, ReplicaView view, QueryQueues queues) {
+    CaptureCache(NodeRuntime runtime, ReplicaView view, QueryQueues queues) {
         this.runtime = runtime;
         this.view = view;
         this.queues = queues;
     }
 
     /** Returns the collector for query's first pass, or for the one after earlier. A ledger that fits is collected whole. */
-    AccountCollector createCollector(Query.Accounts query, @Nullable AccountSnapshot earlier) {
-        int maxRowCount = Math.clamp(view.getSnapshotBytes() / BYTES_PER_ROW, 1, 1 << 30);
+    AccountCollector createCollector(Query.Accounts query, @Nullable CapturedAccounts earlier) {
+        int maxRowCount = Math.clamp(view.getCaptureBytes() / BYTES_PER_ROW, 1, 1 << 30);
         if (earlier != null) {
             return new AccountCollector(query.ranges(), earlier.getLastAccount() + 1, maxRowCount);
         }
@@ -52,28 +52,28 @@ final class SnapshotCache {
                 view.getAccountCount() <= maxRowCount ? allAccounts : query.ranges(), 0, maxRowCount);
     }
 
-    void addSnapshot(AccountSnapshot snapshot) {
-        if (cache.size() == MAX_CACHED_SNAPSHOTS) {
+    void addCapture(CapturedAccounts captured) {
+        if (cache.size() == MAX_CACHED_CAPTURES) {
             cache.sort(Comparator.comparingLong(cached -> cached.expiryNanos));
             cache.removeFirst();
         }
-        cache.add(new CachedSnapshot(snapshot, runtime.getNanoTime() + CACHE_NANOS));
+        cache.add(new CachedCapture(captured, runtime.getNanoTime() + CACHE_NANOS));
     }
 
-    /** Starts to answer pending, and returns false instead if no snapshot has its page. */
+    /** Starts to answer pending, and returns false instead if no capture has its page. */
     boolean servePage(PendingQuery pending) {
-        for (CachedSnapshot cached : cache) {
+        for (CachedCapture cached : cache) {
             if (pending.query instanceof Query.Accounts query
-                    && ((pending.readsArchive && !query.namesNode()) || !cached.snapshot.isFromCheckpoint())
-                    && cached.snapshot.canAnswer(query)
-                    && cached.snapshot.findUndecidedPosition(query) == 0) {
+                    && ((pending.readsArchive && !query.namesNode()) || !cached.captured.isFromCheckpoint())
+                    && cached.captured.canAnswer(query)
+                    && cached.captured.findUndecidedPosition(query) == 0) {
                 long nowNanos = runtime.getNanoTime();
                 cached.expiryNanos = nowNanos + CACHE_NANOS;
                 var isLastPage = new boolean[1];
                 queues.choosePageQueue()
                         .compute(
                                 () -> pending.encodeAnswer(() -> {
-                                    var page = cached.snapshot.readPage(query.ranges(), query.limit());
+                                    var page = cached.captured.readPage(query.ranges(), query.limit());
                                     isLastPage[0] = page.nextAccount() < 0;
                                     return page;
                                 }),
@@ -89,17 +89,17 @@ final class SnapshotCache {
         return false;
     }
 
-    /** Returns the position of an operation that a snapshot shows query's page to depend on and that is still undecided, or 0. */
+    /** Returns the position of an operation that a capture shows query's page to depend on and that is still undecided, or 0. */
     long findAwaitedPosition(Query.Accounts query) {
         return cache.stream()
-                .filter(cached -> cached.snapshot.canAnswer(query))
-                .mapToLong(cached -> cached.snapshot.findUndecidedPosition(query))
+                .filter(cached -> cached.captured.canAnswer(query))
+                .mapToLong(cached -> cached.captured.findUndecidedPosition(query))
                 .filter(position -> position != 0 && view.isUndecided(position))
                 .max()
                 .orElse(0);
     }
 
-    /** Drops the expired snapshots, and returns when to call again. */
+    /** Drops the expired captures, and returns when to call again. */
     long doWork(long nowNanos) {
         long deadlineNanos = Long.MAX_VALUE;
         for (int index = cache.size() - 1; index >= 0; index--) {

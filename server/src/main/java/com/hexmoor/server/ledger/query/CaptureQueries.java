@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Answers totals and account pages at an exact position: it captures the current accounts, one capture at a time, and
  * undoes the later operations. A capture keeps as many accounts as fit the heap, so a page may take several.
  */
-final class SnapshotQueries {
+final class CaptureQueries {
     /** A totals query whose capture is complete. */
     private record TotalsScan(PendingQuery pending, CapturedTotals totals, CaptureExtent extent) {}
 
@@ -25,17 +25,17 @@ final class SnapshotQueries {
     private final QueryQueues queues;
     private final ArrayDeque<PendingQuery> waiting = new ArrayDeque<>();
     private final List<TotalsScan> totalsScans = new ArrayList<>();
-    private final SnapshotCache cache;
+    private final CaptureCache cache;
     private final Supplier<BackgroundQueue> queueSelector;
     private final ObjLongConsumer<PendingQuery> onUndecided;
     private boolean isBusy;
     private boolean hasActivePass;
 
     /** onUndecided takes back a page that needs the outcome of the operation at a position. */
-    SnapshotQueries(
+    CaptureQueries(
             ReplicaView view,
             QueryQueues queues,
-            SnapshotCache cache,
+            CaptureCache cache,
             Supplier<BackgroundQueue> queueSelector,
             ObjLongConsumer<PendingQuery> onUndecided) {
         this.queueSelector = queueSelector;
@@ -84,7 +84,7 @@ final class SnapshotQueries {
     }
 
     /** The passes continue after a timeout, so that the retry finds its page in the cache. */
-    private void startPass(Query.Accounts query, @Nullable AccountSnapshot earlier) {
+    private void startPass(Query.Accounts query, @Nullable CapturedAccounts earlier) {
         int ledger = view.getLedger();
         AccountCollector collector = cache.createCollector(query, earlier);
         hasActivePass = true;
@@ -94,11 +94,11 @@ final class SnapshotQueries {
                         .scan(
                                 queueSelector.get(),
                                 scanner -> {
-                                    var snapshot = new AccountSnapshot(query.position(), collector, earlier);
-                                    snapshot.undoOperations(scanner, ledger, captured, collector);
-                                    return snapshot;
+                                    var accounts = new CapturedAccounts(query.position(), collector, earlier);
+                                    accounts.undoOperations(scanner, ledger, captured, collector);
+                                    return accounts;
                                 },
-                                snapshot -> finishPass(query, snapshot),
+                                accounts -> finishPass(query, accounts),
                                 cause -> {
                                     waiting.stream()
                                             .filter(pending -> pending.query.position() == query.position())
@@ -108,14 +108,14 @@ final class SnapshotQueries {
                                 }));
     }
 
-    private void finishPass(Query.Accounts query, AccountSnapshot snapshot) {
+    private void finishPass(Query.Accounts query, CapturedAccounts captured) {
         hasActivePass = false;
-        if (snapshot.canAnswer(query)) {
+        if (captured.canAnswer(query)) {
             isBusy = false;
-            cache.addSnapshot(snapshot);
+            cache.addCapture(captured);
             serveWaitingPages();
         } else {
-            startPass(query, snapshot);
+            startPass(query, captured);
         }
     }
 

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** The metrics of the nodes that answered, by node id. */
-record MetricSnapshot(Map<String, NodeMetrics> nodes) {
+record MetricSample(Map<String, NodeMetrics> nodes) {
     private static final int MAX_CONCURRENT_REQUESTS = 64;
     private static final Pattern SAMPLE = Pattern.compile("hexmoor_(\\w+)(.*) ([-0-9.E]+)");
     private static final Pattern LABEL = Pattern.compile("(\\w+)=\"([^\"]*)\"");
@@ -36,7 +36,7 @@ record MetricSnapshot(Map<String, NodeMetrics> nodes) {
     }
 
     /** Asks every node of the directory's cluster.toml, or only the gateways if there is none. */
-    static MetricSnapshot fetchAll(Path directory, ClientConfig config) {
+    static MetricSample fetchAll(Path directory, ClientConfig config) {
         Path clusterFile = new ClusterFiles(directory).getClusterFile();
         List<String> urls = Files.exists(clusterFile)
                 ? ClusterToml.read(clusterFile).nodes().stream()
@@ -49,7 +49,7 @@ record MetricSnapshot(Map<String, NodeMetrics> nodes) {
     }
 
     /** Parses one text in the Prometheus format for each node. */
-    static MetricSnapshot parseAll(List<String> texts) {
+    static MetricSample parseAll(List<String> texts) {
         Map<String, NodeMetrics> nodes = new HashMap<>();
         for (String text : texts) {
             Map<Series, Double> values = new HashMap<>();
@@ -65,11 +65,11 @@ record MetricSnapshot(Map<String, NodeMetrics> nodes) {
                 }
             });
         }
-        return new MetricSnapshot(nodes);
+        return new MetricSample(nodes);
     }
 
     /** Returns the increase of every value since earlier, on the nodes that answered twice and did not restart. */
-    MetricSnapshot subtractEarlier(MetricSnapshot earlier) {
+    MetricSample subtractEarlier(MetricSample earlier) {
         Map<String, NodeMetrics> increases = new HashMap<>();
         nodes.forEach((id, node) -> {
             NodeMetrics before = earlier.nodes.get(id);
@@ -79,7 +79,7 @@ record MetricSnapshot(Map<String, NodeMetrics> nodes) {
                 increases.put(id, new NodeMetrics(node.role(), values));
             }
         });
-        return new MetricSnapshot(increases);
+        return new MetricSample(increases);
     }
 
     private static String fetchOrEmpty(String url, ClientConfig config) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A ledger's accounts at one position, sorted by number: all those in some ranges, up to a last number. It is immutable after
  * {@link #undoOperations} or {@link #redoOperations}.
  */
-final class AccountSnapshot {
+final class CapturedAccounts {
     /** The state of a row whose account was opened after the position. */
     private static final byte OPENED_LATER = -1;
 
@@ -39,7 +39,7 @@ final class AccountSnapshot {
     private boolean isFromCheckpoint;
 
     /** earlier, if any, has the accounts before those of collector. */
-    AccountSnapshot(long position, AccountCollector collector, @Nullable AccountSnapshot earlier) {
+    CapturedAccounts(long position, AccountCollector collector, @Nullable CapturedAccounts earlier) {
         this.position = position;
         ranges = collector.ranges;
         firstCollectedRow = earlier == null ? 0 : earlier.rowCount;
@@ -139,7 +139,7 @@ final class AccountSnapshot {
         return true;
     }
 
-    /** Returns the position of the last operation that the snapshot lacks for an account on query's page, or 0. */
+    /** Returns the position of the last operation that the capture lacks for an account on query's page, or 0. */
     long findUndecidedPosition(Query.Accounts query) {
         long lastPosition = 0;
         int remainingCount = undecidedRows.isEmpty() ? 0 : query.limit();

@@ -8,10 +8,10 @@ import com.hexmoor.protocol.codec.ByteWriter;
  *
  * @param hasUndecided whether an operation through position is undecided
  */
-public record HeapCredit(long position, long byteCount, boolean hasUndecided) {
+public record HeapAllowance(long position, long byteCount, boolean hasUndecided) {
 
-    /** Stands for a replica or relay that reports no credit. */
-    public static final HeapCredit UNKNOWN = new HeapCredit(0, Long.MAX_VALUE, false);
+    /** Stands for a replica or relay that reports no allowance. */
+    public static final HeapAllowance UNKNOWN = new HeapAllowance(0, Long.MAX_VALUE, false);
 
     public boolean isKnown() {
         return byteCount != Long.MAX_VALUE;
@@ -21,7 +21,7 @@ public record HeapCredit(long position, long byteCount, boolean hasUndecided) {
         out.writeVarint(position).writeVarint(byteCount).writeBoolean(hasUndecided);
     }
 
-    public static HeapCredit decode(ByteReader in) {
-        return new HeapCredit(in.readVarint(), in.readVarint(), in.readBoolean());
+    public static HeapAllowance decode(ByteReader in) {
+        return new HeapAllowance(in.readVarint(), in.readVarint(), in.readBoolean());
     }
 }

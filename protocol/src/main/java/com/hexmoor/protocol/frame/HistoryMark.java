@@ -1,7 +1,8 @@
-package com.hexmoor.protocol.model;
+package com.hexmoor.protocol.frame;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Texts;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -4,7 +4,7 @@ import com.hexmoor.server.files.StorageQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 
 /** Detects an outage of the archive before an operation needs it. */
-final class IdArchiveProbe {
+final class IdArchiveMonitor {
     private static final long INTERVAL_NANOS = 2_000_000_000;
     private static final long TIMEOUT_NANOS = 2_000_000_000;
 
@@ -15,7 +15,7 @@ final class IdArchiveProbe {
     private boolean hasFailed;
     private volatile boolean isReachable;
 
-    IdArchiveProbe(NodeRuntime runtime, IdArchive archive) {
+    IdArchiveMonitor(NodeRuntime runtime, IdArchive archive) {
         this.archive = archive;
         queue = new StorageQueue(runtime, "id-probe");
     }

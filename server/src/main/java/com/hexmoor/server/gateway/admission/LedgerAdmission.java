@@ -3,14 +3,14 @@ package com.hexmoor.server.gateway.admission;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.messages.ClusterHealth;
-import com.hexmoor.server.messages.HeapCredit;
+import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.QueuePool;
 import java.util.Arrays;
 
 /** What admission knows about one ledger. */
-final class LedgerGate {
+final class LedgerAdmission {
     /** The window keeps overload far below this backlog, so such a replica has stopped although it still reports. */
     private static final int STALL_MILLIS = 2000;
 
@@ -28,13 +28,13 @@ final class LedgerGate {
     final RefusalCause stalledIds;
     final RefusalCause full;
 
-    /** The heap of the admitted operations that credit does not reflect. */
+    /** The heap of the admitted operations that allowance does not reflect. */
     final UnreportedUsage unreportedBytes;
 
     /** An upper bound of the unreportedBytes of unanswered operations that the admission window no longer counts. */
     long expiredBytes;
 
-    HeapCredit credit = HeapCredit.UNKNOWN;
+    HeapAllowance allowance = HeapAllowance.UNKNOWN;
     boolean isAvailable = true;
     int backlogMillis;
     int lagMillis;
@@ -49,7 +49,7 @@ final class LedgerGate {
     private boolean isSaturated;
     private long[] saturatedAccounts = {};
 
-    LedgerGate(NodeRuntime runtime, int ledger, UnreportedUsage unreportedBytes) {
+    LedgerAdmission(NodeRuntime runtime, int ledger, UnreportedUsage unreportedBytes) {
         this.unreportedBytes = unreportedBytes;
         String code = runtime.getCluster().ledgers().get(ledger);
         String subject = "ledger " + code;
@@ -105,7 +105,7 @@ final class LedgerGate {
 
     void applyView(ClusterHealth.Ledger view) {
         load = view.load();
-        credit = view.credit();
+        allowance = view.allowance();
         isAvailable = view.available() && Math.min(load.backlogMillis(), view.lagMillis()) < STALL_MILLIS;
         // An unavailable ledger gets no work, so its delays must not limit that of the others.
         backlogMillis = isAvailable ? Math.min(load.backlogMillis(), STALL_MILLIS) : 0;
@@ -125,7 +125,7 @@ final class LedgerGate {
 
     /** Returns whether an operation on this ledger alone could find one to wait for, as far as this gateway knows. */
     boolean mayHaveUndecided() {
-        return credit.hasUndecided() || unreportedBytes.getCount() > 0;
+        return allowance.hasUndecided() || unreportedBytes.getCount() > 0;
     }
 
     void updateExpiredBytes(long newlyExpiredCost) {
@@ -152,15 +152,15 @@ final class LedgerGate {
 
     /** Returns whether a debit or a condition of account is refused. */
     boolean refusesCheck(long account) {
-        return isSaturated || Arrays.binarySearch(saturatedAccounts, account) >= 0 || refusesCredit(account);
+        return isSaturated || Arrays.binarySearch(saturatedAccounts, account) >= 0 || refusesAllowance(account);
     }
 
     boolean refusesUpdate(long account) {
-        return isSaturated || refusesCredit(account);
+        return isSaturated || refusesAllowance(account);
     }
 
-    /** Credits wait only behind an undecided close, which the complement of the account's number reports. */
-    boolean refusesCredit(long account) {
+    /** Allowances wait only behind an undecided close, which the complement of the account's number reports. */
+    boolean refusesAllowance(long account) {
         return Arrays.binarySearch(saturatedAccounts, ~account) >= 0;
     }
 }

@@ -1,4 +1,4 @@
-package com.hexmoor.protocol.model;
+package com.hexmoor.protocol.codec;
 
 /** Formatting of user input inside error messages. */
 public final class Texts {

@@ -1,4 +1,4 @@
-package com.hexmoor.cli;
+package com.hexmoor.cli.command;
 
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -12,7 +12,7 @@ public final class ClusterDirectory {
     CommandSpec command;
 
     public Path getPath() {
-        return ((Main) command.root().userObject()).directory;
+        return RootCommand.getRoot(command).getDirectory();
     }
 
     public Path getClientFile() {

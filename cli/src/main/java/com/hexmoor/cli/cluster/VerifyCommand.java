@@ -1,7 +1,7 @@
-package com.hexmoor.cli.verify;
+package com.hexmoor.cli.cluster;
 
-import com.hexmoor.cli.cluster.ArchivedCheckpoints;
 import com.hexmoor.cli.command.ClientCommand;
+import com.hexmoor.cli.verify.Verification;
 import com.hexmoor.client.HexmoorClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
