@@ -7,6 +7,7 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.retry.RetryScore;
+import com.hexmoor.server.rpc.FairQueue;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,6 +63,9 @@ public final class ClientConnection {
     public final ArrayDeque<QueuedFrame> queuedFrames = new ArrayDeque<>(1);
     public long queuedOperationCount;
     public boolean isSubmissionScheduled;
+
+    /** Created at the first SUBMIT, and reused for each turn. */
+    public FairQueue.@Nullable Entry<PrincipalUsage, ClientConnection> submissionEntry;
 
     /** When admissions last used up a heap credit without overload, in admission control's service time. */
     public long creditExhaustedServiceNanos;

@@ -1,7 +1,6 @@
 package com.hexmoor.server.gateway.connection;
 
 import com.hexmoor.server.gateway.retry.RetryUsage;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** What one principal holds of this gateway's shared resources, over all of its connections. */
@@ -23,7 +22,7 @@ public final class PrincipalUsage {
     public int repeatScore;
 
     // Maintained by SubmissionQueues.
-    public final ArrayDeque<ClientConnection> readyConnections = new ArrayDeque<>(1);
+
     public long queuedBytes;
     public long queuedOperationCount;
 

@@ -9,11 +9,11 @@ import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.ClientOutput;
 import com.hexmoor.server.gateway.connection.PrincipalUsage;
 import com.hexmoor.server.gateway.connection.QueuedFrame;
+import com.hexmoor.server.rpc.FairBudget;
+import com.hexmoor.server.rpc.FairQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /**
  * Holds each connection's SUBMIT frames until the admission window has room. The principal with the least cost in flight
@@ -36,12 +36,9 @@ public final class SubmissionQueues {
     private final ClientOutput output;
     private final RefusalCause gatewayBacklogged;
 
-    /** The principals that have ready connections. */
-    private final List<PrincipalUsage> readyPrincipals = new ArrayList<>();
-
-    /** Filled only within {@link #doWork}, since outcomes change the key. */
-    private final PriorityQueue<PrincipalUsage> turns =
-            new PriorityQueue<>(Comparator.comparingLong(principal -> principal.costInFlight));
+    /** The connections that can take a turn. */
+    private final FairQueue<PrincipalUsage, ClientConnection> readyConnections =
+            new FairQueue<>(1, principal -> principal.costInFlight);
 
     /** The connections whose next operation waits for the window, least recently served first. */
     private final List<ClientConnection> blockedConnections = new ArrayList<>();
@@ -89,10 +86,9 @@ public final class SubmissionQueues {
             scheduledConnectionCount++;
             markReady(connection);
         }
-        // A principal may take half of the memory that the others leave. One frame may always wait: otherwise each
-        // retry
-        // of a large frame would fill the window once, and the window would stay idle and never grow.
-        while (principal.queuedBytes > settings.maxUnplacedBytes() - queuedBytes
+        // One frame may always wait: otherwise each retry of a large frame would fill the window once, and the window
+        // would stay idle and never grow.
+        while (FairBudget.computeAvailableAmount(principal.queuedBytes, settings.maxUnplacedBytes() - queuedBytes) < 0
                 && queuedBytes > frame.getMemoryBytes()
                 && !connection.queuedFrames.isEmpty()) {
             if (tryDiscardFrame(connection, frame)) {
@@ -134,40 +130,37 @@ public final class SubmissionQueues {
             blockedConnections.forEach(this::markReady);
             blockedConnections.clear();
         }
-        if (!readyPrincipals.isEmpty()) {
-            servePrincipals(nowNanos);
-        }
-        if (!readyPrincipals.isEmpty()) {
+        serveConnections(nowNanos);
+        if (readyConnections.peekOwner() != null) {
             return nowNanos;
         }
         return blockedConnections.isEmpty() ? Long.MAX_VALUE : nextRetryNanos;
     }
 
-    private void servePrincipals(long nowNanos) {
-        turns.addAll(readyPrincipals);
-        readyPrincipals.clear();
-        for (int handledCount = 0; handledCount < MAX_OPERATIONS_PER_CALL && !turns.isEmpty(); ) {
-            PrincipalUsage principal = turns.remove();
-            ClientConnection connection = principal.readyConnections.removeFirst();
+    private void serveConnections(long nowNanos) {
+        // Outcomes have lowered the costs in flight since the last call.
+        readyConnections.reorderOwners();
+        for (int handledCount = 0; handledCount < MAX_OPERATIONS_PER_CALL; ) {
+            FairQueue.Entry<PrincipalUsage, ClientConnection> entry = readyConnections.startNextTask();
+            if (entry == null) {
+                return;
+            }
+            ClientConnection connection = entry.getTask();
             // The memory limit may have emptied the queue before its turn.
             int turnCount = connection.queuedFrames.isEmpty()
                     ? 0
                     : serveFrame(connection, mayWait(connection, nowNanos), nowNanos);
             handledCount += turnCount + 1;
+            readyConnections.removeEntry(entry);
             if (connection.queuedFrames.isEmpty()) {
                 connection.isSubmissionScheduled = false;
                 scheduledConnectionCount--;
             } else if (turnCount > 0) {
-                principal.readyConnections.add(connection);
+                readyConnections.addEntry(entry);
             } else {
                 blockedConnections.add(connection);
             }
-            if (!principal.readyConnections.isEmpty()) {
-                turns.add(principal);
-            }
         }
-        readyPrincipals.addAll(turns);
-        turns.clear();
     }
 
     /** Gives connection's oldest frame one turn, and returns the work done, which is 0 only if the frame must wait. */
@@ -244,11 +237,10 @@ public final class SubmissionQueues {
     }
 
     private void markReady(ClientConnection connection) {
-        PrincipalUsage principal = connection.getUsage();
-        if (principal.readyConnections.isEmpty()) {
-            readyPrincipals.add(principal);
+        if (connection.submissionEntry == null) {
+            connection.submissionEntry = new FairQueue.Entry<>(connection.getUsage(), connection, 1);
         }
-        principal.readyConnections.add(connection);
+        readyConnections.addEntry(connection.submissionEntry);
     }
 
     private void changeQueueSize(ClientConnection connection, int operationChange, int byteChange) {

@@ -1,36 +1,20 @@
 package com.hexmoor.server.process.http;
 
+import com.hexmoor.server.rpc.FairQueue;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /**
- * The threads that parse and write large JSON documents. The next task belongs to the principal that has used the least
- * time, and the last thread is only for a principal with none, so that long tasks do not delay the others' short ones.
+ * The threads that parse and write large JSON documents. The next task belongs to the principal with the fewest running
+ * ones, and the last thread is only for a principal with none, so that long tasks do not delay the others' short ones.
  */
 final class FairExecutor {
-    private final Map<String, Share> shares = new HashMap<>();
+    private final FairQueue<String, Runnable> queue = new FairQueue<>(Long.MAX_VALUE, this::countRunningTasks);
     private final Executor threads;
     private final int threadCount;
     private int runningCount;
-
-    /** The tasks of one principal. It exists only while one of them waits or runs. */
-    private static final class Share {
-        final String principal;
-        final Queue<Runnable> tasks = new ArrayDeque<>();
-        int runningCount;
-        long usedNanos;
-
-        Share(String principal, long usedNanos) {
-            this.principal = principal;
-            this.usedNanos = usedNanos;
-        }
-    }
 
     /** Lets one principal use half of coreCount. */
     FairExecutor(int coreCount) {
@@ -43,48 +27,37 @@ final class FairExecutor {
     }
 
     synchronized void execute(String principal, Runnable task) {
-        long minUsedNanos = shares.values().stream()
-                .mapToLong(share -> share.usedNanos)
-                .min()
-                .orElse(0);
-        shares.computeIfAbsent(principal, _ -> new Share(principal, minUsedNanos - 1))
-                .tasks
-                .add(task);
+        queue.addTask(principal, task, 1);
         startTasks();
     }
 
+    private long countRunningTasks(String principal) {
+        return queue.getRunningCost(principal);
+    }
+
     private void startTasks() {
-        while (runningCount < threadCount) {
-            Share next = shares.values().stream()
-                    .filter(share ->
-                            !share.tasks.isEmpty() && (share.runningCount == 0 || runningCount < threadCount - 1))
-                    .min(Comparator.comparingLong(share -> share.usedNanos))
-                    .orElse(null);
-            if (next == null) {
-                return;
-            }
-            Runnable task = next.tasks.remove();
-            next.runningCount++;
+        for (String next = queue.peekOwner(); next != null && hasThreadFor(next); next = queue.peekOwner()) {
+            FairQueue.Entry<String, Runnable> entry = Objects.requireNonNull(queue.startNextTask());
             runningCount++;
-            threads.execute(() -> runTask(next, task));
+            threads.execute(() -> runTask(entry));
         }
     }
 
-    private void runTask(Share share, Runnable task) {
-        long startNanos = System.nanoTime();
+    private boolean hasThreadFor(String principal) {
+        return runningCount < threadCount - (countRunningTasks(principal) == 0 ? 0 : 1);
+    }
+
+    private void runTask(FairQueue.Entry<String, Runnable> entry) {
         try {
-            task.run();
+            entry.getTask().run();
         } finally {
-            finishTask(share, System.nanoTime() - startNanos);
+            finishTask(entry);
         }
     }
 
-    private synchronized void finishTask(Share share, long elapsedNanos) {
+    private synchronized void finishTask(FairQueue.Entry<String, Runnable> entry) {
         runningCount--;
-        share.usedNanos += elapsedNanos;
-        if (--share.runningCount == 0 && share.tasks.isEmpty()) {
-            shares.remove(share.principal);
-        }
+        queue.removeEntry(entry);
         startTasks();
     }
 }
