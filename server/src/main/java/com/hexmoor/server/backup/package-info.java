@@ -8,6 +8,6 @@
  *   <li>Objects keep their keys. The package only reads the source.
  * </ul>
  *
- * <p>All methods block, and throw ArchiveException if a store is unavailable. The only concurrency is the caller's ItemMapper.
+ * <p>All methods block, and throw ArchiveException if a store is unavailable. Only the caller's ItemMapper adds threads.
  */
 package com.hexmoor.server.backup;

@@ -1,4 +1,9 @@
-/** The ledger and standby roles. */
+/**
+ * The ledger and standby roles.
+ *
+ * <p>A node's replicas share its heap, disk and node thread, and nothing else: one that waits or rebuilds does not
+ * stop the others.
+ */
 @NullMarked
 package com.hexmoor.server.ledger;
 

@@ -1,4 +1,8 @@
-/** The settings, metrics and timers that a gateway's packages share. */
+/**
+ * The settings, metrics and timers that a gateway's packages share.
+ *
+ * <p>Only the node thread uses them.
+ */
 @NullMarked
 package com.hexmoor.server.gateway.common;
 

@@ -1,4 +1,9 @@
-/** Takes an operation from its frame to its outcome. */
+/**
+ * Takes an operation from its frame to its outcome.
+ *
+ * <p>An operation is refused only if it was never sequenced, and an outcome needs two computations. Everything runs
+ * on the node thread.
+ */
 @NullMarked
 package com.hexmoor.server.gateway.submission;
 

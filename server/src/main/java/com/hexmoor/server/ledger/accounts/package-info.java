@@ -1,4 +1,8 @@
-/** A ledger's account table. */
+/**
+ * A ledger's account table.
+ *
+ * <p>One thread at a time uses a table.
+ */
 @NullMarked
 package com.hexmoor.server.ledger.accounts;
 
