@@ -9,14 +9,14 @@ import java.util.stream.Stream;
 
 /**
  * Remembers the first operation that named each (ledger, owner, id), in 24 bytes: a key fingerprint, a content
- * fingerprint, and the position and outcome. An independent hash picks the shard, so a key has 72 bits in all. Among
+ * fingerprint above the outcome, and the position. An independent hash picks the shard, so a key has 72 bits in all. Among
  * 500 million claims two keys collide with probability 3e-5, which would be reported as a false mismatch.
+ * The low 39 bits of a content fingerprint are compared only when an id is reused, and miss a conflict with probability 2e-12.
  */
 final class ClaimTable {
     private static final int SHARD_BITS = 8;
-    private static final int CONTENT = 1;
-    private static final int POSITION_AND_OUTCOME = 2;
-    private static final int OUTCOME_BITS = 16;
+    private static final int CONTENT_AND_OUTCOME = 1;
+    private static final int POSITION = 2;
 
     /** What the earlier uses of an id make of an operation: a duplicate's outcome, a conflict, or UNDECIDED. */
     record Resolution(int outcome, long originalPosition) {
@@ -60,11 +60,12 @@ final class ClaimTable {
             if (record == RecordTable.NOT_FOUND) {
                 continue;
             }
-            if (shard.getField(record, CONTENT) != content) {
+            long packed = shard.getField(record, CONTENT_AND_OUTCOME);
+            if ((packed & ~Outcome.TOTAL_MASK) != content << Outcome.TOTAL_BITS) {
                 return new Resolution(Outcome.getConflict(operation.type == Operation.OPEN_ACCOUNT), 0);
             }
-            long packed = shard.getField(record, POSITION_AND_OUTCOME);
-            resolution = new Resolution(Outcome.markDuplicate((char) packed), packed >>> OUTCOME_BITS);
+            resolution = new Resolution(
+                    Outcome.markDuplicate((int) packed & Outcome.TOTAL_MASK), shard.getField(record, POSITION));
         }
         return resolution;
     }
@@ -77,9 +78,9 @@ final class ClaimTable {
         RecordTable shard = getShard(id);
         for (int index = 0; index < operation.participantCount; index++) {
             int record = shard.findOrInsertRecord(id.hashKey(operation.participants[index]));
-            if (shard.getField(record, POSITION_AND_OUTCOME) == 0) {
-                shard.setField(record, CONTENT, content);
-                shard.setField(record, POSITION_AND_OUTCOME, position << OUTCOME_BITS | outcome);
+            if (shard.getField(record, POSITION) == 0) {
+                shard.setField(record, CONTENT_AND_OUTCOME, content << Outcome.TOTAL_BITS | outcome);
+                shard.setField(record, POSITION, position);
             }
         }
     }

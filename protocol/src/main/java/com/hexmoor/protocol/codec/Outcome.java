@@ -1,8 +1,18 @@
 package com.hexmoor.protocol.codec;
 
 /**
- * The final outcome of a sequenced operation, packed into the low 14 bits of an int: the code (bits 0-3), the index of
- * the failing leg or condition (4-10), which of the two it is (11-12) and the duplicate flag (13).
+ * The final outcome of a sequenced operation, packed into an int. An outcome with a code below 16 and an index below 128 has
+ * only the low 14 bits, which are all that released clients read. To them, a higher code is 15: an unrecognized rejection.
+ *
+ * <pre>
+ * bits  0-3   the code, up to 15
+ * bits  4-10  the low bits of the index of the failing leg or condition
+ * bits 11-13  flags: the index is a leg's; it is a condition's; the operation is a duplicate
+ * bits 14-21  the amount by which the code exceeds 15
+ * bits 22-24  the high bits of the index
+ * </pre>
+ *
+ * A code below 16 is also the outcome that has that code and no index. Any other needs {@link #encodeFailure}.
  */
 public final class Outcome {
     public static final int UNDECIDED = 0;
@@ -20,8 +30,21 @@ public final class Outcome {
     /** An update tried to close an account whose balance is not zero. */
     public static final int BALANCE_NOT_ZERO = 11;
 
-    public static final int CODE_BITS = 4;
-    public static final int TOTAL_BITS = 14;
+    public static final int CODE_BITS = 8;
+    public static final int CODE_MASK = (1 << CODE_BITS) - 1;
+    /** The scheduler reserves the value above this one. */
+    public static final int MAX_CODE = CODE_MASK - 1;
+
+    public static final int MAX_INDEX = 1023;
+    public static final int TOTAL_BITS = 25;
+    public static final int TOTAL_MASK = (1 << TOTAL_BITS) - 1;
+
+    private static final int LOW_CODE_MASK = 0xF;
+    private static final int LOW_INDEX_SHIFT = 4;
+    private static final int LOW_INDEX_BITS = 7;
+    private static final int LOW_INDEX_MASK = (1 << LOW_INDEX_BITS) - 1;
+    private static final int EXCESS_CODE_SHIFT = 14;
+    private static final int HIGH_INDEX_SHIFT = EXCESS_CODE_SHIFT + CODE_BITS;
 
     private static final int LEG = 1 << 11;
     private static final int CONDITION = 1 << 12;
@@ -47,12 +70,21 @@ public final class Outcome {
         return outcome != UNDECIDED && outcome != ID_CONFLICT && outcome != ACCOUNT_EXISTS && !isDuplicate(outcome);
     }
 
+    /** Returns the outcome of a rejection that names no leg or condition. */
+    public static int encodeFailure(int code) {
+        if (code <= COMMITTED || code > MAX_CODE) {
+            throw new IllegalArgumentException("code=" + code + " is outside [2, " + MAX_CODE + "]");
+        }
+        int lowCode = Math.min(code, LOW_CODE_MASK);
+        return lowCode | (code - lowCode) << EXCESS_CODE_SHIFT;
+    }
+
     public static int encodeLegFailure(int code, int legIndex) {
-        return code | legIndex << 4 | LEG;
+        return encodeFailure(code) | encodeIndex(legIndex) | LEG;
     }
 
     public static int encodeConditionFailure(int code, int conditionIndex) {
-        return code | conditionIndex << 4 | CONDITION;
+        return encodeFailure(code) | encodeIndex(conditionIndex) | CONDITION;
     }
 
     /** Returns the outcome of a repeat of the operation that had originalOutcome. */
@@ -61,20 +93,31 @@ public final class Outcome {
     }
 
     public static int getCode(int outcome) {
-        return outcome & ((1 << CODE_BITS) - 1);
+        return (outcome & LOW_CODE_MASK) + (outcome >> EXCESS_CODE_SHIFT & CODE_MASK);
     }
 
     /** Returns the failing leg's index, or -1. */
     public static int getLegIndex(int outcome) {
-        return (outcome & LEG) == 0 ? -1 : outcome >> 4 & 0x7F;
+        return (outcome & LEG) == 0 ? -1 : getIndex(outcome);
     }
 
     /** Returns the failing condition's index, or -1. */
     public static int getConditionIndex(int outcome) {
-        return (outcome & CONDITION) == 0 ? -1 : outcome >> 4 & 0x7F;
+        return (outcome & CONDITION) == 0 ? -1 : getIndex(outcome);
     }
 
     public static boolean isDuplicate(int outcome) {
         return (outcome & DUPLICATE) != 0;
+    }
+
+    private static int encodeIndex(int index) {
+        if (index < 0 || index > MAX_INDEX) {
+            throw new IllegalArgumentException("index=" + index + " is outside [0, " + MAX_INDEX + "]");
+        }
+        return (index & LOW_INDEX_MASK) << LOW_INDEX_SHIFT | index >> LOW_INDEX_BITS << HIGH_INDEX_SHIFT;
+    }
+
+    private static int getIndex(int outcome) {
+        return (outcome >> LOW_INDEX_SHIFT & LOW_INDEX_MASK) | outcome >> HIGH_INDEX_SHIFT << LOW_INDEX_BITS;
     }
 }

@@ -2,13 +2,12 @@ package com.hexmoor.server.messages;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.Outcome;
 
 /**
  * The body of a {@link ResultStream} record with consecutive links of one chain. A leaf forwards it without decoding it.
  *
  * <pre>
- * link: varint position delta, rank byte, byte of flags above the code, signed amount, [signed delta], [limits]
+ * link: varint position delta, rank byte, varint code above two flags, signed amount, [signed delta], [limits]
  * </pre>
  *
  * The limits are the lowest balance after the amount, and the distance of the maximum from the highest value. They are
@@ -16,11 +15,11 @@ import com.hexmoor.protocol.codec.Outcome;
  */
 final class ChainRun {
     /** The bytes of a link with the longest form of each field. */
-    static final int MAX_LINK_BYTES = 52;
+    static final int MAX_LINK_BYTES = 53;
 
-    private static final int CODE_MASK = (1 << Outcome.CODE_BITS) - 1;
-    private static final int HAS_DELTA = 1 << Outcome.CODE_BITS;
-    private static final int HAS_LIMITS = HAS_DELTA << 1;
+    private static final int HAS_DELTA = 1;
+    private static final int HAS_LIMITS = 2;
+    private static final int FLAG_BITS = 2;
 
     private long lastPosition;
     private long lastFloor;
@@ -37,7 +36,7 @@ final class ChainRun {
             ByteWriter out, long position, long delta, long amount, int rank, int code, long minimum, long maximum) {
         boolean hasLimits = code != 0 && (minimum + amount != lastFloor || maximum != lastMaximum);
         out.writeVarint(position - lastPosition).writeByte(rank);
-        out.writeByte(code | (delta == 0 ? 0 : HAS_DELTA) | (hasLimits ? HAS_LIMITS : 0))
+        out.writeVarint(code << FLAG_BITS | (delta == 0 ? 0 : HAS_DELTA) | (hasLimits ? HAS_LIMITS : 0))
                 .writeSignedVarint(amount);
         lastPosition = position;
         if (delta != 0) {
@@ -56,14 +55,14 @@ final class ChainRun {
         for (long position = firstPosition; in.hasRemaining(); ) {
             position += in.readVarint();
             int rank = in.readByte();
-            int flags = in.readByte();
+            int flags = (int) in.readShortVarint();
             long amount = in.readSignedVarint();
             long delta = (flags & HAS_DELTA) == 0 ? 0 : in.readSignedVarint();
             if ((flags & HAS_LIMITS) != 0) {
                 floor = in.readSignedVarint();
                 maximum = Long.MAX_VALUE - in.readVarint();
             }
-            handler.onChainLink(position, account, delta, amount, rank, flags & CODE_MASK, floor - amount, maximum);
+            handler.onChainLink(position, account, delta, amount, rank, flags >> FLAG_BITS, floor - amount, maximum);
         }
     }
 }

@@ -217,7 +217,7 @@ public final class AccountQueue extends Bounds {
         if (tracker != null) {
             tracker.onAmountDecided(entry.position, entry.amount, committed);
             tracker.onResolve(entry, applied);
-            if (entry.isUpdate && entry.code != Entry.UNBOUND) {
+            if (entry.isUpdate && entry.getCode() != Entry.UNBOUND) {
                 resolveFirstUpdate(entry, committed);
             }
         }
@@ -300,7 +300,7 @@ public final class AccountQueue extends Bounds {
             } else if (entry.isUpdate) {
                 terms.bindUpdate(account, entry.getDetail().state, entry);
                 return;
-            } else if (entry.code == Entry.UNBOUND) {
+            } else if (entry.getCode() == Entry.UNBOUND) {
                 terms.bindLeg(account, entry.minimum, entry);
             }
         }
@@ -332,7 +332,7 @@ public final class AccountQueue extends Bounds {
 
     private int linkEntry(Entry entry) {
         insertBefore(sentinel, entry);
-        if (tracker == null && (entry.code != Entry.SETTLED || entry.isUpdate)) {
+        if (tracker == null && (entry.getCode() != Entry.SETTLED || entry.isUpdate)) {
             tracker = new QueueTracker(this);
             pool.trackers.add(tracker);
         }

@@ -103,7 +103,7 @@ public final class ChainPublisher {
                         tracker.linkCorrection,
                         entry.amount,
                         entry.rank,
-                        entry.code,
+                        entry.getCode(),
                         entry.getMinimum(),
                         entry.getMaximum());
                 tracker.linkCorrection = 0;

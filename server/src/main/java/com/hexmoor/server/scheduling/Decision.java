@@ -39,7 +39,7 @@ public final class Decision extends ReadSet {
     long ownHigh;
     int ownFailure;
 
-    short knownOutcome;
+    int knownOutcome;
     /** Whether knownOutcome has waited for the graph to settle what it can of the operation's checks. */
     boolean hasAwaitedChecks;
 
@@ -139,7 +139,7 @@ public final class Decision extends ReadSet {
         int failedRank = ownFailure >> Outcome.CODE_BITS;
         for (int rank = 0; rank <= Math.min(failedRank, Rank.ACCOUNT); rank++) {
             if (rank == failedRank) {
-                writeRead(out, rank, LegRead.encodeFailure(Outcome.getCode(ownFailure)));
+                writeRead(out, rank, LegRead.encodeFailure(getFailureCode(ownFailure)));
             } else if (hasOwnRead(rank)) {
                 writeRead(out, rank, LegRead.PASSED);
             }
@@ -166,7 +166,7 @@ public final class Decision extends ReadSet {
 
     boolean hasUnsettledCheck() {
         for (Entry entry = firstEntry; entry != null; entry = entry.nextInDecision) {
-            if (entry.code != Entry.SETTLED) {
+            if (entry.getCode() != Entry.SETTLED) {
                 return true;
             }
         }

@@ -208,7 +208,7 @@ public final class DependencyGraph {
 
     /** Decides an operation by an outcome that was computed elsewhere. */
     public void addOutcome(Decision decision, int outcome) {
-        decision.knownOutcome = (short) outcome;
+        decision.knownOutcome = outcome;
         markReady(decision);
     }
 
@@ -400,7 +400,7 @@ public final class DependencyGraph {
         boolean committed = outcome == Outcome.COMMITTED;
         Entry firstEntry = decision.firstEntry;
         if (committed && firstEntry != null && firstEntry.isUpdate) {
-            if (firstEntry.code == Entry.UNBOUND) {
+            if (firstEntry.getCode() == Entry.UNBOUND) {
                 // An account's updates apply in order. Settling this one's check makes the decision ready again.
                 return;
             }
@@ -434,7 +434,7 @@ public final class DependencyGraph {
      */
     private void settleChecksAtCursors(Decision decision) {
         for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
-            if (entry.code != Entry.SETTLED) {
+            if (entry.getCode() != Entry.SETTLED) {
                 requireNonNull(entry.queue.tracker).settleIfAtCursor(entry, this);
             }
         }
@@ -447,7 +447,7 @@ public final class DependencyGraph {
         while (entry != null) {
             Entry next = entry.nextInDecision;
             AccountQueue queue = entry.queue;
-            if (entry.code != Entry.SETTLED && entry.rank < decision.getFailedRank()) {
+            if (entry.getCode() != Entry.SETTLED && entry.rank < decision.getFailedRank()) {
                 queue.abortAmount(entry);
                 queue.pool.markDirty(queue);
                 decision.addEntry(entry);

@@ -11,7 +11,7 @@ public final class Entry {
     public static final int SETTLED = 0;
 
     /** The code of a leg or an update behind an undecided update; see {@link TermsStore}. */
-    public static final int UNBOUND = (1 << Outcome.CODE_BITS) - 1;
+    public static final int UNBOUND = Outcome.MAX_CODE + 1;
 
     /** The fields that only an update or a balance read uses. */
     static final class Detail {
@@ -54,7 +54,7 @@ public final class Entry {
 
     long maximum;
 
-    byte code;
+    private byte code;
     byte rank;
 
     /** Whether the operation may change the account's limit or state, so that later entries cannot know them. */
@@ -78,6 +78,14 @@ public final class Entry {
             detail = new Detail();
         }
         return detail;
+    }
+
+    int getCode() {
+        return Byte.toUnsignedInt(code);
+    }
+
+    void markSettled() {
+        code = SETTLED;
     }
 
     long getMinimum() {

@@ -68,7 +68,7 @@ public final class GraphCodec {
     private static void decodeDecision(ByteReader in, Decision decision, int[] participants) {
         decision.pendingIdRank = (byte) in.readSignedVarint();
         decision.opensAccount = in.readBoolean();
-        decision.knownOutcome = (short) in.readVarint();
+        decision.knownOutcome = in.readVarintAsInt();
         decision.pendingLow = in.readLong();
         decision.pendingHigh = in.readLong();
         decision.failure = in.readInt();
@@ -117,7 +117,7 @@ public final class GraphCodec {
             delta += entry.delta;
             if (!entry.isBalanceRead) {
                 out.writeVarint(entry.position).writeSignedVarint(delta);
-                out.writeSignedVarint(entry.amount).writeByte(entry.rank).writeByte(entry.code);
+                out.writeSignedVarint(entry.amount).writeByte(entry.rank).writeByte(entry.getCode());
                 out.writeSignedVarint(entry.getMinimum()).writeSignedVarint(entry.getMaximum());
                 out.writeBoolean(entry.isUpdate);
                 if (entry.isUpdate) {

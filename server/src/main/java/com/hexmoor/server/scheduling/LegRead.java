@@ -3,9 +3,9 @@ package com.hexmoor.server.scheduling;
 import com.hexmoor.protocol.codec.Outcome;
 
 /**
- * What one check read, packed into a long: the margin by which the account's balance clears the check (for a debit,
- * the available funds less the amount), above the code that a negative margin means. Where earlier operations are
- * undecided, the margin is the bound that settles the check.
+ * What one check read, as a long. A passing read is the margin by which the account's balance clears the check: for a debit,
+ * the available funds less the amount. A failing read is the negative margin above the failure's code. Where earlier operations
+ * are undecided, the margin is the bound that settles the check.
  */
 public final class LegRead {
     /** The check depends on undecided operations. */
@@ -16,7 +16,7 @@ public final class LegRead {
 
     private static final int CODE_BITS = Outcome.CODE_BITS;
 
-    /** Margins saturate at this many bits, so that a read takes at most 4 bytes as a varint. */
+    /** Margins saturate at this many bits, so that a read fits in an int, and a passing one in a varint of 4 bytes. */
     private static final int MARGIN_BITS = 23;
 
     private LegRead() {}
@@ -31,12 +31,12 @@ public final class LegRead {
     }
 
     public static int getCode(long read) {
-        return Outcome.getCode((int) read);
+        return (int) read & Outcome.CODE_MASK;
     }
 
     /** Returns the read of a check that passes by unsignedMargin. */
     public static long encodeMargin(long unsignedMargin) {
-        return saturate(unsignedMargin) << CODE_BITS;
+        return saturate(unsignedMargin);
     }
 
     /** Checks that a balance in [low, high] lies in [minimum, maximum]; an empty interval always fails. */

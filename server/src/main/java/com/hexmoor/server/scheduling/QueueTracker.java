@@ -61,8 +61,8 @@ final class QueueTracker {
         if (chained && firstUnpublished.isSentinel()) {
             firstUnpublished = entry;
         }
-        if (entry.code != Entry.SETTLED || entry.isUpdate) {
-            unsettledCount += entry.code != Entry.SETTLED ? 1 : 0;
+        if (entry.getCode() != Entry.SETTLED || entry.isUpdate) {
+            unsettledCount += entry.getCode() != Entry.SETTLED ? 1 : 0;
             updateCount += entry.isUpdate ? 1 : 0;
             changedSinceRescan = true;
             if (!hasCursor()) {
@@ -70,7 +70,7 @@ final class QueueTracker {
                 cursorBounds.copyFrom(queue);
                 hasStalledCredit = false;
             }
-            hasStalledCredit |= entry.code == Outcome.BALANCE_OVERFLOW;
+            hasStalledCredit |= entry.getCode() == Outcome.BALANCE_OVERFLOW;
         }
     }
 
@@ -95,7 +95,7 @@ final class QueueTracker {
         } else if (chained && entry.next.id == firstUnpublished.id) {
             linkCorrection -= entry.delta + appliedAmount;
         }
-        unsettledCount -= entry.code != Entry.SETTLED ? 1 : 0;
+        unsettledCount -= entry.getCode() != Entry.SETTLED ? 1 : 0;
         updateCount -= entry.isUpdate ? 1 : 0;
         if (!isBlocked()) {
             cursor = queue.sentinel;
@@ -132,9 +132,11 @@ final class QueueTracker {
         bounds.copyFrom(cursorBounds);
         int visitedCount = 0;
         for (Entry entry = cursor; !entry.isSentinel(); visitedCount++) {
-            if (entry.code != Entry.SETTLED) {
+            if (entry.getCode() != Entry.SETTLED) {
                 applyRead(
-                        entry, bounds.evaluate(entry.minimum, entry.maximum, entry.code, queue.pool.exactOnly), graph);
+                        entry,
+                        bounds.evaluate(entry.minimum, entry.maximum, entry.getCode(), queue.pool.exactOnly),
+                        graph);
             }
             bounds.addConditional(entry.amount, entry.getMinimum());
             bounds.addCommitted(entry.next.delta);
@@ -171,9 +173,11 @@ final class QueueTracker {
     }
 
     private boolean settleCheck(Entry entry, Bounds bounds, DependencyGraph graph) {
-        return entry.code == Entry.SETTLED
+        return entry.getCode() == Entry.SETTLED
                 || applyRead(
-                        entry, bounds.evaluate(entry.minimum, entry.maximum, entry.code, queue.pool.exactOnly), graph);
+                        entry,
+                        bounds.evaluate(entry.minimum, entry.maximum, entry.getCode(), queue.pool.exactOnly),
+                        graph);
     }
 
     /** Returns whether read settles the check of entry. */
@@ -181,7 +185,7 @@ final class QueueTracker {
         if (read == LegRead.UNSETTLED) {
             return false;
         }
-        entry.code = Entry.SETTLED;
+        entry.markSettled();
         unsettledCount--;
         graph.addOwnRead(requireNonNull(entry.decision), entry.rank, read);
         return true;

@@ -20,15 +20,19 @@ public class ReadSet {
         return LegRead.isFailure(read) ? rank << Outcome.CODE_BITS | LegRead.getCode(read) : NO_FAILURE;
     }
 
+    static int getFailureCode(int failure) {
+        return failure & Outcome.CODE_MASK;
+    }
+
     /** Returns the outcome of an operation whose first failure is failure. */
     public static int toOutcome(int failure) {
         if (failure == NO_FAILURE) {
             return Outcome.COMMITTED;
         }
         int rank = failure >> Outcome.CODE_BITS;
-        int code = Outcome.getCode(failure);
+        int code = getFailureCode(failure);
         if (rank < Rank.FIRST_LEG || rank >= Rank.ACCOUNT) {
-            return code;
+            return Outcome.encodeFailure(code);
         }
         return rank < Rank.FIRST_CONDITION
                 ? Outcome.encodeLegFailure(code, rank - Rank.FIRST_LEG)
@@ -146,8 +150,7 @@ public class ReadSet {
             }
         }
         if (failure < receiver.failure) {
-            out.writeByte(getFailedRank())
-                    .writeSignedVarint(LegRead.encodeFailure(Outcome.getCode(toOutcome(failure))));
+            out.writeByte(getFailedRank()).writeSignedVarint(LegRead.encodeFailure(getFailureCode(failure)));
         }
     }
 

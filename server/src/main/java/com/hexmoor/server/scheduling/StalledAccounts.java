@@ -91,7 +91,7 @@ public final class StalledAccounts {
 
     private boolean hasStalledCheck(int index) {
         for (Entry entry = findFirstEntry(index); entry != null; entry = entry.nextInDecision) {
-            if (entry.code != Entry.SETTLED && stalledTags.get(entry.queue.tag)) {
+            if (entry.getCode() != Entry.SETTLED && stalledTags.get(entry.queue.tag)) {
                 return true;
             }
         }

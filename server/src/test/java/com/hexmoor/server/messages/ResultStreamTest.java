@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -25,8 +26,9 @@ class ResultStreamTest implements ResultStream.Handler {
             long amount = random.nextLong() >> random.nextInt(64);
             long minimum = random.nextBoolean() ? -amount : random.nextLong();
             long maximum = random.nextBoolean() ? Long.MAX_VALUE : random.nextLong();
-            stream.addChainLink(position, account, delta, amount, 113, 9, minimum, maximum);
-            expected.add(List.of(position, account, delta, amount, 113, 9, minimum, maximum));
+            int code = 1 + (int) position % Outcome.MAX_CODE;
+            stream.addChainLink(position, account, delta, amount, 113, code, minimum, maximum);
+            expected.add(List.of(position, account, delta, amount, 113, code, minimum, maximum));
             if (random.nextInt(200) == 0) {
                 stream.addPassed(position, 0, 0);
             }
@@ -71,6 +73,9 @@ class ResultStreamTest implements ResultStream.Handler {
             expected.add(List.of(300, position - 60, position));
             stream.addMerged(position - 9, 0x8000_0001, 48);
             expected.add(List.of(position - 9, 0x8000_0001, 48L));
+            int outcome = Outcome.markDuplicate(Outcome.encodeLegFailure(Outcome.MAX_CODE, Outcome.MAX_INDEX));
+            stream.addOutcome(position, outcome, 6, 78);
+            expected.add(List.of(position, outcome, 6L, 78L));
             stream.addRepeat(position + 1, 5, 77);
             expected.add(List.of(position + 1, 5L, 77L));
         }
@@ -94,5 +99,10 @@ class ResultStreamTest implements ResultStream.Handler {
     @Override
     public void onRepeat(long position, long originalPosition, long originalTimeMillis) {
         decoded.add(List.of(position, originalPosition, originalTimeMillis));
+    }
+
+    @Override
+    public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+        decoded.add(List.of(position, outcome, originalPosition, originalTimeMillis));
     }
 }

@@ -3,6 +3,7 @@ package com.hexmoor.server.scheduling;
 import static com.hexmoor.server.scheduling.PublishedLink.publishLinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.ArrayList;
@@ -43,6 +44,43 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
         decideTransfer(1, true);
         assertThat(balances).containsExactly(40, 100);
         assertThat(List.of(getTag(0), getTag(1))).containsOnly(0);
+    }
+
+    @Test
+    void highestCodesSurviveACheckpoint() {
+        addPassedTransfer(1, 0, -60);
+        Decision waiting = graph.createDecision(2);
+        waiting.setShape(SHAPE);
+        graph.attach(waiting, getQueue(0).append(2, -60, Rank.FIRST_LEG, Outcome.MAX_CODE, 60, Long.MAX_VALUE));
+        waiting.addPassedRanks(0b11, 0);
+        Decision failed = graph.createDecision(3);
+        failed.setShape(SHAPE);
+        graph.addOwnRead(failed, Rank.FIRST_LEG + 1, LegRead.encodeFailure(16));
+        graph.drain();
+        var checkpoint = new ByteWriter();
+        GraphCodec.encode(graph, checkpoint);
+
+        var restored = new PendingSumsTest();
+        restored.balances[0] = 0;
+        GraphCodec.decode(
+                new ByteReader(checkpoint.toByteArray()), restored.graph, account -> restored.getQueue((int) account));
+        restored.graph.addOutcome(restored.graph.findDecision(1), Outcome.COMMITTED);
+        restored.graph.drain();
+        for (int rank : new int[] {0, 1, Rank.FIRST_LEG}) {
+            restored.addRemoteRead(restored.graph.findDecision(3), rank, LegRead.PASSED);
+        }
+        assertThat(restored.outcomes)
+                .containsEntry(2L, Outcome.encodeLegFailure(Outcome.MAX_CODE, 0))
+                .containsEntry(3L, Outcome.encodeLegFailure(16, 1));
+    }
+
+    @Test
+    void suppliedOutcomeKeepsItsHighBits() {
+        int outcome = Outcome.encodeLegFailure(Outcome.MAX_CODE, 1);
+        addPassedTransfer(1, 0, -60);
+        graph.addOutcome(graph.findDecision(1), outcome);
+        graph.drain();
+        assertThat(outcomes).isEqualTo(Map.of(1L, outcome));
     }
 
     @Test

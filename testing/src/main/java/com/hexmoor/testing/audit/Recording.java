@@ -28,8 +28,6 @@ final class Recording implements ResultListener {
 
     static final long REFUSED = -1;
 
-    private static final int OUTCOME_BITS = 16;
-
     /** Submissions that were sent together; endSubmission is exclusive. */
     record Batch(int firstSubmission, int endSubmission, int connection, long seenPosition) {}
 
@@ -49,11 +47,11 @@ final class Recording implements ResultListener {
     private long longestGapNanos;
 
     static long getPosition(long result) {
-        return result >>> OUTCOME_BITS;
+        return result >>> Outcome.TOTAL_BITS;
     }
 
     static int getOutcome(long result) {
-        return (char) result;
+        return (int) result & Outcome.TOTAL_MASK;
     }
 
     /** Records a batch just before it is sent, and returns the number of its first submission. */
@@ -68,7 +66,7 @@ final class Recording implements ResultListener {
 
     @Override
     public synchronized void onOutcome(long submission, int outcome, long position, long timeMillis) {
-        results.set(submission, position << OUTCOME_BITS | outcome);
+        results.set(submission, position << Outcome.TOTAL_BITS | outcome);
         keysAndTimes.set(submission, keysAndTimes.get(submission) | Integer.toUnsignedLong((int) timeMillis));
         seenPosition = Math.max(seenPosition, position);
         countResult(ResultCode.fromOutcome(outcome));

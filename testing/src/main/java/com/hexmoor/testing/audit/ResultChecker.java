@@ -9,7 +9,6 @@ import java.util.Map;
 
 /** Checks the recorded submissions against the published order: pass it every record, and then call finish. */
 final class ResultChecker {
-    private static final int OUTCOME_BITS = 16;
     private static final long CLAIMED_BY_RESULT = Long.MIN_VALUE;
 
     private final Recording recording;
@@ -40,7 +39,7 @@ final class ResultChecker {
         if (key < 0) {
             return;
         }
-        published.set(record.position, (key + 1L) << OUTCOME_BITS | record.outcome);
+        published.set(record.position, (key + 1L) << Outcome.TOTAL_BITS | record.outcome);
         if (!publishedKeys.get(key)) {
             publishedKeys.set(key);
             firstPositionsByKey.set(key, record.position);
@@ -122,10 +121,10 @@ final class ResultChecker {
         long position = Recording.getPosition(result);
         int outcome = Recording.getOutcome(result);
         long entry = published.get(position);
-        int publishedOutcome = (char) entry;
+        int publishedOutcome = (int) entry & Outcome.TOTAL_MASK;
         boolean isDuplicate = Outcome.isDuplicate(outcome);
         String problem = null;
-        if ((entry & ~CLAIMED_BY_RESULT) >>> OUTCOME_BITS != key + 1L) {
+        if ((entry & ~CLAIMED_BY_RESULT) >>> Outcome.TOTAL_BITS != key + 1L) {
             problem = "another operation or none is published there";
         } else if (Outcome.isDuplicate(publishedOutcome)
                 || outcome != (isDuplicate ? Outcome.markDuplicate(publishedOutcome) : publishedOutcome)) {

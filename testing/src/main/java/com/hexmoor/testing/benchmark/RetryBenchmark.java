@@ -75,7 +75,7 @@ public final class RetryBenchmark implements ResultListener {
 
     @Override
     public void onOutcome(long tag, int outcome, long position, long timeMillis) {
-        long result = position << 16 | Outcome.markDuplicate(outcome);
+        long result = position << Outcome.TOTAL_BITS | Outcome.markDuplicate(outcome);
         long firstResult = firstResults.compareAndExchange((int) tag, 0, result);
         if (firstResult != 0 && firstResult != result) {
             wrongCount.increment();

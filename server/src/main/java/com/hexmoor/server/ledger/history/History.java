@@ -198,7 +198,7 @@ public final class History {
     }
 
     /** Sets the outcomes of reserved records from firstSlot on to some leading elements of [start, limit); returns how many. */
-    public int setOutcomes(long firstSlot, short[] outcomes, int start, int limit) {
+    public int setOutcomes(long firstSlot, int[] outcomes, int start, int limit) {
         return tail.blocks.initializeOutcomes(firstSlot, outcomes, start, limit);
     }
 

@@ -5,26 +5,25 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The outcomes and details of records that were written undecided, until their segments are rewritten. Thread-safe. */
 final class LateOutcomes {
     private static final int GROUP_POSITIONS = 1 << 12;
-    private static final int OUTCOME_MASK = 0xFFFF;
 
     // Estimates of the heap that each takes.
     private static final int GROUP_BYTES = 140;
-    private static final int OUTCOME_BYTES = 6;
+    private static final int OUTCOME_BYTES = 12;
     private static final int DETAILS_BYTES = 100;
 
-    /** By the first of GROUP_POSITIONS positions: ascending entries of a position's offset above its 16-bit outcome. */
-    private final TreeMap<Long, IntArrayList> groups = new TreeMap<>();
+    /** By the first of GROUP_POSITIONS positions: ascending entries of a position's offset above its outcome. */
+    private final TreeMap<Long, LongArrayList> groups = new TreeMap<>();
 
     private final TreeMap<Long, RecordDetails> detailsByPosition = new TreeMap<>();
     private long outcomeCount;
     private long cachedGroupStart = -1;
-    private @Nullable IntArrayList cachedGroup;
+    private @Nullable LongArrayList cachedGroup;
 
     private interface OutcomeVisitor {
         void visitOutcome(long position, int outcome);
@@ -105,39 +104,39 @@ final class LateOutcomes {
     }
 
     private void addOutcome(long position, int outcome) {
-        IntArrayList group = findGroup(position);
+        LongArrayList group = findGroup(position);
         if (group == null) {
-            group = new IntArrayList();
+            group = new LongArrayList();
             groups.put(cachedGroupStart, group);
             cachedGroup = group;
         }
         int offset = (int) (position - cachedGroupStart);
         int index = findIndex(group, offset);
         if (index == group.size() || getOffset(group, index) != offset) {
-            group.addInt(index, offset << Short.SIZE | outcome);
+            group.addLong(index, (long) offset << Integer.SIZE | outcome);
             outcomeCount++;
         }
     }
 
     private int findOutcome(long position) {
-        IntArrayList group = findGroup(position);
+        LongArrayList group = findGroup(position);
         int offset = (int) (position - cachedGroupStart);
         int index = group == null ? 0 : findIndex(group, offset);
         return group != null && index < group.size() && getOffset(group, index) == offset
-                ? group.getInt(index) & OUTCOME_MASK
+                ? (int) group.getLong(index)
                 : Outcome.UNDECIDED;
     }
 
     private void visitOutcomes(OutcomeVisitor visitor) {
         groups.forEach((start, group) -> {
             for (int index = 0; index < group.size(); index++) {
-                visitor.visitOutcome(start + getOffset(group, index), group.getInt(index) & OUTCOME_MASK);
+                visitor.visitOutcome(start + getOffset(group, index), (int) group.getLong(index));
             }
         });
     }
 
     /** Also sets cachedGroupStart to the start of position's group. */
-    private @Nullable IntArrayList findGroup(long position) {
+    private @Nullable LongArrayList findGroup(long position) {
         long start = position & -GROUP_POSITIONS;
         if (start != cachedGroupStart) {
             cachedGroupStart = start;
@@ -147,7 +146,7 @@ final class LateOutcomes {
     }
 
     /** Returns the index of the first entry at or after offset. Most additions follow the last entry. */
-    private static int findIndex(IntArrayList group, int offset) {
+    private static int findIndex(LongArrayList group, int offset) {
         int high = group.size();
         int low = high > 0 && getOffset(group, high - 1) < offset ? high : 0;
         while (low < high) {
@@ -161,7 +160,7 @@ final class LateOutcomes {
         return low;
     }
 
-    private static int getOffset(IntArrayList group, int index) {
-        return group.getInt(index) >>> Short.SIZE;
+    private static int getOffset(LongArrayList group, int index) {
+        return (int) (group.getLong(index) >>> Integer.SIZE);
     }
 }

@@ -60,7 +60,7 @@ final class RecentBlocks {
         getBlock(slot >>> RecordBlock.INDEX_BITS).initializeOutcome(getIndex(slot), outcome);
     }
 
-    int initializeOutcomes(long firstSlot, short[] outcomes, int start, int limit) {
+    int initializeOutcomes(long firstSlot, int[] outcomes, int start, int limit) {
         return getBlock(firstSlot >>> RecordBlock.INDEX_BITS)
                 .initializeOutcomes(getIndex(firstSlot), outcomes, start, limit);
     }

@@ -31,7 +31,7 @@ final class RecordBlock {
 
     private final long[] positions = new long[MAX_RECORDS];
     private final long[] timesMillis = new long[MAX_RECORDS];
-    private final short[] outcomes = new short[MAX_RECORDS];
+    private final int[] outcomes = new int[MAX_RECORDS];
     private final @Nullable RecordDetails[] details = new RecordDetails[MAX_RECORDS];
 
     /** The payload of a record ends where the next one starts. */
@@ -51,7 +51,7 @@ final class RecordBlock {
     }
 
     void clear() {
-        Arrays.fill(outcomes, (short) Outcome.UNDECIDED);
+        Arrays.fill(outcomes, Outcome.UNDECIDED);
         Arrays.fill(details, null);
         count = 0;
         decidedCount = 0;
@@ -130,11 +130,11 @@ final class RecordBlock {
 
     /** Sets the outcome of a record that no encoding includes yet. Threads may call it for different records. */
     void initializeOutcome(int index, int outcome) {
-        outcomes[index] = (short) outcome;
+        outcomes[index] = outcome;
     }
 
     /** Like {@link #initializeOutcome} for as many elements of [start, limit) as there are records; returns that number. */
-    int initializeOutcomes(int firstIndex, short[] newOutcomes, int start, int limit) {
+    int initializeOutcomes(int firstIndex, int[] newOutcomes, int start, int limit) {
         int copiedCount = Math.min(limit - start, count - firstIndex);
         System.arraycopy(newOutcomes, start, outcomes, firstIndex, copiedCount);
         return copiedCount;
@@ -144,7 +144,7 @@ final class RecordBlock {
     void update(int index, int outcome, RecordDetails addedDetails) {
         encoded = null;
         if (outcome != Outcome.UNDECIDED) {
-            outcomes[index] = (short) outcome;
+            outcomes[index] = outcome;
         }
         if (!addedDetails.isEmpty()) {
             RecordDetails earlier = details[index];
@@ -231,11 +231,11 @@ final class RecordBlock {
             timeMillis += in.readSignedVarint();
             Arrays.fill(timesMillis, start, end, timeMillis);
         }
-        Arrays.fill(outcomes, 0, count, (short) Outcome.COMMITTED);
+        Arrays.fill(outcomes, 0, count, Outcome.COMMITTED);
         for (int index = -1, delta = in.readVarintAsInt(); delta != 0; delta = in.readVarintAsInt()) {
             index += delta;
             int word = in.readVarintAsInt();
-            outcomes[index] = (short) (word >>> 1);
+            outcomes[index] = word >>> 1;
             details[index] = (word & 1) == 0 ? null : RecordDetails.decode(in);
         }
         payloads = in.getArray();

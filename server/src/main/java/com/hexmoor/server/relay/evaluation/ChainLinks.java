@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay.evaluation;
 
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.scheduling.Bounds;
 import com.hexmoor.server.scheduling.Entry;
 import java.util.Arrays;
@@ -161,7 +162,8 @@ final class ChainLinks extends RecordPool {
 
     /** Returns the read of the link's check, for a balance within bounds. */
     long evaluateCheck(int link, Bounds bounds) {
-        return bounds.evaluate(getLong(link + MINIMUM), getLong(link + MAXIMUM), getByte(link + CODE), false);
+        return bounds.evaluate(
+                getLong(link + MINIMUM), getLong(link + MAXIMUM), getByte(link + CODE) & Outcome.CODE_MASK, false);
     }
 
     private void addToOperation(int link, int operation) {

@@ -166,7 +166,9 @@ final class HistoryModel {
 
     private void decide(Entry entry) {
         int outcome = entry.position % 3 == 0
-                ? Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, (int) entry.position % 64)
+                ? Outcome.encodeLegFailure(
+                        2 + (int) entry.position % (Outcome.MAX_CODE - 1),
+                        (int) entry.position * 37 % (Outcome.MAX_INDEX + 1))
                 : Outcome.COMMITTED;
         entry.outcome = entry.original == null ? outcome : Outcome.markDuplicate(outcome);
         if (entry.original != null) {

@@ -339,6 +339,17 @@ class EvaluatorTest {
     }
 
     @Test
+    void highestCodeOfAChainLinkReachesTheOutcome() {
+        sliceTransfers(1);
+        stream.addChainLink(1, 1, 10, -60, Rank.FIRST_LEG, Outcome.MAX_CODE, 60, Long.MAX_VALUE);
+        var idRead = new ByteWriter().writeByte(0).writeSignedVarint(LegRead.PASSED);
+        stream.addReads(1, 0, idRead.getArray(), 0, idRead.getLength());
+        stream.addPassed(1, 1, 0);
+        publish(first);
+        assertThat(getOutcomes(1, 1)).containsExactly(Outcome.encodeLegFailure(Outcome.MAX_CODE, 0));
+    }
+
+    @Test
     void operationsAboveTheBudgetAreForgottenUnlessAChainNamesThem() {
         sliceTransfers(1);
         addLink(1, 0, 100, 60, true);

@@ -24,8 +24,8 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     private final History history;
     private final Accounts accounts;
     private long decidedCount;
-    /** What {@link #storeDeferredOutcomes} has yet to store: pairs of a position above its outcome, and a slot. */
-    private long[] deferredOutcomes = new long[256];
+    /** What {@link #storeDeferredOutcomes} has yet to store: triples of a position, a slot and an outcome. */
+    private long[] deferredOutcomes = new long[3 * 128];
 
     private int deferredCount;
 
@@ -59,12 +59,13 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     public void onPassedDecided(long position, long historySlot, int outcome, boolean hadEntries) {
         stateHashes.onDecided(position, outcome);
         unverifiedOutcomes.verifyOutcome(position, outcome);
-        int offset = 2 * deferredCount++;
+        int offset = 3 * deferredCount++;
         if (offset == deferredOutcomes.length) {
             deferredOutcomes = Arrays.copyOf(deferredOutcomes, 2 * offset);
         }
-        deferredOutcomes[offset] = position << Outcome.TOTAL_BITS | outcome;
+        deferredOutcomes[offset] = position;
         deferredOutcomes[offset + 1] = historySlot;
+        deferredOutcomes[offset + 2] = outcome;
         countOutcomes(position, OutcomeHash.hashOutcome(position, outcome), 1);
         // The relays know this outcome, unless a chain has kept the operation beyond their windows.
         if (hadEntries) {
@@ -84,12 +85,9 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
 
     /** A loop of its own overlaps the stores' cache misses. Other threads may only write new records meanwhile. */
     public void storeDeferredOutcomes() {
-        for (int item = 0; item < deferredCount; item++) {
-            long packed = deferredOutcomes[2 * item];
+        for (int offset = 0; offset < 3 * deferredCount; offset += 3) {
             history.setOutcomeAt(
-                    packed >>> Outcome.TOTAL_BITS,
-                    deferredOutcomes[2 * item + 1],
-                    (int) packed & ((1 << Outcome.TOTAL_BITS) - 1));
+                    deferredOutcomes[offset], deferredOutcomes[offset + 1], (int) deferredOutcomes[offset + 2]);
         }
         deferredCount = 0;
     }

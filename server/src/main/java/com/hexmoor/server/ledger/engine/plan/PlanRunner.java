@@ -24,7 +24,7 @@ public final class PlanRunner extends Padded {
     private int firstUnrecorded;
 
     private int[] selectedOperations = {};
-    private short[] outcomes = {};
+    private int[] outcomes = {};
 
     public PlanRunner(
             Accounts accounts,
@@ -51,7 +51,7 @@ public final class PlanRunner extends Padded {
     void runPlan(Plan plan) {
         accounts.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
         if (outcomes.length < plan.operationCount) {
-            outcomes = new short[plan.routes.length];
+            outcomes = new int[plan.routes.length];
             selectedOperations = new int[plan.routes.length];
         }
         firstUnrecorded = 0;
@@ -155,7 +155,7 @@ public final class PlanRunner extends Padded {
             int directMask = plan.routes[operation] - Plan.REMOTE;
             hashSum += OutcomeHash.hashOutcome(plan.getPosition(operation), Outcome.COMMITTED) & directMask;
             committedCount -= directMask;
-            outcomes[operation] = (short) ((Outcome.COMMITTED & directMask) | (Outcome.UNDECIDED & ~directMask));
+            outcomes[operation] = (Outcome.COMMITTED & directMask) | (Outcome.UNDECIDED & ~directMask);
         }
         if (committedCount > 0) {
             recorder.countOutcomes(plan.getPosition(start), hashSum, committedCount);

@@ -27,7 +27,7 @@ public final class OutcomeHash {
     }
 
     public static long hashOutcome(long position, int outcome) {
-        return IdKeys.mix(position << Outcome.TOTAL_BITS ^ outcome);
+        return IdKeys.mix(Long.rotateLeft(position, Outcome.TOTAL_BITS) ^ outcome);
     }
 
     /** Adds the sum of the hashes of outcomes that are all in the range of position. */
