@@ -188,7 +188,7 @@ final class ScratchRuntime implements NodeRuntime {
         @Override
         public void send(byte[] bytes, int offset, int length) {
             // The group has no membership layer to answer it, and all of its clocks are equal.
-            if (peer != Link.CLIENT && bytes[offset] == MessageType.FETCH_CLOCK) {
+            if (peer != Link.CLIENT && bytes[offset] == MessageType.FETCH_CLOCK.getNumber()) {
                 return;
             }
             sentBytes += length;

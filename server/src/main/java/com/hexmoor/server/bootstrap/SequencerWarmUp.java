@@ -60,9 +60,7 @@ final class SequencerWarmUp implements Node, SequencerClient.Listener {
             for (NodeConfig replica : cluster.findReplicas(0)) {
                 group.createRuntime(replica.index())
                         .connect(sequencer)
-                        .send(new ByteWriter()
-                                .writeByte(MessageType.DURABLE_POSITIONS)
-                                .writeVarint(0));
+                        .send(MessageType.DURABLE_POSITIONS.startMessage().writeVarint(0));
             }
         }
         int gatewayIndex = cluster.findNodes(Role.GATEWAY).getFirst().index();
@@ -105,7 +103,7 @@ final class SequencerWarmUp implements Node, SequencerClient.Listener {
 
     @Override
     public void onMessage(Link link, ByteReader message) {
-        client.onMessage(link, message.readByte(), message);
+        client.onMessage(link, MessageType.read(message), message);
     }
 
     @Override

@@ -116,25 +116,23 @@ public final class GatewayNode implements Node {
             connections.onFrame(link, message);
             return;
         }
-        int type = message.readByte();
-        if (SequencerClient.isOwnMessage(type)) {
-            sequencer.onMessage(link, type, message);
-            return;
-        }
+        MessageType type = MessageType.read(message);
         switch (type) {
-            case MessageType.RESULTS -> events.handleResults(getZone(link), message);
-            case MessageType.CONFIRMED_RESULTS -> events.handleResults(OutcomeTracker.CONFIRMED, message);
-            case MessageType.HEALTH -> {
+            case LEADER_STATE, PLACEMENTS, READ_POSITION, TOKEN_TABLE, COMMAND_DONE, TOKEN_VERSION, CHUNK_REFUSED ->
+                sequencer.onMessage(link, type, message);
+            case RESULTS -> events.handleResults(getZone(link), message);
+            case CONFIRMED_RESULTS -> events.handleResults(OutcomeTracker.CONFIRMED, message);
+            case HEALTH -> {
                 RelayHealth health = RelayHealth.decode(message);
                 relayViews.onHealth(link, health);
                 sequencer.getCopier().setServedLedgers(link.getPeer(), health.servedLedgers());
             }
-            case MessageType.ACTIVE_PRINCIPAL -> activePrincipals.onMessage(message);
-            case MessageType.WAITS -> probes.onWaits(message);
-            case MessageType.ORIGINALS -> lookups.onOriginals(message);
-            case MessageType.ID_INTERVALS -> lookups.onIntervals(message);
-            case MessageType.QUERY_REPLY -> queryService.onReply(message);
-            case MessageType.OUTCOMES -> {
+            case ACTIVE_PRINCIPAL -> activePrincipals.onMessage(message);
+            case WAITS -> probes.onWaits(message);
+            case ORIGINALS -> lookups.onOriginals(message);
+            case ID_INTERVALS -> lookups.onIntervals(message);
+            case QUERY_REPLY -> queryService.onReply(message);
+            case OUTCOMES -> {
                 // Only replicas use the ledger and the send time.
                 message.readVarint();
                 message.readVarint();

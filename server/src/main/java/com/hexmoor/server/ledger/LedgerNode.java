@@ -21,10 +21,10 @@ import com.hexmoor.server.ledger.shadow.ShadowHost;
 import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.messages.ShadowLink;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
-import com.hexmoor.server.runtime.ShadowLink;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -97,7 +97,7 @@ public final class LedgerNode implements HostingNode {
             return;
         }
         long nowNanos = runtime.getNanoTime();
-        int type = message.readByte();
+        MessageType type = MessageType.read(message);
         if (type == MessageType.FEED) {
             relays.onFeed(
                     link,
@@ -107,8 +107,8 @@ public final class LedgerNode implements HostingNode {
             return;
         }
         switch (type) {
-            case MessageType.COMMITTED_ROOTS -> services.roots().onCommittedRoots(message);
-            case MessageType.LOG_END -> {
+            case COMMITTED_ROOTS -> services.roots().onCommittedRoots(message);
+            case LOG_END -> {
                 answeringSequencers.set(link.getPeer());
                 long requestNanos = message.readVarint();
                 long endPosition = message.readVarint();
@@ -278,7 +278,7 @@ public final class LedgerNode implements HostingNode {
     }
 
     private ByteWriter encodeDurablePositions(List<ReplicaHost> reportedHosts) {
-        var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(reportedHosts.size());
+        var message = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(reportedHosts.size());
         reportedHosts.forEach(host -> message.writeVarint(host.ledger)
                 .writeVarint(host.findReplica().map(Replica::getDurablePosition).orElse(0L)));
         // The source of a move must not retire for any of these.
@@ -304,8 +304,7 @@ public final class LedgerNode implements HostingNode {
 
     private void requestLogEndIfNeeded() {
         if (!isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
-            sendToSequencers(
-                    new ByteWriter().writeByte(MessageType.FETCH_LOG_END).writeVarint(runtime.getNanoTime()));
+            sendToSequencers(MessageType.FETCH_LOG_END.startMessage().writeVarint(runtime.getNanoTime()));
         }
     }
 

@@ -1,196 +1,342 @@
 package com.hexmoor.server.messages;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
 /** The first byte of every message between nodes. Replies travel on the link of their request. */
-public final class MessageType {
-    /** Types 1-19 are private to the sequencers, and 20-39 are between a gateway and a sequencer. */
-    public static final int LAST_SEQUENCER_TYPE = 39;
+public enum MessageType {
+    /** Between sequencers: varint lowest first index, varint limit of the first index (exclusive). */
+    FETCH_LOG_SEGMENT(8),
 
-    /** Relay to sequencer: varint afterPosition, or {@code -1} for the newest committed batch, the selection of records, and a boolean: whether a sequencer that is not current may send its newest batch. */
-    public static final int SUBSCRIBE_BATCHES = 40;
+    /** Reply to FETCH_LOG_SEGMENT: the committed entries of the first such segment, or nothing. */
+    LOG_SEGMENT(9),
 
-    /** Sequencer to relay: varint committed position, then zero or more {@link Batch}es with their hashes. Also sent as a heartbeat. */
-    public static final int BATCHES = 41;
+    /** Between sequencers: long wall-clock time of the sender, then a RaftMessage. */
+    RAFT(10),
+
+    /** Gateway to sequencer, first on each link and to each new leader, which answers with its tokens: long session. */
+    HELLO(20),
+
+    /**
+     * Sequencer to gateway, on each change and as the leader's heartbeat: varint term, boolean leader, varint
+     * admission epoch, varint committed position. The epoch is 0 while the leader drops chunks; a new non-zero value
+     * asks the gateway to resend. A sized bit set of the ledgers to refuse and the {@link LogBranches} follow.
+     */
+    LEADER_STATE(21),
+
+    /** Gateway to leader: a {@link SubmittedChunk}. */
+    APPEND_CHUNK(22),
+
+    /** Leader to gateway: items of varint sequence number, varint first position and varint time. */
+    PLACEMENTS(23),
+
+    /** Gateway to leader: varint request id. */
+    READ_INDEX(24),
+
+    /** Leader to gateway: varint request id, varint position. It also answers every lower request id. */
+    READ_POSITION(25),
+
+    /** Leader to gateway: a TokenTable. */
+    TOKEN_TABLE(26),
+
+    /** Gateway to leader: varint request id, then an {@link AdminCommand}. */
+    COMMAND(27),
+
+    /** Leader to gateway, after a TOKEN_TABLE that reflects the command: varint request id, and any refusal. */
+    COMMAND_DONE(28),
+
+    /** Gateway to every sequencer: long gateway time, varint version of its token table. */
+    CHECK_TOKENS(29),
+
+    /**
+     * The answer of a sequencer that has everything a leader with a quorum has committed: that long, varint version  of
+     * its token table, and the table if it is newer than the gateway's.
+     */
+    TOKEN_VERSION(30),
+
+    /**
+     * Leader to gateway: varint sequence number of a chunk, the ids of its tokens whose revocation is committed, and
+     * the varint SessionTable#getEvictionLimitPosition.
+     */
+    CHUNK_REFUSED(31),
+
+    /**
+     * Relay to sequencer: varint afterPosition, or {@code -1} for the newest committed batch, the selection of records,
+     * and a boolean: whether a sequencer that is not current may send its newest batch.
+     */
+    SUBSCRIBE_BATCHES(40),
+
+    /**
+     * Sequencer to relay: varint committed position, then zero or more {@link Batch}es with their hashes. Also sent as
+     * a heartbeat.
+     */
+    BATCHES(41),
 
     /** Sequencer to relay: no body. The log no longer has afterPosition, or no batch ends there. */
-    public static final int BATCHES_UNAVAILABLE = 42;
+    BATCHES_UNAVAILABLE(42),
 
-    /** Replica to sequencer: varint ledger, {@link LogCursor} with its input hash, varint size at which the slice ends. */
-    public static final int FETCH_SLICE = 43;
+    /**
+     * Replica to sequencer: varint ledger, {@link LogCursor} with its input hash, varint size at which the slice ends.
+     */
+    FETCH_SLICE(43),
 
     /** Sequencer to replica: varint ledger, a {@link Slice} status byte, and the slice if the status is OK. */
-    public static final int SLICE = 44;
+    SLICE(44),
 
-    /** Replica to sequencers: count, then for each hosted replica varint ledger and durable position; then the backfilling ledgers. */
-    public static final int DURABLE_POSITIONS = 45;
-
-    /** Ledger node to sequencers: a ReportRoots. */
-    public static final int REPORT_ROOTS = 130;
-
-    /** Leader to ledger node, in reply to REPORT_ROOTS and after each change: a CommittedRoots. */
-    public static final int COMMITTED_ROOTS = 131;
-
-    /** Sequencer to sequencer: a StoreReport. */
-    public static final int STORE_REPORT = 132;
+    /**
+     * Replica to sequencers: count, then for each hosted replica varint ledger and durable position; then the
+     * backfilling ledgers.
+     */
+    DURABLE_POSITIONS(45),
 
     /** Sequencer to sequencer: varint time of sending. */
-    public static final int PING = 46;
+    PING(46),
 
     /** Reply to PING: its time, then the varint median round trip to the third sequencer in nanoseconds, or 0. */
-    public static final int PONG = 47;
+    PONG(47),
 
     /** Gateway to relay: long session. Starts the RESULTS and HEALTH messages on this link. */
-    public static final int SUBSCRIBE_RESULTS = 50;
+    SUBSCRIBE_RESULTS(50),
 
     /** Relay to gateway; see {@link ResultStream}. */
-    public static final int RESULTS = 51;
-
-    /** Root to gateway: like RESULTS, for outcomes that two computations have produced. */
-    public static final int CONFIRMED_RESULTS = 59;
+    RESULTS(51),
 
     /** Relay to gateway: a {@link RelayHealth}. */
-    public static final int HEALTH = 52;
+    HEALTH(52),
 
     /**
      * Gateway to relay: varint minPosition, varint target position, varint nanoseconds to wait for that target, then
      * items of varint id, varint ledger and varint account. All items are read at one position, at least minPosition.
      * Each is answered by itself in RESULTS, or never.
      */
-    public static final int READ_BALANCES = 53;
+    READ_BALANCES(53),
 
     /** Gateway to ledger node: varint ledger, varint request id, then varint indexes with sized operations. */
-    public static final int PROBE_WAITS = 55;
+    PROBE_WAITS(55),
 
     /**
-     * Reply to PROBE_WAITS: varint request id, the sized bit set of the indexes of the operations that could wait, that of the others
-     * which a strict probe does not clear, and whether the replica needs strict probes.
+     * Reply to PROBE_WAITS: varint request id, the sized bit set of the indexes of the operations that could wait, that
+     * of the others  which a strict probe does not clear, and whether the replica needs strict probes.
      */
-    public static final int WAITS = 56;
+    WAITS(56),
 
     /**
-     * Gateway to ledger node: varint ledger, then the longs idHigh, idLow and account of each probed debit
-     * that will not be admitted without another probe.
+     * Gateway to ledger node: varint ledger, then the longs idHigh, idLow and account of each probed debit  that will
+     * not be admitted without another probe.
      */
-    public static final int RELEASE_DEBITS = 57;
+    RELEASE_DEBITS(57),
 
     /** Gateway to gateway: the varint number of a principal that has just made a call. */
-    public static final int ACTIVE_PRINCIPAL = 58;
+    ACTIVE_PRINCIPAL(58),
+
+    /** Root to gateway: like RESULTS, for outcomes that two computations have produced. */
+    CONFIRMED_RESULTS(59),
 
     /** Relay to ledger node. */
-    public static final int FEED = 60;
+    FEED(60),
 
     /** Ledger node to relay. */
-    public static final int PUBLICATION = 61;
+    PUBLICATION(61),
 
     /** Between a root relay and a leaf or another root; see {@link FeedProtocol}. */
-    public static final int EXCHANGE = 62;
+    EXCHANGE(62),
 
     /**
      * Any node to ledger node: varint ledger, varint ledger of the reply, varint send time on the sender's clock, then
      * ascending positions as varint deltas.
      */
-    public static final int FETCH_OUTCOMES = 63;
+    FETCH_OUTCOMES(63),
 
     /** Reply to FETCH_OUTCOMES: its ledger of the reply and send time, then a {@link ResultStream}. */
-    public static final int OUTCOMES = 64;
+    OUTCOMES(64),
 
     /** Replica to sibling: varint ledger, varint afterPosition, varint maxBytes. */
-    public static final int FETCH_HISTORY = 65;
+    FETCH_HISTORY(65),
 
     /** A piece of the reply to FETCH_HISTORY: varint ledger, varint afterPosition, boolean isLast, history records. */
-    public static final int HISTORY = 66;
+    HISTORY(66),
 
     /** Replica to sibling: varint ledger. */
-    public static final int FETCH_POSITION = 67;
+    FETCH_POSITION(67),
 
     /** Reply to FETCH_POSITION: varint ledger, boolean isReady, varint history size, a {@link ReplicaReport}. */
-    public static final int POSITION = 68;
+    POSITION(68),
 
     /** Replica to sibling: varint ledger, then the nodes that contradict an outcome of the receiver. */
-    public static final int OUTCOME_CONFLICT = 69;
+    OUTCOME_CONFLICT(69),
 
     /** Gateway to ledger node: varint ledger, varint request id, then a query. */
-    public static final int QUERY = 70;
+    QUERY(70),
 
     /** Reply to QUERY: varint request id, then the answer. */
-    public static final int QUERY_REPLY = 71;
-
-    /** Gateway to ledger node; see {@link RetryProtocol}. */
-    public static final int FIND_ORIGINALS = 110;
-
-    /** A reply to FIND_ORIGINALS. */
-    public static final int ORIGINALS = 111;
-
-    /** Gateway to ledger node: varint ledger. */
-    public static final int FETCH_ID_INTERVALS = 112;
-
-    /** Reply to FETCH_ID_INTERVALS: varint ledger, the IdCover of the ids that may need the archive. */
-    public static final int ID_INTERVALS = 113;
-
-    /** Replica to sibling: varint ledger, then ascending positions as varint deltas. */
-    public static final int FETCH_ID_RESULTS = 114;
-
-    /**
-     * Reply to FETCH_ID_RESULTS: varint ledger, then for each decided operation the varints position, original position or 0,
-     * and original time, and whether the contents are equal.
-     */
-    public static final int ID_RESULTS = 115;
+    QUERY_REPLY(71),
 
     /** Replica to sibling: varint ledger, varint request id, kind and name of an immutable file, varint file offset. */
-    public static final int FETCH_SEGMENT = 77;
+    FETCH_SEGMENT(77),
 
-    /** Reply to FETCH_SEGMENT: varint ledger, varint request id, status; if present, varint file size and the next bytes. */
-    public static final int SEGMENT = 78;
+    /**
+     * Reply to FETCH_SEGMENT: varint ledger, varint request id, status; if present, varint file size and the next
+     * bytes.
+     */
+    SEGMENT(78),
 
     /** Gateway to follower or root relay, and the reply to FETCH_CHUNKS: the set of recipients, then a chunk. */
-    public static final int CHUNK_COPY = 80;
+    CHUNK_COPY(80),
 
     /** Sequencer to sequencer or relay: another message as sized sections, with a chunk id between each two. */
-    public static final int COMPACT = 81;
+    COMPACT(81),
 
     /** To the sender of a COMPACT message: chunk ids. */
-    public static final int FETCH_CHUNKS = 82;
+    FETCH_CHUNKS(82),
 
     /** The reply to FETCH_CHUNKS for a chunk that the sequencer no longer caches: its id. */
-    public static final int CHUNK_UNAVAILABLE = 83;
+    CHUNK_UNAVAILABLE(83),
 
     /** Ledger node to sequencers: varint send time. */
-    public static final int FETCH_LOG_END = 90;
+    FETCH_LOG_END(90),
 
     /** Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log. */
-    public static final int LOG_END = 91;
+    LOG_END(91),
 
     /** Replica to sibling: varint ledger, varint request id. The sibling keeps one snapshot open for the link. */
-    public static final int OPEN_SNAPSHOT = 92;
+    OPEN_SNAPSHOT(92),
 
     /** Reply to OPEN_SNAPSHOT: varint ledger, varint request id, backfill range, manifest. */
-    public static final int SNAPSHOT_MANIFEST = 93;
+    SNAPSHOT_MANIFEST(93),
 
     /** Replica to sibling: the varints ledger, file index in the manifest, file offset and byte count. */
-    public static final int FETCH_SNAPSHOT_RANGE = 94;
+    FETCH_SNAPSHOT_RANGE(94),
 
-    /** A piece of the reply to FETCH_SNAPSHOT_RANGE: the varints ledger, request id, file index and offset, then bytes. */
-    public static final int SNAPSHOT_RANGE = 95;
+    /**
+     * A piece of the reply to FETCH_SNAPSHOT_RANGE: the varints ledger, request id, file index and offset, then bytes.
+     */
+    SNAPSHOT_RANGE(95),
 
     /** Replica to sibling: varint ledger. */
-    public static final int CLOSE_SNAPSHOT = 96;
+    CLOSE_SNAPSHOT(96),
 
-    /** Replica to siblings: varint ledger, varint request id, its long input hash and state hash, then long state hashes of common positions. */
-    public static final int COMPARE_STATE = 140;
+    /** Gateway to ledger node; see {@link RetryProtocol}. */
+    FIND_ORIGINALS(110),
 
-    /** Reply to COMPARE_STATE from a sibling that has one of those state hashes: varint ledger, varint request id. */
-    public static final int STATE_MATCH = 141;
+    /** A reply to FIND_ORIGINALS. */
+    ORIGINALS(111),
 
-    /** Replica to siblings: the varints ledger, afterPosition and endPosition. */
-    public static final int FETCH_OUTCOME_DIGEST = 142;
+    /** Gateway to ledger node: varint ledger. */
+    FETCH_ID_INTERVALS(112),
 
-    /** Reply to FETCH_OUTCOME_DIGEST: its fields, then the long digest of the range's outcomes if the sibling has one. */
-    public static final int OUTCOME_DIGEST = 143;
+    /** Reply to FETCH_ID_INTERVALS: varint ledger, the IdCover of the ids that may need the archive. */
+    ID_INTERVALS(113),
 
-    /** Sequencer to any node: no body. Types 118-122 are private to the membership layer. */
-    public static final int FETCH_CLOCK = 125;
+    /** Replica to sibling: varint ledger, then ascending positions as varint deltas. */
+    FETCH_ID_RESULTS(114),
+
+    /**
+     * Reply to FETCH_ID_RESULTS: varint ledger, then for each decided operation the varints position, original position
+     * or 0,  and original time, and whether the contents are equal.
+     */
+    ID_RESULTS(115),
+
+    /** The opener's first message after the handshake: whether the sender is a shadow, and whether the receiver is. */
+    ENDPOINTS(117),
+
+    /** To the forwarding node: varint index of the target, then a message. */
+    FORWARD(118),
+
+    /** From the forwarding node: varint index of the source, then a message. */
+    FORWARDED(119),
+
+    /** A Handshake, whether its layout is confirmed, the FixedSettings, and whether the node has an archive. */
+    HANDSHAKE(120),
+
+    /** No body. */
+    FETCH_LAYOUT(121),
+
+    /** The reply to FETCH_LAYOUT: a Layout. */
+    LAYOUT(122),
+
+    /** The type of a fragment: varint length of the whole message, then its next bytes. */
+    FRAGMENT(123),
+
+    /** Sequencer to any node: no body. */
+    FETCH_CLOCK(125),
 
     /** Reply to FETCH_CLOCK: long wall-clock time in milliseconds. */
-    public static final int CLOCK = 126;
+    CLOCK(126),
 
-    private MessageType() {}
+    /** Ledger node to sequencers: a ReportRoots. */
+    REPORT_ROOTS(130),
+
+    /** Leader to ledger node, in reply to REPORT_ROOTS and after each change: a CommittedRoots. */
+    COMMITTED_ROOTS(131),
+
+    /** Sequencer to sequencer: a StoreReport. */
+    STORE_REPORT(132),
+
+    /**
+     * Replica to siblings: varint ledger, varint request id, its long input hash and state hash, then long state hashes
+     * of common positions.
+     */
+    COMPARE_STATE(140),
+
+    /** Reply to COMPARE_STATE from a sibling that has one of those state hashes: varint ledger, varint request id. */
+    STATE_MATCH(141),
+
+    /** Replica to siblings: the varints ledger, afterPosition and endPosition. */
+    FETCH_OUTCOME_DIGEST(142),
+
+    /**
+     * Reply to FETCH_OUTCOME_DIGEST: its fields, then the long digest of the range's outcomes if the sibling has one.
+     */
+    OUTCOME_DIGEST(143);
+
+    private static final @Nullable MessageType[] TYPES_BY_NUMBER = new MessageType[256];
+
+    static {
+        for (MessageType type : values()) {
+            TYPES_BY_NUMBER[type.number] = type;
+        }
+    }
+
+    private final int number;
+
+    MessageType(int number) {
+        this.number = number;
+    }
+
+    /** Reads the type of message, or throws MalformedDataException. */
+    public static MessageType read(ByteReader message) {
+        return getByNumber(message.readByte());
+    }
+
+    /** Like {@link #read}, but does not advance message. */
+    public static MessageType peek(ByteReader message) {
+        if (!message.hasRemaining()) {
+            throw new MalformedDataException("a message is empty");
+        }
+        return getByNumber(message.getArray()[message.getOffset()] & 0xFF);
+    }
+
+    public int getNumber() {
+        return number;
+    }
+
+    /** Returns a new writer that has this type's number. */
+    public ByteWriter startMessage() {
+        return startMessage(new ByteWriter());
+    }
+
+    /** Appends this type's number to out, and returns out. */
+    public ByteWriter startMessage(ByteWriter out) {
+        return out.writeByte(number);
+    }
+
+    private static MessageType getByNumber(int number) {
+        MessageType type = TYPES_BY_NUMBER[number];
+        if (type == null) {
+            throw new MalformedDataException("unknown message type=" + number);
+        }
+        return type;
+    }
 }

@@ -18,7 +18,7 @@ public record RelayHealth(long position, BitSet servedLedgers, SortedMap<Integer
 
     /** Passes consumer one or more HEALTH messages of at most maxBytes. */
     public void encodeMessages(int maxBytes, Consumer<ByteWriter> consumer) {
-        var message = new ByteWriter().writeByte(MessageType.HEALTH).writeVarint(position);
+        var message = MessageType.HEALTH.startMessage().writeVarint(position);
         message.writeSizedBytes(servedLedgers.toByteArray());
         int headerBytes = message.getLength();
         var entry = new ByteWriter();

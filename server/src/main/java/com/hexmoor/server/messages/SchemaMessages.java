@@ -11,10 +11,9 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 public final class SchemaMessages {
     private SchemaMessages() {}
 
-    /** type is a {@link MessageType}. */
-    public static ByteWriter encodeMessage(int type, MessageLite body) {
+    public static ByteWriter encodeMessage(MessageType type, MessageLite body) {
         byte[] bytes = body.toByteArray();
-        return new ByteWriter().writeByte(type).writeBytes(bytes, 0, bytes.length);
+        return type.startMessage().writeBytes(bytes, 0, bytes.length);
     }
 
     /** Parses the rest of in, or throws MalformedDataException. */

@@ -32,10 +32,10 @@ public final class SectionWriter {
     /** The offset of the last section's body, or 0 if the message has no section. */
     private int bodyOffset;
 
-    public SectionWriter(Link link, int messageType) {
+    public SectionWriter(Link link, MessageType type) {
         this.link = link;
         maxMessageBytes = Math.min(link.getMaxMessageBytes(), PREFERRED_MESSAGE_BYTES);
-        out.writeByte(messageType);
+        type.startMessage(out);
     }
 
     public static void decodeSections(ByteReader message, Handler handler) {

@@ -79,9 +79,9 @@ public final class RelayNode implements Node {
 
     private void routeMessage(Link link, ByteReader message) {
         long nowNanos = runtime.getNanoTime();
-        int type = message.readByte();
+        MessageType type = MessageType.read(message);
         switch (type) {
-            case MessageType.BATCHES -> {
+            case BATCHES -> {
                 long committedPosition = message.readVarint();
                 if (server.isSlicerBacklogged()) {
                     // The sequencer does not wait for the relay, so the subscription ends until the slicer catches up.
@@ -90,15 +90,15 @@ public final class RelayNode implements Node {
                     onBatches(committedPosition, message, nowNanos);
                 }
             }
-            case MessageType.BATCHES_UNAVAILABLE -> {
+            case BATCHES_UNAVAILABLE -> {
                 if (log.onUnavailable(link)) {
                     skipToNewest("the sequencer cannot continue from the relay's position");
                 }
             }
-            case MessageType.PUBLICATION -> server.onNodeMessage(link, message, nowNanos);
-            case MessageType.EXCHANGE -> server.onRelayMessage(link, message, nowNanos);
-            case MessageType.SUBSCRIBE_RESULTS -> gateways.subscribe(link, message.readLong());
-            case MessageType.READ_BALANCES -> server.balances.addRequest(link, message, nowNanos);
+            case PUBLICATION -> server.onNodeMessage(link, message, nowNanos);
+            case EXCHANGE -> server.onRelayMessage(link, message, nowNanos);
+            case SUBSCRIBE_RESULTS -> gateways.subscribe(link, message.readLong());
+            case READ_BALANCES -> server.balances.addRequest(link, message, nowNanos);
             default -> throw new IllegalStateException("unexpected message type=" + type);
         }
     }

@@ -2,9 +2,9 @@ package com.hexmoor.server.rpc;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.rpc.ReplicaClient.Route;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

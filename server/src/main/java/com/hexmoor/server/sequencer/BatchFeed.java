@@ -169,7 +169,7 @@ final class BatchFeed {
     private void sendBatches(Subscription subscription, List<HashedBatch> batches) {
         if (batches.isEmpty() || !continuesAfter(batches.getFirst().entry(), subscription.sentPosition)) {
             subscription.isEnded = true;
-            subscription.link.send(out.clear().writeByte(MessageType.BATCHES_UNAVAILABLE));
+            subscription.link.send(MessageType.BATCHES_UNAVAILABLE.startMessage(out.clear()));
             return;
         }
         startMessage();
@@ -192,6 +192,6 @@ final class BatchFeed {
     }
 
     private ByteWriter startMessage() {
-        return out.clear().writeByte(MessageType.BATCHES).writeVarint(committedState.getPosition());
+        return MessageType.BATCHES.startMessage(out.clear()).writeVarint(committedState.getPosition());
     }
 }

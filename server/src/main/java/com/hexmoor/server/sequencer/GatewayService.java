@@ -7,12 +7,13 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.messages.AdminCommand;
 import com.hexmoor.server.messages.GatewayProtocol;
+import com.hexmoor.server.messages.MessageFragments;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Placement;
 import com.hexmoor.server.messages.SubmittedChunk;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
 import com.hexmoor.server.rpc.chunks.ChunkCopy;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.sequencer.batching.Proposer;
 import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.state.SequencerState;
@@ -136,13 +137,13 @@ final class GatewayService {
         dropsRefusedLedgers = dropsChunks;
     }
 
-    void onMessage(Link link, int type, ByteReader message) {
-        if (type == GatewayProtocol.HELLO) {
+    void onMessage(Link link, MessageType type, ByteReader message) {
+        if (type == MessageType.HELLO) {
             long session = message.readLong();
             gateways.computeIfAbsent(link, _ -> new Gateway(link, session)).sentTokens = null;
             return;
         }
-        if (type == GatewayProtocol.CHECK_TOKENS) {
+        if (type == MessageType.CHECK_TOKENS) {
             answerTokenCheck(link, new TokenCheck(message.readLong(), message.readVarint()));
             return;
         }
@@ -151,10 +152,9 @@ final class GatewayService {
             return;
         }
         switch (type) {
-            case GatewayProtocol.APPEND_CHUNK -> onChunk(gateway, proposer, SubmittedChunk.decode(message));
-            case GatewayProtocol.READ_INDEX ->
-                gateway.reads.add(new PendingRead(message.readVarint(), raft.requestRound()));
-            case GatewayProtocol.COMMAND -> {
+            case APPEND_CHUNK -> onChunk(gateway, proposer, SubmittedChunk.decode(message));
+            case READ_INDEX -> gateway.reads.add(new PendingRead(message.readVarint(), raft.requestRound()));
+            case COMMAND -> {
                 gateway.commands.add(new DeferredCommand(
                         message.readVarint(),
                         AdminCommand.decode(message),
@@ -212,7 +212,7 @@ final class GatewayService {
             }
             if (!gateway.placements.isEmpty()) {
                 gateway.link.send(
-                        out.clear().writeByte(GatewayProtocol.PLACEMENTS).writeBytes(gateway.placements));
+                        MessageType.PLACEMENTS.startMessage(out.clear()).writeBytes(gateway.placements));
                 gateway.placements.clear();
             }
             if (gateway.link.getQueuedBytes() > MAX_QUEUED_BYTES) {
@@ -263,8 +263,8 @@ final class GatewayService {
     private void offerChunk(Gateway gateway, Proposer currentProposer, SubmittedChunk submitted) {
         long[] revokedIds = currentProposer.offerChunk(submitted);
         if (revokedIds.length > 0) {
-            var reply = new ByteWriter()
-                    .writeByte(GatewayProtocol.CHUNK_REFUSED)
+            var reply = MessageType.CHUNK_REFUSED
+                    .startMessage()
                     .writeVarint(submitted.chunk().sequenceNumber());
             SubmittedChunk.encodeTokenIds(revokedIds, reply).writeVarint(currentProposer.getEvictionLimitPosition());
             gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex(), raft.requestRound()));
@@ -284,7 +284,7 @@ final class GatewayService {
     }
 
     private void onCommand(Gateway gateway, Proposer currentProposer, long requestId, AdminCommand command) {
-        var reply = new ByteWriter().writeByte(GatewayProtocol.COMMAND_DONE).writeVarint(requestId);
+        var reply = MessageType.COMMAND_DONE.startMessage().writeVarint(requestId);
         Reply.Failure refusal = currentProposer.executeCommand(command);
         if (refusal != null) {
             refusal.encodeBody(reply);
@@ -302,8 +302,8 @@ final class GatewayService {
         if (isUnknown) {
             unconfirmedChecks.put(link, check);
         }
-        out.clear()
-                .writeByte(GatewayProtocol.TOKEN_VERSION)
+        MessageType.TOKEN_VERSION
+                .startMessage(out.clear())
                 .writeLong(check.checkNanos)
                 .writeVarint(isUnknown ? GatewayProtocol.UNKNOWN_TOKEN_VERSION : tokens.getVersion());
         if (!isUnknown && tokens.getVersion() > check.gatewayVersion) {
@@ -313,7 +313,7 @@ final class GatewayService {
     }
 
     private void sendLeaderState(Gateway gateway) {
-        out.clear().writeByte(GatewayProtocol.LEADER_STATE).writeVarint(raft.getTerm());
+        MessageType.LEADER_STATE.startMessage(out.clear()).writeVarint(raft.getTerm());
         out.writeBoolean(proposer != null).writeVarint(isAdmitting && !gateway.isBlocked ? admissionEpoch : 0);
         out.writeVarint(committedState.getPosition()).writeSizedBytes(refusedLedgers.toByteArray());
         // The gateway must know this term's branch before it sends a chunk, although that branch may not be committed
@@ -327,7 +327,7 @@ final class GatewayService {
         if (!tokens.equals(gateway.sentTokens)) {
             gateway.sentTokens = tokens;
             MessageFragments.sendMessage(
-                    gateway.link, tokens.encode(out.clear().writeByte(GatewayProtocol.TOKEN_TABLE)));
+                    gateway.link, tokens.encode(MessageType.TOKEN_TABLE.startMessage(out.clear())));
         }
         while (!gateway.replies.isEmpty()
                 && gateway.replies.getFirst().index <= raft.getCommitIndex()
@@ -342,7 +342,7 @@ final class GatewayService {
             confirmed = gateway.reads.removeFirst();
         }
         if (confirmed != null) {
-            out.clear().writeByte(GatewayProtocol.READ_POSITION).writeVarint(confirmed.requestId);
+            MessageType.READ_POSITION.startMessage(out.clear()).writeVarint(confirmed.requestId);
             gateway.link.send(out.writeVarint(committedState.getPosition()));
         }
     }

@@ -1,7 +1,6 @@
 package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
@@ -91,8 +90,8 @@ final class RoundTripMonitor {
 
     void onPing(Link link, ByteReader message) {
         Peer third = peers.get(1 - findSlot(link));
-        link.send(new ByteWriter()
-                .writeByte(MessageType.PONG)
+        link.send(MessageType.PONG
+                .startMessage()
                 .writeVarint(message.readVarint())
                 .writeVarint(third.medianNanos));
     }
@@ -110,7 +109,7 @@ final class RoundTripMonitor {
         }
         pingedPosition = position;
         nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
-        var ping = new ByteWriter().writeByte(MessageType.PING).writeVarint(nowNanos);
+        var ping = MessageType.PING.startMessage().writeVarint(nowNanos);
         peers.forEach(peer -> links.getLink(peer.index).send(ping));
 
         long ownNanos = Math.min(peers.getFirst().medianNanos, peers.getLast().medianNanos);

@@ -110,32 +110,30 @@ public final class SequencerNode implements Node {
     }
 
     private void routeMessage(Link link, ByteReader message) {
-        int type = message.readByte();
-        if (type <= Raft.LAST_MESSAGE_TYPE) {
-            raft.onMessage(link, type, message);
-            updateProposer();
-        } else if (type <= MessageType.LAST_SEQUENCER_TYPE) {
-            gateways.onMessage(link, type, message);
-        } else {
-            switch (type) {
-                case MessageType.SUBSCRIBE_BATCHES -> batchFeed.subscribe(link, message);
-                case MessageType.FETCH_SLICE ->
-                    slices.onFetchSlice(
-                            link,
-                            message.readVarintAsInt(),
-                            LogCursor.decodeWithInputHash(message),
-                            message.readVarintAsInt());
-                case MessageType.QUERY -> cutoffs.onQuery(link, message);
-                case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
-                case MessageType.FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
-                case MessageType.STORE_REPORT -> catalog.onStoreReport(link, message, raft.isTrusted());
-                case MessageType.REPORT_ROOTS -> catalog.onReportRoots(link, message);
-                case MessageType.FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);
-                case MessageType.CLOCK -> raft.onClock(link, message.readLong());
-                case MessageType.PING -> roundTrips.onPing(link, message);
-                case MessageType.PONG -> roundTrips.onPong(link, message);
-                default -> throw new MalformedDataException("a sequencer does not accept message type=" + type);
+        MessageType type = MessageType.read(message);
+        switch (type) {
+            case RAFT, FETCH_LOG_SEGMENT, LOG_SEGMENT -> {
+                raft.onMessage(link, type, message);
+                updateProposer();
             }
+            case HELLO, CHECK_TOKENS, APPEND_CHUNK, READ_INDEX, COMMAND -> gateways.onMessage(link, type, message);
+            case SUBSCRIBE_BATCHES -> batchFeed.subscribe(link, message);
+            case FETCH_SLICE ->
+                slices.onFetchSlice(
+                        link,
+                        message.readVarintAsInt(),
+                        LogCursor.decodeWithInputHash(message),
+                        message.readVarintAsInt());
+            case QUERY -> cutoffs.onQuery(link, message);
+            case DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
+            case FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
+            case STORE_REPORT -> catalog.onStoreReport(link, message, raft.isTrusted());
+            case REPORT_ROOTS -> catalog.onReportRoots(link, message);
+            case FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);
+            case CLOCK -> raft.onClock(link, message.readLong());
+            case PING -> roundTrips.onPing(link, message);
+            case PONG -> roundTrips.onPong(link, message);
+            default -> throw new MalformedDataException("a sequencer does not accept message type=" + type);
         }
     }
 
@@ -250,10 +248,8 @@ public final class SequencerNode implements Node {
 
     private void answerLogEndRequests() {
         if (!logEndRequests.isEmpty() && raft.isTrusted()) {
-            logEndRequests.forEach((link, sendNanos) -> link.send(new ByteWriter()
-                    .writeByte(MessageType.LOG_END)
-                    .writeVarint(sendNanos)
-                    .writeVarint(log.getLastPosition())));
+            logEndRequests.forEach((link, sendNanos) -> link.send(
+                    MessageType.LOG_END.startMessage().writeVarint(sendNanos).writeVarint(log.getLastPosition())));
             logEndRequests.clear();
         }
     }

@@ -3,11 +3,11 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.sequencer.log.Segment;
@@ -203,7 +203,7 @@ final class SliceService {
 
     private static void sendReply(Scan scan, int status) {
         var out = new ByteWriter(scan.slice.getByteCount() + 64);
-        out.writeByte(MessageType.SLICE).writeVarint(scan.ledger).writeByte(status);
+        MessageType.SLICE.startMessage(out).writeVarint(scan.ledger).writeByte(status);
         if (status == Slice.STATUS_OK) {
             scan.slice.drainTo(scan.end, out);
         }

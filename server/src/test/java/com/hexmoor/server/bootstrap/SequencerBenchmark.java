@@ -175,7 +175,7 @@ public final class SequencerBenchmark {
         return ScriptedNode.createAssembling(
                 runtime,
                 (_, message) -> {
-                    if (message.readByte() == MessageType.BATCHES) {
+                    if (MessageType.read(message) == MessageType.BATCHES) {
                         relayedPosition.accumulateAndGet(message.readVarint(), Math::max);
                     }
                 },
@@ -183,9 +183,7 @@ public final class SequencerBenchmark {
                     Link link = links.getLink(runtime.getSelf().zone());
                     if (!link.equals(subscribedLink[0])) {
                         subscribedLink[0] = link;
-                        link.send(new ByteWriter()
-                                .writeByte(MessageType.SUBSCRIBE_BATCHES)
-                                .writeVarint(-1));
+                        link.send(MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(-1));
                     }
                     return nowNanos + 100_000_000;
                 });
@@ -195,8 +193,7 @@ public final class SequencerBenchmark {
     private Node createReplica(NodeRuntime runtime) {
         var links = new PeerLinks(runtime);
         return new ScriptedNode((_, _) -> {}, nowNanos -> {
-            var report =
-                    new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(1);
+            var report = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(1);
             report.writeVarint(0).writeVarint(relayedPosition.get());
             cluster.findNodes(Role.SEQUENCER)
                     .forEach(node -> links.getLink(node.index()).send(report));
@@ -235,7 +232,7 @@ public final class SequencerBenchmark {
         public void onTokenTableChanged(TokenTable table) {}
 
         private void onMessage(Link link, ByteReader message) {
-            client.onMessage(link, message.readByte(), message);
+            client.onMessage(link, MessageType.read(message), message);
         }
 
         private long doWork(long nowNanos) {

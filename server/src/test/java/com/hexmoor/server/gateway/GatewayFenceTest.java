@@ -6,7 +6,6 @@ import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameType;
@@ -101,8 +100,8 @@ class GatewayFenceTest {
     }
 
     private static void answerLookup(Link link, ByteReader request, int status) {
-        if (request.readByte() == MessageType.FIND_ORIGINALS && request.readVarint() == USD) {
-            var reply = new ByteWriter().writeByte(MessageType.ORIGINALS).writeVarint(request.readVarint());
+        if (MessageType.read(request) == MessageType.FIND_ORIGINALS && request.readVarint() == USD) {
+            var reply = MessageType.ORIGINALS.startMessage().writeVarint(request.readVarint());
             link.send(reply.writeBoolean(true).writeVarint(0).writeByte(status));
         }
     }

@@ -2,7 +2,6 @@ package com.hexmoor.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.Hello;
@@ -58,9 +57,7 @@ final class GatewayFixture {
             } else if (role == Role.RELAY) {
                 machine.start(runtime -> {
                     // In place of the ledger nodes: a leader admits nothing before the first report.
-                    var report = new ByteWriter()
-                            .writeByte(MessageType.DURABLE_POSITIONS)
-                            .writeVarint(0);
+                    var report = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(0);
                     config.findNodes(Role.SEQUENCER)
                             .forEach(node -> runtime.connect(node.index()).send(report));
                     relays.add(new ScriptedRelay(runtime));

@@ -85,15 +85,15 @@ final class ScriptedRelay implements Node {
     }
 
     private void routeMessage(Link link, ByteReader message) {
-        switch (message.readByte()) {
-            case MessageType.SUBSCRIBE_RESULTS -> gateways.put(message.readLong(), link);
-            case MessageType.BATCHES -> {
+        switch (MessageType.read(message)) {
+            case SUBSCRIBE_RESULTS -> gateways.put(message.readLong(), link);
+            case BATCHES -> {
                 message.readVarint();
                 while (message.hasRemaining()) {
                     queueBatch(Batch.decode(message));
                 }
             }
-            case MessageType.READ_BALANCES -> {
+            case READ_BALANCES -> {
                 var read = new BalanceRead(link, message.readVarint(), new ArrayList<>());
                 message.readVarint();
                 message.readVarint();
@@ -120,7 +120,7 @@ final class ScriptedRelay implements Node {
         Link link = peerLinks.getLink(runtime.getSelf().zone());
         if (!link.equals(sequencerLink)) {
             sequencerLink = link;
-            link.send(new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(position));
+            link.send(MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(position));
         }
         while (!queue.isEmpty() && queue.getFirst().doneNanos <= nowNanos) {
             QueuedChunk chunk = queue.removeFirst();
@@ -191,7 +191,7 @@ final class ScriptedRelay implements Node {
     }
 
     private static void sendResults(Link gateway, ResultStream results) {
-        ByteWriter out = new ByteWriter().writeByte(MessageType.RESULTS);
+        ByteWriter out = MessageType.RESULTS.startMessage();
         results.drainTo(out);
         gateway.send(out);
     }

@@ -36,10 +36,10 @@ class WireFuzzTest {
         var report = new ReplicaReport(
                 9, true, false, List.of(5L), List.of(new ReplicaReport.Hash(9, ReplicaReport.Scope.ACCOUNTS, 77)));
         return Stream.<Consumer<ByteWriter>>of(
-                        out -> batch.encode(out.writeByte(MessageType.BATCHES)),
-                        out -> results.copyTo(out.writeByte(MessageType.RESULTS)),
+                        out -> batch.encode(MessageType.BATCHES.startMessage(out)),
+                        out -> results.copyTo(MessageType.RESULTS.startMessage(out)),
                         out -> health.encodeMessages(100, out::writeBytes),
-                        out -> report.encode(out.writeByte(FeedProtocol.REPORT), 100))
+                        out -> report.encode(MessageType.PUBLICATION.startMessage(out), 100))
                 .flatMap(Fuzzing::listVariants);
     }
 
@@ -47,11 +47,11 @@ class WireFuzzTest {
     @FuzzTest(maxDuration = "1m")
     void messageIsDecodedOrMalformed(byte[] input) {
         Fuzzing.checkDecoder(input, in -> {
-            switch (in.readByte()) {
-                case MessageType.BATCHES -> new Slice(LogCursor.START).addBatch(Batch.decode(in), 0);
-                case MessageType.RESULTS -> ResultStream.decode(in, new ResultStream.Handler() {});
-                case MessageType.HEALTH -> RelayHealth.decode(in);
-                case FeedProtocol.REPORT -> ReplicaReport.decode(in);
+            switch (MessageType.read(in)) {
+                case BATCHES -> new Slice(LogCursor.START).addBatch(Batch.decode(in), 0);
+                case RESULTS -> ResultStream.decode(in, new ResultStream.Handler() {});
+                case HEALTH -> RelayHealth.decode(in);
+                case PUBLICATION -> ReplicaReport.decode(in);
                 default -> {}
             }
         });

@@ -68,7 +68,7 @@ class ChunkReplicationTest {
     void aDamagedCopyIsReplacedByTheLeadersCopy() {
         int[] copyCount = {0};
         group.getMachine(follower).getRunningProcess().setMessageInterceptor(message -> {
-            if (message.getArray()[message.getOffset()] == MessageType.CHUNK_COPY && copyCount[0]++ == 0) {
+            if (MessageType.peek(message) == MessageType.CHUNK_COPY && copyCount[0]++ == 0) {
                 message.getArray()[message.getOffset() + message.getRemaining() - 1] ^= 1;
             }
         });

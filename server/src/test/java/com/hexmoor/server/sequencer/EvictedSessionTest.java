@@ -4,12 +4,11 @@ import static com.hexmoor.server.sequencer.SequencerGroup.USD;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.messages.Batch;
-import com.hexmoor.server.messages.GatewayProtocol;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SubmittedChunk;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.sequencer.state.TestGateway;
@@ -72,9 +71,9 @@ class EvictedSessionTest {
                 .getMachine(group.cluster.getConfig().getNode("gateway-0").index())
                 .getRunningProcess()
                 .connect(leader);
-        link.send(new ByteWriter().writeByte(GatewayProtocol.HELLO).writeLong(-1));
+        link.send(MessageType.HELLO.startMessage().writeLong(-1));
         for (long session = 1; session <= sessionCount; session++) {
-            var message = new ByteWriter().writeByte(GatewayProtocol.APPEND_CHUNK);
+            var message = MessageType.APPEND_CHUNK.startMessage();
             var chunk = new Batch.Chunk(session, 1, 1, record, 0, record.length);
             new SubmittedChunk(1, BitSet.valueOf(new long[] {1 << USD}), new BitSet(), new long[0], chunk)
                     .encode(message);

@@ -10,9 +10,8 @@ import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.Fuzzing;
-import com.hexmoor.server.messages.GatewayProtocol;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SubmittedChunk;
-import com.hexmoor.server.sequencer.state.SequencerState;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +31,12 @@ class GatewayProtocolFuzzTest {
                 new long[] {1, 300},
                 new Batch.Chunk(7, 1, 1, new byte[4], 0, 4));
         return Stream.<Consumer<ByteWriter>>of(
-                        out -> chunk.encode(out.writeByte(GatewayProtocol.APPEND_CHUNK)),
-                        out -> creation.encode(out.writeByte(SequencerState.TOKEN_ENTRY)),
+                        out -> chunk.encode(MessageType.APPEND_CHUNK.startMessage(out)),
+                        out -> creation.encode(MessageType.COMMAND.startMessage(out)),
                         out -> SequencerGroup.createConfig(new UUID(1, 1), Map.of())
                                 .layout()
-                                .encode(out.writeByte(SequencerState.LAYOUT_ENTRY)),
-                        out -> creation.applyTo(TokenTable.EMPTY).encode(out.writeByte(GatewayProtocol.TOKEN_TABLE)))
+                                .encode(MessageType.LAYOUT.startMessage(out)),
+                        out -> creation.applyTo(TokenTable.EMPTY).encode(MessageType.TOKEN_TABLE.startMessage(out)))
                 .flatMap(Fuzzing::listVariants);
     }
 
@@ -45,11 +44,11 @@ class GatewayProtocolFuzzTest {
     @FuzzTest(maxDuration = "1m")
     void messageIsDecodedOrMalformed(byte[] input) {
         Fuzzing.checkDecoder(input, in -> {
-            switch (in.readByte()) {
-                case GatewayProtocol.APPEND_CHUNK -> SubmittedChunk.decode(in);
-                case SequencerState.LAYOUT_ENTRY -> Layout.decode(in);
-                case SequencerState.TOKEN_ENTRY -> TokenCommand.decode(in);
-                case GatewayProtocol.TOKEN_TABLE -> TokenTable.decode(in);
+            switch (MessageType.read(in)) {
+                case APPEND_CHUNK -> SubmittedChunk.decode(in);
+                case LAYOUT -> Layout.decode(in);
+                case COMMAND -> TokenCommand.decode(in);
+                case TOKEN_TABLE -> TokenTable.decode(in);
                 default -> {}
             }
         });

@@ -5,7 +5,6 @@ import static com.hexmoor.server.sequencer.SequencerGroup.USD;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
@@ -134,12 +133,9 @@ class LogIndexTest {
         SimulatedMachine relay = group.cluster.getMachine(3);
         relay.crash();
         relay.start(runtime -> {
-            runtime.connect(0)
-                    .send(new ByteWriter()
-                            .writeByte(MessageType.SUBSCRIBE_BATCHES)
-                            .writeVarint(position));
+            runtime.connect(0).send(MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(position));
             return new ScriptedNode((_, reply) -> {
-                assertThat(reply.readByte()).isEqualTo(MessageType.BATCHES);
+                assertThat(MessageType.read(reply)).isEqualTo(MessageType.BATCHES);
                 reply.readVarint();
                 while (reply.hasRemaining()) {
                     starts.add(Batch.decode(reply).start());

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 /** A sequencer is ready only when its disk has every entry that it is responsible for. */
 class LogRepairTest {
     private static final int HEADER_BYTES = 32;
-    private static final int FETCH_SEGMENT = 8;
 
     private final SequencerGroup group = new SequencerGroup(1, Map.of("log_cache_bytes", "0"));
     private final SimulatedNetwork network = group.cluster.getNetwork();
@@ -175,14 +174,15 @@ class LogRepairTest {
         group.scheduler.runFor(SECOND);
         assertThat(group.listSegments(leader)).hasSize(2);
 
-        List<Integer> replyTypes = sendFromRelay(
-                leader, new ByteWriter().writeByte(FETCH_SEGMENT).writeVarint(2).writeVarint(1000));
+        List<MessageType> replyTypes = sendFromRelay(
+                leader,
+                MessageType.FETCH_LOG_SEGMENT.startMessage().writeVarint(2).writeVarint(1000));
         group.scheduler.runFor(SECOND);
         assertThat(replyTypes).isEmpty();
 
         replyTypes = sendFromRelay(
                 leader,
-                new ByteWriter().writeByte(FETCH_SEGMENT).writeVarint(999).writeVarint(1000));
+                MessageType.FETCH_LOG_SEGMENT.startMessage().writeVarint(999).writeVarint(1000));
         group.scheduler.runFor(SECOND);
         assertThat(replyTypes).hasSize(1);
     }
@@ -193,9 +193,8 @@ class LogRepairTest {
         group.checkAcknowledgements();
         group.getMachine(follower).setTaskDelayNanos(100_000 * SECOND);
 
-        List<Integer> replyTypes = sendFromRelay(
-                follower,
-                new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(0));
+        List<MessageType> replyTypes = sendFromRelay(
+                follower, MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(0));
         group.scheduler.runFor(3 * SECOND);
         assertThat(replyTypes).containsOnly(MessageType.BATCHES);
         replyTypes.clear();
@@ -205,12 +204,12 @@ class LogRepairTest {
     }
 
     /** Replaces the first relay with one that sends request, and returns a live list of the types of its replies. */
-    private List<Integer> sendFromRelay(int sequencer, ByteWriter request) {
-        var replyTypes = new ArrayList<Integer>();
+    private List<MessageType> sendFromRelay(int sequencer, ByteWriter request) {
+        var replyTypes = new ArrayList<MessageType>();
         group.cluster.getMachine(3).crash();
         group.cluster.getMachine(3).start(runtime -> {
             runtime.connect(sequencer).send(request);
-            return new ScriptedNode((_, reply) -> replyTypes.add(reply.readByte()));
+            return new ScriptedNode((_, reply) -> replyTypes.add(MessageType.read(reply)));
         });
         return replyTypes;
     }

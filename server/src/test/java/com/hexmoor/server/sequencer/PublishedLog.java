@@ -106,7 +106,7 @@ final class PublishedLog {
         }
 
         void onMessage(Link link, ByteReader message) {
-            if (message.readByte() == MessageType.BATCHES_UNAVAILABLE) {
+            if (MessageType.read(message) == MessageType.BATCHES_UNAVAILABLE) {
                 subscribe(link, -1);
                 return;
             }
@@ -131,7 +131,7 @@ final class PublishedLog {
         }
 
         private static void subscribe(Link link, long afterPosition) {
-            link.send(new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition));
+            link.send(MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(afterPosition));
         }
     }
 }

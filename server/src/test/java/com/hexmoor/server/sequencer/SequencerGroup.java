@@ -146,7 +146,7 @@ final class SequencerGroup {
 
     /** Reports to every sequencer that the replicas in the first zoneCount zones have ledger durable at position. */
     void reportDurable(int ledger, long position, int zoneCount) {
-        var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(1);
+        var message = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(1);
         message.writeVarint(ledger).writeVarint(position);
         for (SimulatedProcess process : ledgerProcesses.subList(0, zoneCount)) {
             for (int sequencer = 0; sequencer < 3; sequencer++) {
@@ -169,7 +169,7 @@ final class SequencerGroup {
         send(ledgerProcesses.getFirst(), sequencer, request);
         waitUntil("the slice arrives", () -> !sliceReplies.isEmpty());
         ByteReader reply = sliceReplies.removeFirst();
-        assertThat(reply.readByte()).isEqualTo(MessageType.SLICE);
+        assertThat(MessageType.read(reply)).isEqualTo(MessageType.SLICE);
         assertThat(reply.readVarint()).isEqualTo(ledger);
         return reply;
     }
@@ -183,7 +183,7 @@ final class SequencerGroup {
     private ByteWriter encodeSliceRequest(int ledger, LogCursor cursor, int maxBytes) {
         long inputHash =
                 cursor.inputHash() == 0 ? publishedLog.computeInputHash(ledger, cursor.position()) : cursor.inputHash();
-        var request = new ByteWriter().writeByte(MessageType.FETCH_SLICE).writeVarint(ledger);
+        var request = MessageType.FETCH_SLICE.startMessage().writeVarint(ledger);
         return cursor.withInputHash(inputHash).encodeWithInputHash(request).writeVarint(maxBytes);
     }
 
@@ -216,7 +216,7 @@ final class SequencerGroup {
     /** Sends an empty report once a second, since a leader admits nothing before its first one. */
     private Node createLedgerNode(NodeRuntime runtime) {
         var links = new PeerLinks(runtime);
-        var report = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(0);
+        var report = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(0);
         return new ScriptedNode((_, reply) -> sliceReplies.add(reply), nowNanos -> {
             IntStream.range(0, 3).forEach(sequencer -> links.getLink(sequencer).send(report));
             return nowNanos + SECOND;

@@ -296,15 +296,12 @@ class SequencerLimitsTest {
         SimulatedMachine relay = group.cluster.getMachine(3);
         relay.crash();
         relay.start(runtime -> {
-            runtime.connect(0)
-                    .send(new ByteWriter()
-                            .writeByte(MessageType.SUBSCRIBE_BATCHES)
-                            .writeVarint(-1));
+            runtime.connect(0).send(MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(-1));
             return new ScriptedNode((_, reply) -> replies.add(reply));
         });
         group.waitUntil("the sequencer replies", () -> !replies.isEmpty());
         ByteReader reply = replies.getFirst();
-        assertThat(reply.readByte()).isEqualTo(MessageType.BATCHES);
+        assertThat(MessageType.read(reply)).isEqualTo(MessageType.BATCHES);
         reply.readVarint();
         return Batch.decode(reply);
     }

@@ -126,7 +126,7 @@ public final class RelayRecorder implements ResultStream.Handler {
         return switch (runtime.getSelf().role()) {
             case SEQUENCER ->
                 new ScriptedNode((link, message) -> {
-                    if (message.readByte() == MessageType.SUBSCRIBE_BATCHES) {
+                    if (MessageType.read(message) == MessageType.SUBSCRIBE_BATCHES) {
                         subscribers.add(link);
                     }
                 });
@@ -142,13 +142,13 @@ public final class RelayRecorder implements ResultStream.Handler {
                 relayLinks.add(runtime.connect(relay.index()));
                 relayLinks
                         .getLast()
-                        .send(scratch.clear()
-                                .writeByte(MessageType.SUBSCRIBE_RESULTS)
+                        .send(MessageType.SUBSCRIBE_RESULTS
+                                .startMessage(scratch.clear())
                                 .writeLong(SESSION));
             }
         }
         return new ScriptedNode((link, message) -> {
-            if (message.readByte() == MessageType.RESULTS) {
+            if (MessageType.read(message) == MessageType.RESULTS) {
                 ResultStream.decode(message, this);
             }
         });
@@ -203,8 +203,8 @@ public final class RelayRecorder implements ResultStream.Handler {
         for (int second = 1; second <= seconds; second++) {
             Arrays.fill(busyNanos, 0);
             for (int batch = 0; batch < 1000; batch++) {
-                reads.clear()
-                        .writeByte(MessageType.READ_BALANCES)
+                MessageType.READ_BALANCES
+                        .startMessage(reads.clear())
                         .writeVarint(0)
                         .writeVarint(0)
                         .writeVarint(0);
@@ -245,7 +245,7 @@ public final class RelayRecorder implements ResultStream.Handler {
     private void runMillis(int millis) {
         for (int milli = 0; milli < millis; milli++) {
             var end = new LogCursor(expectedOutcomes.size(), 0);
-            scratch.clear().writeByte(MessageType.BATCHES).writeVarint(end.position());
+            MessageType.BATCHES.startMessage(scratch.clear()).writeVarint(end.position());
             if (!records.isEmpty()) {
                 int count = (int) (end.position() - cursor.position());
                 var chunk = new Batch.Chunk(SESSION, end.position(), count, records.getArray(), 0, records.getLength());

@@ -99,7 +99,7 @@ class ComparedSearchesTest {
         executeOperation(PAYMENT);
         var askedReplicas = new ArrayList<SimulatedMachine>();
         cluster.replicas.forEach(replica -> replica.getRunningProcess().setMessageInterceptor(message -> {
-            if (message.getArray()[message.getOffset()] == MessageType.FIND_ORIGINALS) {
+            if (MessageType.peek(message) == MessageType.FIND_ORIGINALS) {
                 askedReplicas.add(replica);
             }
         }));
@@ -123,7 +123,7 @@ class ComparedSearchesTest {
         byte[] encodedTime = new ByteWriter().writeSignedVarint(timeMillis).toByteArray();
         int offset = new String(bytes, StandardCharsets.ISO_8859_1)
                 .indexOf(new String(encodedTime, StandardCharsets.ISO_8859_1), message.getOffset());
-        if (bytes[message.getOffset()] == MessageType.QUERY && offset >= 0) {
+        if (MessageType.peek(message) == MessageType.QUERY && offset >= 0) {
             byte[] laterTime =
                     new ByteWriter().writeSignedVarint(timeMillis + 60_000).toByteArray();
             System.arraycopy(laterTime, 0, bytes, offset, laterTime.length);

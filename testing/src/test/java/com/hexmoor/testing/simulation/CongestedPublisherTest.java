@@ -113,8 +113,8 @@ class CongestedPublisherTest {
     private void requestRebuild() {
         SimulatedProcess process = publisher.getRunningProcess();
         process.setMessageInterceptor(message -> {
-            if (message.getArray()[message.getOffset()] == MessageType.FEED) {
-                ByteWriter notice = new ByteWriter().writeByte(MessageType.FEED).writeByte(FeedProtocol.DIVERGED);
+            if (MessageType.peek(message) == MessageType.FEED) {
+                ByteWriter notice = MessageType.FEED.startMessage().writeByte(FeedProtocol.DIVERGED);
                 notice.writeVarint(0).writeInt(1).writeVarint(0);
                 message.wrap(notice.getArray(), 0, notice.getLength());
                 process.setMessageInterceptor(_ -> {});
@@ -123,10 +123,10 @@ class CongestedPublisherTest {
     }
 
     /** Returns the kinds of message's sections, or none if its type is another. */
-    private static List<Integer> listSections(ByteReader message, int type) {
+    private static List<Integer> listSections(ByteReader message, MessageType type) {
         var kinds = new ArrayList<Integer>();
         var copy = new ByteReader().wrap(message.getArray(), message.getOffset(), message.getRemaining());
-        if (copy.readByte() == type) {
+        if (MessageType.read(copy) == type) {
             SectionWriter.decodeSections(copy, (kind, _, _) -> kinds.add(kind));
         }
         return kinds;

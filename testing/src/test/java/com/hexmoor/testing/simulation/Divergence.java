@@ -60,8 +60,8 @@ final class Divergence {
     private void alterMessage(ByteReader message) {
         byte[] bytes = message.getArray();
         if (isAltered
-                || bytes[message.getOffset()] == MessageType.HISTORY
-                || bytes[message.getOffset()] == MessageType.FIND_ORIGINALS) {
+                || MessageType.peek(message) == MessageType.HISTORY
+                || MessageType.peek(message) == MessageType.FIND_ORIGINALS) {
             return;
         }
         for (int start = 0, end = encodedBalance.length; end <= bytes.length && !isAltered; start++, end++) {

@@ -45,7 +45,7 @@ final class DivergenceFaults {
     private static final long SEED_SALT = 47285L << 40;
 
     private static final double RUN_PROBABILITY = 0.35;
-    private static final Set<Integer> INPUT_MESSAGE_TYPES =
+    private static final Set<MessageType> INPUT_MESSAGE_TYPES =
             Set.of(MessageType.FEED, MessageType.SLICE, MessageType.HISTORY);
 
     private final SimulationContext context;
@@ -197,7 +197,7 @@ final class DivergenceFaults {
     /** Returns the offset of pattern in the array of message, or -1 unless message is input that has it. */
     private static int findInInput(ByteReader message, byte[] pattern) {
         byte[] bytes = message.getArray();
-        if (INPUT_MESSAGE_TYPES.contains((int) bytes[message.getOffset()])) {
+        if (INPUT_MESSAGE_TYPES.contains(MessageType.peek(message))) {
             int lastOffset = message.getOffset() + message.getRemaining() - pattern.length;
             for (int offset = message.getOffset(); offset <= lastOffset; offset++) {
                 if (Arrays.equals(bytes, offset, offset + pattern.length, pattern, 0, pattern.length)) {

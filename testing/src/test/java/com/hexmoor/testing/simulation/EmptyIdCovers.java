@@ -1,6 +1,5 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.ids.IdCover;
 import com.hexmoor.server.ledger.ids.IdIntervals;
 import com.hexmoor.server.messages.MessageType;
@@ -12,8 +11,8 @@ final class EmptyIdCovers {
     /** Must precede the gateway's first fetch of intervals. */
     static void installInterceptor(StartedCluster cluster) {
         cluster.getMachine("gateway-0").getRunningProcess().setMessageInterceptor(message -> {
-            if (message.getArray()[message.getOffset()] == MessageType.ID_INTERVALS) {
-                var replacement = new ByteWriter().writeByte(message.readByte()).writeVarint(message.readVarint());
+            if (MessageType.peek(message) == MessageType.ID_INTERVALS) {
+                var replacement = MessageType.read(message).startMessage().writeVarint(message.readVarint());
                 new IdCover(IdIntervals.EMPTY, IdCover.decode(message).position()).encode(replacement);
                 message.wrap(replacement.getArray(), 0, replacement.getLength());
             }

@@ -4,7 +4,6 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -148,8 +147,8 @@ class HungArchiveTest {
     /** Sends ledger-usd-0 the request of an outcome audit, and runs for the audit's retry interval. */
     private void fetchOutcomes(SimulatedMachine requester, long... ascendingPositions) {
         // The target's ledger, the requester's ledger and the audit's tag precede the positions.
-        var request = new ByteWriter()
-                .writeByte(MessageType.FETCH_OUTCOMES)
+        var request = MessageType.FETCH_OUTCOMES
+                .startMessage()
                 .writeVarint(0)
                 .writeVarint(1)
                 .writeVarint(0);
@@ -169,7 +168,7 @@ class HungArchiveTest {
 
         @Override
         public void onMessage(Link link, ByteReader message) {
-            if (message.readByte() == MessageType.OUTCOMES) {
+            if (MessageType.read(message) == MessageType.OUTCOMES) {
                 message.readVarint();
                 message.readVarint();
                 ResultStream.decode(message, this);

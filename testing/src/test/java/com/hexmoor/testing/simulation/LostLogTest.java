@@ -3,7 +3,6 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.server.NodeFactory;
@@ -118,7 +117,7 @@ class LostLogTest {
         List<SimulatedProcess> senders = context.findMachines(node -> node.role() == Role.RELAY).stream()
                 .map(SimulatedMachine::getRunningProcess)
                 .toList();
-        var report = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(0);
+        var report = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(0);
         for (NodeConfig sequencer : context.getCluster().getConfig().findNodes(Role.SEQUENCER)) {
             for (SimulatedMachine host :
                     context.findMachines(node -> node.role().hostsReplicas())) {

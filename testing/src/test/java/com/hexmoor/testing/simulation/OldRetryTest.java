@@ -211,10 +211,11 @@ class OldRetryTest {
             archive.setFailureProbability(1);
             lagging.start(NodeFactory::createNode);
             // The replica stays behind, because each reply to its catch-up becomes a message without effect.
-            List<Integer> droppedTypes = List.of(MessageType.SLICE, MessageType.HISTORY, MessageType.SNAPSHOT_MANIFEST);
+            List<MessageType> droppedTypes =
+                    List.of(MessageType.SLICE, MessageType.HISTORY, MessageType.SNAPSHOT_MANIFEST);
             lagging.getRunningProcess().setMessageInterceptor(message -> {
-                if (droppedTypes.contains((int) message.getArray()[message.getOffset()])) {
-                    message.getArray()[message.getOffset()] = MessageType.CLOSE_SNAPSHOT;
+                if (droppedTypes.contains(MessageType.peek(message))) {
+                    message.getArray()[message.getOffset()] = (byte) MessageType.CLOSE_SNAPSHOT.getNumber();
                 }
             });
         });
@@ -346,7 +347,7 @@ class OldRetryTest {
                 cluster.context.findMachines(node -> node.ledgers().contains(0))) {
             replica.getRunningProcess().setMessageInterceptor(message -> {
                 byte[] bytes = message.getArray();
-                if (bytes[message.getOffset()] == MessageType.ID_RESULTS
+                if (MessageType.peek(message) == MessageType.ID_RESULTS
                         && message.getRemaining() > 2
                         && misinformedNodes.add(replica.getConfig().id())) {
                     bytes[message.getOffset() + message.getRemaining() - 1] = 1;

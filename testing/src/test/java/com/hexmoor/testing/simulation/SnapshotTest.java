@@ -223,8 +223,8 @@ class SnapshotTest {
         machine.start(NodeFactory::createNode);
         rangeCount = 0;
         machine.getRunningProcess()
-                .setMessageInterceptor(message ->
-                        rangeCount += message.getArray()[message.getOffset()] == MessageType.SNAPSHOT_RANGE ? 1 : 0);
+                .setMessageInterceptor(
+                        message -> rangeCount += MessageType.peek(message) == MessageType.SNAPSHOT_RANGE ? 1 : 0);
     }
 
     private void waitForRanges(int expectedCount) {

@@ -147,7 +147,7 @@ class StalledLedgerTest {
     }
 
     /** Restarts the selected nodes, and returns the list that gets their later messages of type, after that byte. */
-    private List<RecordedMessage> recordMessages(Predicate<NodeConfig> isSelected, int type) {
+    private List<RecordedMessage> recordMessages(Predicate<NodeConfig> isSelected, MessageType type) {
         var messages = new ArrayList<RecordedMessage>();
         for (SimulatedMachine machine : cluster.context.findMachines(isSelected)) {
             machine.crash();
@@ -161,10 +161,11 @@ class StalledLedgerTest {
 
     private record RecordedMessage(int nodeIndex, ByteReader body) {}
 
-    private record RecordingNode(Node node, int nodeIndex, int type, List<RecordedMessage> messages) implements Node {
+    private record RecordingNode(Node node, int nodeIndex, MessageType type, List<RecordedMessage> messages)
+            implements Node {
         @Override
         public void onMessage(Link link, ByteReader message) {
-            if (message.getArray()[message.getOffset()] == type) {
+            if (MessageType.peek(message) == type) {
                 messages.add(new RecordedMessage(
                         nodeIndex,
                         new ByteReader()

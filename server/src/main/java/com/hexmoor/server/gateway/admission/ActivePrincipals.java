@@ -37,8 +37,9 @@ public final class ActivePrincipals {
     /** Notes a submission or a request on this gateway. */
     public void onClientCall(long principal, long nowNanos) {
         if (recordActivity(principal, nowNanos)) {
-            ByteWriter message =
-                    new ByteWriter(16).writeByte(MessageType.ACTIVE_PRINCIPAL).writeVarint(principal);
+            ByteWriter message = MessageType.ACTIVE_PRINCIPAL
+                    .startMessage(new ByteWriter(16))
+                    .writeVarint(principal);
             for (NodeConfig gateway : runtime.getCluster().findNodes(Role.GATEWAY)) {
                 if (gateway.index() != runtime.getSelf().index()) {
                     peerLinks.getLink(gateway.index()).send(message);

@@ -114,8 +114,9 @@ public final class RelayViews implements ReplicaClient.Relays {
         Link link = peerLinks.getLink(relay.config.index());
         if (!link.equals(relay.link)) {
             relay.link = link;
-            link.send(
-                    new ByteWriter(16).writeByte(MessageType.SUBSCRIBE_RESULTS).writeLong(session));
+            link.send(MessageType.SUBSCRIBE_RESULTS
+                    .startMessage(new ByteWriter(16))
+                    .writeLong(session));
         }
         return link;
     }

@@ -7,10 +7,10 @@ import com.hexmoor.protocol.frame.SubmitFrame;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.FrameProbe;
 import com.hexmoor.server.gateway.connection.QueuedFrame;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReservationIds;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.util.ArrayList;
@@ -187,8 +187,8 @@ public final class WaitProbes {
                 messagesByLedger
                         .computeIfAbsent(
                                 debit.key.ledger,
-                                ledger -> new ByteWriter()
-                                        .writeByte(MessageType.RELEASE_DEBITS)
+                                ledger -> MessageType.RELEASE_DEBITS
+                                        .startMessage()
                                         .writeVarint(ledger))
                         .writeLong(debit.idHigh)
                         .writeLong(debit.idLow)
@@ -251,10 +251,7 @@ public final class WaitProbes {
     }
 
     private UnsentRequest createRequest(int ledger) {
-        var message = new ByteWriter()
-                .writeByte(MessageType.PROBE_WAITS)
-                .writeVarint(ledger)
-                .writeVarint(++lastRequestId);
+        var message = MessageType.PROBE_WAITS.startMessage().writeVarint(ledger).writeVarint(++lastRequestId);
         return new UnsentRequest(lastRequestId, new BitSet(), message, findUsableLinks(ledger));
     }
 

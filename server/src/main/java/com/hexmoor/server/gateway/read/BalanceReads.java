@@ -293,7 +293,7 @@ public final class BalanceReads {
         for (Attempt attempt : sentAttempts) {
             minPosition = Math.max(minPosition, attempt.read.minPosition);
         }
-        out.clear().writeByte(MessageType.READ_BALANCES).writeVarint(minPosition);
+        MessageType.READ_BALANCES.startMessage(out.clear()).writeVarint(minPosition);
         int headerBytes =
                 out.writeVarint(targetPosition).writeVarint(maxWaitNanos).getLength();
         for (Attempt attempt : sentAttempts) {

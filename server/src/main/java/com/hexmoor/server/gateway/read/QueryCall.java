@@ -85,7 +85,7 @@ final class QueryCall extends ReplicaCall {
 
     @Override
     protected ByteWriter encodeCancellation(long requestId) {
-        return new ByteWriter().writeByte(MessageType.QUERY).writeVarint(ledger).writeVarint(requestId);
+        return MessageType.QUERY.startMessage().writeVarint(ledger).writeVarint(requestId);
     }
 
     /** Once a replica has answered, another may take twice as long. */

@@ -88,10 +88,8 @@ final class LookupCall extends ReplicaCall {
     protected ByteWriter encodeRequest(long requestId, long nowNanos) {
         var request = new Request(listAwaitedLookups());
         requestsById.put(requestId, request);
-        var message = new ByteWriter()
-                .writeByte(MessageType.FIND_ORIGINALS)
-                .writeVarint(ledger)
-                .writeVarint(requestId);
+        var message =
+                MessageType.FIND_ORIGINALS.startMessage().writeVarint(ledger).writeVarint(requestId);
         request.lookups.forEach(lookup -> message.writeSizedBytes(lookup.payload));
         return message;
     }

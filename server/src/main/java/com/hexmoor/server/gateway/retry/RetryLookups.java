@@ -186,7 +186,7 @@ public final class RetryLookups {
                 int node = health.liveNodes()
                         .get(Math.floorMod(
                                 ledger.fetchCount++, health.liveNodes().size()));
-                out.clear().writeByte(MessageType.FETCH_ID_INTERVALS).writeVarint(index);
+                MessageType.FETCH_ID_INTERVALS.startMessage(out.clear()).writeVarint(index);
                 replicas.trySend(node, out);
                 Link forwarded = ledger.archivedIds.wasPreviousFetchUnanswered()
                         ? replicas.findLink(index, new ReplicaClient.Route(node, true))

@@ -5,8 +5,8 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.ChunkTokens;
-import com.hexmoor.server.messages.GatewayProtocol;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.messages.SubmittedChunk;
 import com.hexmoor.server.rpc.chunks.ChunkCopier;
@@ -120,7 +120,7 @@ final class ChunkQueue {
                             copier.sendCopies(chunk, link.getPeer()),
                             chunksInFlight.getLast().tokens.getTokenIds(),
                             chunk)
-                    .encode(out.clear().writeByte(GatewayProtocol.APPEND_CHUNK));
+                    .encode(MessageType.APPEND_CHUNK.startMessage(out.clear()));
             link.send(out);
         }
     }

@@ -1,12 +1,11 @@
 package com.hexmoor.server.gateway.sequencing;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.messages.AdminCommand;
-import com.hexmoor.server.messages.GatewayProtocol;
+import com.hexmoor.server.messages.MessageFragments;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ final class CommandQueue {
             return;
         }
         commands.tailMap(lastSentId, false).forEach((id, pending) -> {
-            var out = new ByteWriter().writeByte(GatewayProtocol.COMMAND).writeVarint(id);
+            var out = MessageType.COMMAND.startMessage().writeVarint(id);
             pending.command.encode(out);
             MessageFragments.sendMessage(link, out);
         });

@@ -1,7 +1,7 @@
 package com.hexmoor.server.gateway.sequencing;
 
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.messages.GatewayProtocol;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
@@ -56,7 +56,7 @@ final class ReadIndexRequests {
         }
         isReadInFlight = true;
         lastReadSendNanos = nowNanos;
-        link.send(out.clear().writeByte(GatewayProtocol.READ_INDEX).writeVarint(++lastReadId));
+        link.send(MessageType.READ_INDEX.startMessage(out.clear()).writeVarint(++lastReadId));
         return Long.MAX_VALUE;
     }
 

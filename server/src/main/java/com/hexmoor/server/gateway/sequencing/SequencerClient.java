@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * A gateway's connection to the sequencer group. It keeps a link to every sequencer and a new leader announces itself
  * on its link, so failover needs no timeout here, even when the old leader is only paused.
  *
- * <p>The embedding node forwards the messages for which {@link #isOwnMessage} holds, and calls {@link #doWork} at the
+ * <p>The embedding node forwards the sequencers' messages to {@link #onMessage}, and calls {@link #doWork} at the
  * end of its own, which is when requests are sent. Callbacks run inside those two calls and may call this object.
  */
 public final class SequencerClient {
@@ -99,11 +99,6 @@ public final class SequencerClient {
         this.peerLinks = peerLinks;
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         helloLinks = new Link[sequencers.size()];
-    }
-
-    /** Returns whether a node's message whose first byte is type belongs to this class. */
-    public static boolean isOwnMessage(int type) {
-        return type >= GatewayProtocol.FIRST_TYPE && type <= MessageType.LAST_SEQUENCER_TYPE;
     }
 
     public KnownHistory getHistory() {
@@ -213,28 +208,28 @@ public final class SequencerClient {
     }
 
     /** Handles a message whose first byte, type, has already been read. */
-    public void onMessage(Link link, int type, ByteReader message) {
-        if (type == GatewayProtocol.TOKEN_VERSION) {
+    public void onMessage(Link link, MessageType type, ByteReader message) {
+        if (type == MessageType.TOKEN_VERSION) {
             tokens.onTokenVersion(message);
             return;
         }
-        if (type == GatewayProtocol.LEADER_STATE) {
+        if (type == MessageType.LEADER_STATE) {
             onLeaderState(link, message);
         }
         if (!link.equals(leaderLink)) {
-            if (type == GatewayProtocol.READ_POSITION) {
+            if (type == MessageType.READ_POSITION) {
                 onQuorumConfirmed(link, message.readVarint());
             }
             return;
         }
         lastLeaderMessageNanos = runtime.getNanoTime();
         switch (type) {
-            case GatewayProtocol.LEADER_STATE -> {}
-            case GatewayProtocol.PLACEMENTS -> onPlacements(message);
-            case GatewayProtocol.READ_POSITION -> onReadPosition(message.readVarint(), message.readVarint());
-            case GatewayProtocol.TOKEN_TABLE -> tokens.onLeaderTable(TokenTable.decode(message));
-            case GatewayProtocol.COMMAND_DONE -> commands.onCommandDone(message);
-            case GatewayProtocol.CHUNK_REFUSED ->
+            case LEADER_STATE -> {}
+            case PLACEMENTS -> onPlacements(message);
+            case READ_POSITION -> onReadPosition(message.readVarint(), message.readVarint());
+            case TOKEN_TABLE -> tokens.onLeaderTable(TokenTable.decode(message));
+            case COMMAND_DONE -> commands.onCommandDone(message);
+            case CHUNK_REFUSED ->
                 onChunkRefused(message.readVarint(), SubmittedChunk.decodeTokenIds(message), message.readVarint());
             default -> throw new MalformedDataException("unknown sequencer message type=" + type);
         }
@@ -260,7 +255,7 @@ public final class SequencerClient {
     }
 
     private void sendHello(Link link) {
-        link.send(out.clear().writeByte(GatewayProtocol.HELLO).writeLong(session));
+        link.send(MessageType.HELLO.startMessage(out.clear()).writeLong(session));
     }
 
     private void sendHellos() {
@@ -318,7 +313,7 @@ public final class SequencerClient {
         if (lowerTermLeader == null || !lowerTermLeader.link.equals(link) || lowerTermLeader.term != term) {
             lowerTermLeader = new LowerTermLeader(link, term, reads.allocateRequestId());
         }
-        link.send(out.clear().writeByte(GatewayProtocol.READ_INDEX).writeVarint(lowerTermLeader.requestId));
+        link.send(MessageType.READ_INDEX.startMessage(out.clear()).writeVarint(lowerTermLeader.requestId));
     }
 
     /** The gateway follows that leader from its next heartbeat on. */

@@ -3,7 +3,7 @@ package com.hexmoor.server.gateway.sequencing;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.tokens.TokenTable;
-import com.hexmoor.server.messages.GatewayProtocol;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +75,7 @@ final class TokenCache {
             return;
         }
         nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-        out.clear().writeByte(GatewayProtocol.CHECK_TOKENS).writeLong(nowNanos).writeVarint(getVersion());
+        MessageType.CHECK_TOKENS.startMessage(out.clear()).writeLong(nowNanos).writeVarint(getVersion());
         for (Link link : sequencerLinks) {
             if (link != null) {
                 link.send(out);

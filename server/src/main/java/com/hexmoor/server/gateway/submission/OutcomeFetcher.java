@@ -76,8 +76,8 @@ final class OutcomeFetcher {
     private void addPosition(int ledger, long position) {
         PendingFetch fetch = fetchesByLedger[ledger];
         if (fetch.message.isEmpty()) {
-            fetch.message
-                    .writeByte(MessageType.FETCH_OUTCOMES)
+            MessageType.FETCH_OUTCOMES
+                    .startMessage(fetch.message)
                     .writeVarint(ledger)
                     .writeVarint(ledger)
                     .writeVarint(0);

@@ -98,7 +98,7 @@ final class SealedFileFetcher {
     }
 
     static ByteWriter encodeRequest(int ledger, long requestId, FileKind kind, String name, long fileOffset) {
-        var message = new ByteWriter().writeByte(MessageType.FETCH_SEGMENT).writeVarint(ledger);
+        var message = MessageType.FETCH_SEGMENT.startMessage().writeVarint(ledger);
         return message.writeVarint(requestId)
                 .writeString(kind.name())
                 .writeString(name)

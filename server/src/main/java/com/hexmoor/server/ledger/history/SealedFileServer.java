@@ -46,10 +46,7 @@ final class SealedFileServer {
     }
 
     static ByteWriter startReply(int ledger, long requestId) {
-        return new ByteWriter()
-                .writeByte(MessageType.SEGMENT)
-                .writeVarint(ledger)
-                .writeVarint(requestId);
+        return MessageType.SEGMENT.startMessage().writeVarint(ledger).writeVarint(requestId);
     }
 
     void onRequest(Link link, long requestId, ByteReader request) {

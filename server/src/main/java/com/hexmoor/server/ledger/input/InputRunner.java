@@ -1,7 +1,6 @@
 package com.hexmoor.server.ledger.input;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.cluster.LedgerPlacement;
@@ -184,7 +183,7 @@ public final class InputRunner {
 
     /** Answers a PROBE_WAITS message, after its ledger. */
     public void onProbeWaits(Link link, ByteReader request, long nowNanos) {
-        var reply = new ByteWriter().writeByte(MessageType.WAITS).writeVarint(request.readVarint());
+        var reply = MessageType.WAITS.startMessage().writeVarint(request.readVarint());
         var waitingItems = new BitSet();
         var uncertainItems = new BitSet();
         var operation = new Operation();

@@ -9,12 +9,12 @@ import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.ids.IdCheckListener;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdRecords.Original;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.util.Arrays;
@@ -136,7 +136,7 @@ final class IdCheckRepair {
     }
 
     private void requestResults(long[] positions) {
-        var request = new ByteWriter().writeByte(MessageType.FETCH_ID_RESULTS).writeVarint(ledger);
+        var request = MessageType.FETCH_ID_RESULTS.startMessage().writeVarint(ledger);
         for (int index = 0; index < positions.length; index++) {
             request.writeVarint(positions[index] - (index == 0 ? 0 : positions[index - 1]));
         }
@@ -147,7 +147,7 @@ final class IdCheckRepair {
 
     /** A decided record names an original exactly if its id was in use on this ledger. */
     private ByteWriter encodeResults(HistoryScanner scanner, ByteReader positions) {
-        var reply = new ByteWriter().writeByte(MessageType.ID_RESULTS).writeVarint(ledger);
+        var reply = MessageType.ID_RESULTS.startMessage().writeVarint(ledger);
         HistoryRecord record = scanner.record;
         for (long position = 0; positions.hasRemaining(); ) {
             position += positions.readVarint();

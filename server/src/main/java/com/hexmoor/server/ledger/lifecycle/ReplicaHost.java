@@ -1,7 +1,6 @@
 package com.hexmoor.server.ledger.lifecycle;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.input.ParallelInputs;
@@ -18,12 +17,12 @@ import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.recovery.SiblingStatus;
 import com.hexmoor.server.ledger.snapshot.SnapshotClient;
 import com.hexmoor.server.messages.FeedProtocol;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.OutcomeConflictException;
@@ -243,7 +242,7 @@ public final class ReplicaHost {
     }
 
     /** Handles a message of type whose ledger has been read. */
-    public void onMessage(Link link, int type, ByteReader message, long nowNanos) {
+    public void onMessage(Link link, MessageType type, ByteReader message, long nowNanos) {
         Replica current = replica;
         if (current == null) {
             if (type == MessageType.OUTCOMES) {
@@ -253,13 +252,12 @@ public final class ReplicaHost {
         }
         try {
             switch (type) {
-                case MessageType.OUTCOME_CONFLICT -> conflicts.onVotes(message, nowNanos);
-                case MessageType.FETCH_POSITION -> sendStatus(link, current);
-                case MessageType.POSITION -> onSiblingStatus(link, SiblingStatus.decode(message));
-                case MessageType.SNAPSHOT_MANIFEST ->
-                    snapshots.onManifest(link, message, current.catchUp, getHistoryBytes());
-                case MessageType.SNAPSHOT_RANGE -> snapshots.onRange(link, message);
-                case MessageType.PROBE_WAITS -> {
+                case OUTCOME_CONFLICT -> conflicts.onVotes(message, nowNanos);
+                case FETCH_POSITION -> sendStatus(link, current);
+                case POSITION -> onSiblingStatus(link, SiblingStatus.decode(message));
+                case SNAPSHOT_MANIFEST -> snapshots.onManifest(link, message, current.catchUp, getHistoryBytes());
+                case SNAPSHOT_RANGE -> snapshots.onRange(link, message);
+                case PROBE_WAITS -> {
                     // A replica that is catching up does not know what waits.
                     if (feed.isCaughtUp(getExecutedPosition())) {
                         current.input.onProbeWaits(link, message, nowNanos);
@@ -276,8 +274,7 @@ public final class ReplicaHost {
         var status = new SiblingStatus(
                 isReady(), getHistoryBytes(), current.createReport(countsTowardMajority()), current.getAccountCount());
         MessageFragments.sendMessage(
-                link,
-                status.encode(new ByteWriter().writeByte(MessageType.POSITION).writeVarint(ledger)));
+                link, status.encode(MessageType.POSITION.startMessage().writeVarint(ledger)));
     }
 
     private void onSiblingStatus(Link link, SiblingStatus status) {

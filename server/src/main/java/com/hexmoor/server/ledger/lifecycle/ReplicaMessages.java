@@ -10,29 +10,28 @@ final class ReplicaMessages {
     private ReplicaMessages() {}
 
     /** The message's type and ledger have been read. */
-    static void routeMessage(Replica replica, Link link, int type, ByteReader message, long nowNanos) {
+    static void routeMessage(Replica replica, Link link, MessageType type, ByteReader message, long nowNanos) {
         switch (type) {
-            case MessageType.FETCH_OUTCOMES -> replica.outcomeServer.onFetchOutcomes(link, message);
-            case MessageType.OUTCOMES -> replica.repair.onOutcomes(link.getPeer(), message, nowNanos);
-            case MessageType.FETCH_HISTORY -> replica.onFetchHistory(link, message);
-            case MessageType.HISTORY -> replica.catchUp.onHistory(link, HistoryPiece.decode(message), nowNanos);
-            case MessageType.OPEN_SNAPSHOT ->
-                replica.snapshotServer.onOpenSnapshot(link, message.readVarint(), nowNanos);
-            case MessageType.FETCH_SNAPSHOT_RANGE -> replica.snapshotServer.onFetchRange(link, message, nowNanos);
-            case MessageType.CLOSE_SNAPSHOT -> replica.snapshotServer.onCloseSnapshot(link);
-            case MessageType.FETCH_SEGMENT -> replica.maintenance.onFetchSegment(link, message);
-            case MessageType.SEGMENT -> replica.maintenance.onSegment(link, message);
-            case MessageType.SLICE -> replica.catchUp.onSlice(link, message, nowNanos);
-            case MessageType.RELEASE_DEBITS -> replica.input.onReleaseDebits(message);
-            case MessageType.FIND_ORIGINALS -> replica.retryServer.onFindOriginals(link, message, nowNanos);
-            case MessageType.FETCH_ID_INTERVALS -> replica.retryServer.onFetchIntervals(link);
-            case MessageType.FETCH_ID_RESULTS -> replica.idRepair.onFetchResults(link, message);
-            case MessageType.ID_RESULTS -> replica.idRepair.onResults(link.getPeer(), message);
-            case MessageType.QUERY -> replica.queries.onQuery(link, message);
-            case MessageType.FETCH_OUTCOME_DIGEST -> replica.digestServer.onFetchDigest(link, message);
-            case MessageType.OUTCOME_DIGEST -> replica.outcomeCheck.onDigest(link.getPeer(), message, nowNanos);
-            case MessageType.COMPARE_STATE -> replica.certifier.onCompareState(link, message);
-            case MessageType.STATE_MATCH -> replica.certifier.onStateMatch(message);
+            case FETCH_OUTCOMES -> replica.outcomeServer.onFetchOutcomes(link, message);
+            case OUTCOMES -> replica.repair.onOutcomes(link.getPeer(), message, nowNanos);
+            case FETCH_HISTORY -> replica.onFetchHistory(link, message);
+            case HISTORY -> replica.catchUp.onHistory(link, HistoryPiece.decode(message), nowNanos);
+            case OPEN_SNAPSHOT -> replica.snapshotServer.onOpenSnapshot(link, message.readVarint(), nowNanos);
+            case FETCH_SNAPSHOT_RANGE -> replica.snapshotServer.onFetchRange(link, message, nowNanos);
+            case CLOSE_SNAPSHOT -> replica.snapshotServer.onCloseSnapshot(link);
+            case FETCH_SEGMENT -> replica.maintenance.onFetchSegment(link, message);
+            case SEGMENT -> replica.maintenance.onSegment(link, message);
+            case SLICE -> replica.catchUp.onSlice(link, message, nowNanos);
+            case RELEASE_DEBITS -> replica.input.onReleaseDebits(message);
+            case FIND_ORIGINALS -> replica.retryServer.onFindOriginals(link, message, nowNanos);
+            case FETCH_ID_INTERVALS -> replica.retryServer.onFetchIntervals(link);
+            case FETCH_ID_RESULTS -> replica.idRepair.onFetchResults(link, message);
+            case ID_RESULTS -> replica.idRepair.onResults(link.getPeer(), message);
+            case QUERY -> replica.queries.onQuery(link, message);
+            case FETCH_OUTCOME_DIGEST -> replica.digestServer.onFetchDigest(link, message);
+            case OUTCOME_DIGEST -> replica.outcomeCheck.onDigest(link.getPeer(), message, nowNanos);
+            case COMPARE_STATE -> replica.certifier.onCompareState(link, message);
+            case STATE_MATCH -> replica.certifier.onStateMatch(message);
             default -> throw new IllegalStateException("unexpected message type=" + type);
         }
     }

@@ -10,10 +10,10 @@ import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.ledger.ids.IdLookup;
 import com.hexmoor.server.ledger.ids.IdRecords;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RetryProtocol;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +65,7 @@ final class RetryServer {
 
     void onFetchIntervals(Link link) {
         if (link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
-            var reply = new ByteWriter().writeByte(MessageType.ID_INTERVALS).writeVarint(ledger);
+            var reply = MessageType.ID_INTERVALS.startMessage().writeVarint(ledger);
             idIndex.pollArchivedIntervals().encode(reply);
             MessageFragments.sendMessage(link, reply);
         }
@@ -109,7 +109,7 @@ final class RetryServer {
                 return false;
             }
             boolean isLast = pendingCount == 0 || nowNanos >= timeoutNanos;
-            var reply = new ByteWriter(items.getLength() + 16).writeByte(MessageType.ORIGINALS);
+            var reply = MessageType.ORIGINALS.startMessage(new ByteWriter(items.getLength() + 16));
             MessageFragments.sendMessage(
                     link, reply.writeVarint(requestId).writeBoolean(isLast).writeBytes(items));
             items.clear();

@@ -3,10 +3,10 @@ package com.hexmoor.server.ledger.query;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +111,6 @@ final class PendingQuery {
     }
 
     private ByteWriter createMessage() {
-        return new ByteWriter().writeByte(MessageType.QUERY_REPLY).writeVarint(requestId);
+        return MessageType.QUERY_REPLY.startMessage().writeVarint(requestId);
     }
 }

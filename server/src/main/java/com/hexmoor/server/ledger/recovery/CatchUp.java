@@ -258,7 +258,7 @@ public final class CatchUp {
             message = HistoryServer.encodeRequest(ledger, cursor.position(), windowBytes);
         } else if (nowNanos >= nextSliceNanos && !known.isAwaitingFirstReplies(nowNanos)) {
             cursor.encodeWithInputHash(
-                            message.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger))
+                            MessageType.FETCH_SLICE.startMessage(message).writeVarint(ledger))
                     .writeVarint(maxSliceBytes);
         } else {
             return null;

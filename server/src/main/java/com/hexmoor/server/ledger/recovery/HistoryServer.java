@@ -26,8 +26,8 @@ public final class HistoryServer {
     }
 
     static ByteWriter encodeRequest(int ledger, long afterPosition, int maxBytes) {
-        return new ByteWriter()
-                .writeByte(MessageType.FETCH_HISTORY)
+        return MessageType.FETCH_HISTORY
+                .startMessage()
                 .writeVarint(ledger)
                 .writeVarint(afterPosition)
                 .writeVarint(maxBytes);
@@ -67,8 +67,8 @@ public final class HistoryServer {
         @Override
         public void readPiece(int maxBytes, Consumer<ByteWriter> onRead) {
             int pieceBytes = Math.min(maxBytes, remainingBytes);
-            var reply = new ByteWriter(pieceBytes + pieceBytes / 4)
-                    .writeByte(MessageType.HISTORY)
+            var reply = MessageType.HISTORY
+                    .startMessage(new ByteWriter(pieceBytes + pieceBytes / 4))
                     .writeVarint(ledger);
             reply.writeVarint(afterPosition).writeBoolean(false);
             int recordsOffset = reply.getLength();

@@ -1,7 +1,6 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.messages.MessageType;
@@ -87,7 +86,7 @@ public final class OutcomeConflicts {
         }
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-            var request = new ByteWriter().writeByte(MessageType.FETCH_OUTCOMES).writeVarint(ledger);
+            var request = MessageType.FETCH_OUTCOMES.startMessage().writeVarint(ledger);
             request.writeVarint(ledger).writeVarint(nowNanos).writeVarint(conflict.position);
             for (NodeConfig sibling : SiblingPositions.findSiblings(runtime, ledger)) {
                 Link link = peers.getLink(sibling.index());
@@ -138,8 +137,7 @@ public final class OutcomeConflicts {
     /** A first conflict may come from an error in this replica's memory, so only a reloaded state votes. */
     private void sendVotes(Link link) {
         if (hasRecurred && hasExcludedOutcomeByNode.getOrDefault(link.getPeer(), false)) {
-            var message =
-                    new ByteWriter().writeByte(MessageType.OUTCOME_CONFLICT).writeVarint(ledger);
+            var message = MessageType.OUTCOME_CONFLICT.startMessage().writeVarint(ledger);
             message.writeVarint(runtime.getSelf().index());
             hasExcludedOutcomeByNode.forEach((node, isExcluded) -> {
                 if (!isExcluded) {

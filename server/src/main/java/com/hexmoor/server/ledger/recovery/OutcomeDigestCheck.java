@@ -1,7 +1,6 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.input.OutcomeCheck;
@@ -50,8 +49,7 @@ public final class OutcomeDigestCheck implements OutcomeCheck {
             verdict.resolve(false);
             return verdict;
         }
-        var request =
-                new ByteWriter().writeByte(MessageType.FETCH_OUTCOME_DIGEST).writeVarint(ledger);
+        var request = MessageType.FETCH_OUTCOME_DIGEST.startMessage().writeVarint(ledger);
         request.writeVarint(afterPosition).writeVarint(endPosition);
         var askedPeers = new HashSet<Integer>();
         for (int peer : siblings.listReplicas(ledger)) {

@@ -30,7 +30,7 @@ public final class OutcomeDigestServer {
     public void onFetchDigest(Link link, ByteReader request) {
         long afterPosition = request.readVarint();
         long endPosition = request.readVarint();
-        var reply = new ByteWriter().writeByte(MessageType.OUTCOME_DIGEST).writeVarint(ledger);
+        var reply = MessageType.OUTCOME_DIGEST.startMessage().writeVarint(ledger);
         reply.writeVarint(afterPosition).writeVarint(endPosition);
         if (endPosition > engine.getCursor().position()
                 || engine.hasUnverifiedOutcomes()

@@ -243,7 +243,7 @@ public final class OutcomeRepair {
         int splitBytes = OutcomeServer.getSplitBytes(runtime.getMaxMessageBytes());
         var request = new ByteWriter();
         for (int index = 0; index < positions.size(); ) {
-            request.clear().writeByte(MessageType.FETCH_OUTCOMES).writeVarint(targetLedger);
+            MessageType.FETCH_OUTCOMES.startMessage(request.clear()).writeVarint(targetLedger);
             request.writeVarint(ledger).writeVarint(nowNanos);
             for (long lastPosition = 0; index < positions.size() && request.getLength() < splitBytes; index++) {
                 request.writeVarint(positions.getLong(index) - lastPosition);

@@ -131,7 +131,7 @@ public final class OutcomeServer {
 
         void sendResults() {
             if (!results.isEmpty()) {
-                var message = new ByteWriter().writeByte(MessageType.OUTCOMES).writeVarint(replyLedger);
+                var message = MessageType.OUTCOMES.startMessage().writeVarint(replyLedger);
                 results.drainTo(message.writeVarint(sendNanos));
                 link.send(message);
             }

@@ -92,7 +92,7 @@ public final class SiblingCertifier implements Certifier {
         }
     }
 
-    private ByteWriter startMessage(int type, long requestId) {
-        return new ByteWriter().writeByte(type).writeVarint(ledger).writeVarint(requestId);
+    private ByteWriter startMessage(MessageType type, long requestId) {
+        return type.startMessage().writeVarint(ledger).writeVarint(requestId);
     }
 }

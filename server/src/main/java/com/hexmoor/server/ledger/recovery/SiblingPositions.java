@@ -38,7 +38,7 @@ public final class SiblingPositions {
         this.ledger = ledger;
         this.peers = peers;
         this.firstReplyDeadlineNanos = firstReplyDeadlineNanos;
-        request.writeByte(MessageType.FETCH_POSITION).writeVarint(ledger);
+        MessageType.FETCH_POSITION.startMessage(request).writeVarint(ledger);
     }
 
     /** Returns the other copies of ledger. A shadow runs because only its own node's copy answers, so it waits for no other. */
@@ -54,7 +54,7 @@ public final class SiblingPositions {
 
     /** Asks every sibling once for its {@link SiblingStatus}, also outside a catch-up. */
     static void requestStatuses(NodeRuntime runtime, int ledger, PeerLinks peers) {
-        var request = new ByteWriter().writeByte(MessageType.FETCH_POSITION).writeVarint(ledger);
+        var request = MessageType.FETCH_POSITION.startMessage().writeVarint(ledger);
         findSiblings(runtime, ledger)
                 .forEach(sibling -> peers.getLink(sibling.index()).send(request));
     }

@@ -1,8 +1,8 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -59,7 +59,7 @@ public final class ShadowHost {
         if (shadow != null) {
             ByteReader request = new ByteReader().wrap(message.getArray(), message.getOffset(), message.getRemaining());
             shadow.onMessage(link, message);
-            if (request.readByte() == MessageType.FETCH_OUTCOMES) {
+            if (MessageType.read(request) == MessageType.FETCH_OUTCOMES) {
                 ShadowComparison comparison = comparisonsByLedger.get(request.readVarintAsInt());
                 if (comparison != null) {
                     comparison.compareRequestedOutcomes(request);

@@ -260,8 +260,8 @@ public final class SnapshotClient {
         return isCatchUpStalled || manifest.getFileBytes() < EXECUTION_COST * skippedBytes;
     }
 
-    private ByteWriter startMessage(int type) {
-        return new ByteWriter().writeByte(type).writeVarint(ledger);
+    private ByteWriter startMessage(MessageType type) {
+        return type.startMessage().writeVarint(ledger);
     }
 
     private String getCode() {

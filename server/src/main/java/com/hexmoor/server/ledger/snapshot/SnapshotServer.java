@@ -4,12 +4,12 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.history.BackfillRange;
 import com.hexmoor.server.ledger.recovery.TransferQueue;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,9 +130,8 @@ public final class SnapshotServer {
         }
     }
 
-    private ByteWriter startReply(int type, Session session, int payloadBytes) {
-        return new ByteWriter(payloadBytes + 64)
-                .writeByte(type)
+    private ByteWriter startReply(MessageType type, Session session, int payloadBytes) {
+        return type.startMessage(new ByteWriter(payloadBytes + 64))
                 .writeVarint(ledger)
                 .writeVarint(session.requestId);
     }

@@ -113,11 +113,11 @@ public final class Gateways {
         gateway.hasUrgentResults = false;
     }
 
-    private void sendStream(Link link, int type, ResultStream results) {
+    private void sendStream(Link link, MessageType type, ResultStream results) {
         if (!results.isEmpty()) {
             results.splitIntoParts(
                     link.getMaxMessageBytes() - 1,
-                    part -> link.send(message.clear().writeByte(type).writeBytes(part)));
+                    part -> link.send(type.startMessage(message.clear()).writeBytes(part)));
             results.clear();
         }
     }

@@ -146,8 +146,7 @@ public final class LogSubscription {
         // Once every sequencer has had its turn, none is current, and an old position is better than none.
         boolean acceptsStalePosition =
                 runtime.getNanoTime() - lastHeardNanos >= sequencers.size() * CONNECT_TIMEOUT_NANOS;
-        ByteWriter message =
-                new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition);
+        ByteWriter message = MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(afterPosition);
         opened.send(selection.encode(message).writeBoolean(acceptsStalePosition));
         return opened;
     }

@@ -34,7 +34,7 @@ public record ChunkCopy(BitSet recipients, Batch.Chunk chunk, BitSet omittedLedg
     }
 
     ByteWriter encodeMessage(ByteWriter out) {
-        chunk.encode(out.clear().writeByte(MessageType.CHUNK_COPY).writeSizedBytes(recipients.toByteArray()));
+        chunk.encode(MessageType.CHUNK_COPY.startMessage(out.clear()).writeSizedBytes(recipients.toByteArray()));
         return out.writeSizedBytes(omittedLedgers.toByteArray()).writeInt(checksumDifference);
     }
 }

@@ -3,9 +3,9 @@ package com.hexmoor.server.rpc.chunks;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.Batch;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ public final class CompactSender {
     public void sendMessage(Link link, ByteWriter message, IntArrayList batchOffsets, @Nullable ChunkFilter filter) {
         byte[] bytes = message.getArray();
         int literalOffset = 0;
-        out.clear().writeByte(MessageType.COMPACT);
+        MessageType.COMPACT.startMessage(out.clear());
         for (int index = 0; index < batchOffsets.size() && (filter != null || !cache.isEmpty()); index++) {
             int batchOffset = batchOffsets.getInt(index);
             Batch batch = Batch.decode(new ByteReader().wrap(bytes, batchOffset, message.getLength() - batchOffset));
@@ -74,7 +74,7 @@ public final class CompactSender {
             ChunkId id = ChunkId.decode(message);
             ChunkCache.Entry entry = cache.findEntry(id);
             if (entry == null) {
-                id.encode(out.clear().writeByte(MessageType.CHUNK_UNAVAILABLE));
+                id.encode(MessageType.CHUNK_UNAVAILABLE.startMessage(out.clear()));
             } else {
                 entry.copy().encodeMessage(out);
             }

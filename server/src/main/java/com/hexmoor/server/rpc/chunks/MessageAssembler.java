@@ -64,10 +64,10 @@ public final class MessageAssembler {
 
     /** Handles any message of the node, from its type on. */
     public void onMessage(Link link, ByteReader message) {
-        switch (message.getArray()[message.getOffset()]) {
-            case MessageType.CHUNK_COPY -> onCopy(link, ChunkCopy.decode(skipType(message)));
-            case MessageType.CHUNK_UNAVAILABLE -> onUnavailable(link, ChunkId.decode(skipType(message)));
-            case MessageType.COMPACT -> onCompact(link, skipType(message));
+        switch (MessageType.peek(message)) {
+            case CHUNK_COPY -> onCopy(link, ChunkCopy.decode(skipType(message)));
+            case CHUNK_UNAVAILABLE -> onUnavailable(link, ChunkId.decode(skipType(message)));
+            case COMPACT -> onCompact(link, skipType(message));
             default -> {
                 if (queues.isEmpty() || !queues.containsKey(link)) {
                     receiver.accept(link, message);
@@ -94,7 +94,7 @@ public final class MessageAssembler {
         cache.evictEntries(nowNanos);
         long deadlineNanos = Long.MAX_VALUE;
         for (var queue : queues.entrySet()) {
-            out.clear().writeByte(MessageType.FETCH_CHUNKS);
+            MessageType.FETCH_CHUNKS.startMessage(out.clear());
             for (PartialMessage message : queue.getValue()) {
                 long dueNanos = message.receivedNanos + FETCH_DELAY_NANOS;
                 if (nowNanos < dueNanos) {

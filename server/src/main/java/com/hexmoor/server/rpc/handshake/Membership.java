@@ -7,16 +7,16 @@ import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.messages.ForwardedLink;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.ShadowLink;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
-import com.hexmoor.server.runtime.ForwardedLink;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
-import com.hexmoor.server.runtime.ShadowLink;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,17 +36,6 @@ import org.jspecify.annotations.Nullable;
  * file only once the log or a peer has confirmed it.
  */
 public final class Membership implements Node {
-
-    /**
-     * A {@link Handshake}, whether its layout is confirmed, the {@link FixedSettings}, and whether the node has an archive.
-     */
-    static final int HANDSHAKE = 120;
-
-    /** No body. */
-    static final int FETCH_LAYOUT = 121;
-
-    /** The reply to FETCH_LAYOUT: a {@link Layout}. */
-    static final int LAYOUT = 122;
 
     /** How long the open links of a removed node still carry its messages, so that it can finish its requests. */
     private static final long DRAIN_NANOS = 10_000_000_000L;
@@ -153,8 +142,8 @@ public final class Membership implements Node {
         state.isKnownToNode = true;
         if (isFromShadow || NodeConfig.isShadow(peer)) {
             state.nodeLink = new ShadowLink(connection, isFromShadow, NodeConfig.isShadow(peer));
-            connection.send(new ByteWriter(3)
-                    .writeByte(ShadowLink.ENDPOINTS)
+            connection.send(MessageType.ENDPOINTS
+                    .startMessage(new ByteWriter(3))
                     .writeBoolean(isFromShadow)
                     .writeBoolean(NodeConfig.isShadow(peer)));
         }
@@ -317,8 +306,9 @@ public final class Membership implements Node {
     }
 
     private void sendHandshake(Link link) {
-        ByteWriter message =
-                handshake.encode(new ByteWriter(48).writeByte(HANDSHAKE)).writeBoolean(isConfirmed);
+        ByteWriter message = handshake
+                .encode(MessageType.HANDSHAKE.startMessage(new ByteWriter(48)))
+                .writeBoolean(isConfirmed);
         link.send(fixedSettings.encode(message).writeBoolean(hasArchive()));
     }
 
@@ -327,26 +317,26 @@ public final class Membership implements Node {
     }
 
     private void routeMessage(Link link, LinkState state, ByteReader message) {
-        int type = message.hasRemaining() ? message.getArray()[message.getOffset()] : 0;
-        if (isExpired(state) && type != FETCH_LAYOUT) {
+        MessageType type = MessageType.peek(message);
+        if (isExpired(state) && type != MessageType.FETCH_LAYOUT) {
             // The link stays open, so that the removed node can fetch the layout and stop.
             return;
         }
         switch (type) {
             case HANDSHAKE -> onHandshake(link, state, skipType(message));
-            case ShadowLink.ENDPOINTS -> {
+            case ENDPOINTS -> {
                 boolean isPeerShadow = skipType(message).readBoolean();
                 state.nodeLink = new ShadowLink(link, message.readBoolean(), isPeerShadow);
             }
             case FETCH_LAYOUT -> {
                 if (isConfirmed) {
-                    MessageFragments.sendMessage(link, layout.encode(new ByteWriter().writeByte(LAYOUT)));
+                    MessageFragments.sendMessage(link, layout.encode(MessageType.LAYOUT.startMessage()));
                 }
             }
             case LAYOUT -> onLayout(link, Layout.decode(skipType(message)));
-            case MessageType.FETCH_CLOCK ->
-                link.send(new ByteWriter(16).writeByte(MessageType.CLOCK).writeLong(runtime.getEpochMillis()));
-            case MessageFragments.FRAGMENT -> {
+            case FETCH_CLOCK ->
+                link.send(MessageType.CLOCK.startMessage(new ByteWriter(16)).writeLong(runtime.getEpochMillis()));
+            case FRAGMENT -> {
                 ByteReader whole = state.fragments.addFragment(skipType(message));
                 if (whole != null) {
                     routeMessage(link, state, whole);
@@ -373,10 +363,10 @@ public final class Membership implements Node {
     }
 
     private void deliverMessage(LinkState state, ByteReader message) {
-        switch (message.hasRemaining() ? message.getArray()[message.getOffset()] : 0) {
-            case ForwardedLink.FORWARD ->
+        switch (MessageType.peek(message)) {
+            case FORWARD ->
                 forwardMessage(state.nodeLink.getPeer(), skipType(message).readVarintAsInt(), message);
-            case ForwardedLink.FORWARDED ->
+            case FORWARDED ->
                 getNode()
                         .onMessage(
                                 new ForwardedLink(
@@ -398,8 +388,8 @@ public final class Membership implements Node {
                 .filter(link -> link.getQueuedBytes() <= MAX_FORWARDING_QUEUE_BYTES)
                 .ifPresent(link -> MessageFragments.sendMessage(
                         link,
-                        new ByteWriter(message.getRemaining() + 8)
-                                .writeByte(ForwardedLink.FORWARDED)
+                        MessageType.FORWARDED
+                                .startMessage(new ByteWriter(message.getRemaining() + 8))
                                 .writeVarint(source)
                                 .writeBytes(message.getArray(), message.getOffset(), message.getRemaining())));
     }
@@ -427,7 +417,7 @@ public final class Membership implements Node {
             adoptLayout(layout);
         }
         if (peer.layoutVersion() > layout.version()) {
-            link.send(new ByteWriter(1).writeByte(FETCH_LAYOUT));
+            link.send(MessageType.FETCH_LAYOUT.startMessage(new ByteWriter(1)));
         } else {
             refusals.removeRefusal(link.getPeer());
         }

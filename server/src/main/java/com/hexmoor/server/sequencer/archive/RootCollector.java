@@ -1,6 +1,7 @@
 package com.hexmoor.server.sequencer.archive;
 
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.manifest.Manifests;
@@ -10,7 +11,6 @@ import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.objects.proto.ReportRoots;
 import com.hexmoor.server.objects.proto.RootReportProto;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.state.LogCatalog;
 import java.util.ArrayList;

@@ -79,7 +79,7 @@ final class WitnessClock {
             requestLink = link;
             requestMillis = nowMillis;
             requestGeneration = generation;
-            link.send(new ByteWriter(1).writeByte(MessageType.FETCH_CLOCK));
+            link.send(MessageType.FETCH_CLOCK.startMessage(new ByteWriter(1)));
         }
     }
 

@@ -3,6 +3,7 @@ package com.hexmoor.server.sequencer.raft;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -30,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * calls {@link #updateState}, then {@link #append} for new entries, then {@link #sendOutput}.
  */
 public final class Raft {
-    /** Message types up to this one belong to the group. */
-    public static final int LAST_MESSAGE_TYPE = 19;
 
     private static final long MAX_ROUND_TRIP_AGE_NANOS = 5 * PeerClockReader.INTERVAL_NANOS;
 
@@ -201,11 +200,11 @@ public final class Raft {
     }
 
     /** Handles a message whose first byte, type, has already been read. */
-    public void onMessage(Link link, int type, ByteReader message) {
+    public void onMessage(Link link, MessageType type, ByteReader message) {
         switch (type) {
-            case SegmentRepair.FETCH_SEGMENT -> repair.onFetchSegment(link, message);
-            case SegmentRepair.SEGMENT -> repair.onSegment(link, message);
-            case RaftState.TIMESTAMPED_MESSAGE -> {
+            case FETCH_LOG_SEGMENT -> repair.onFetchSegment(link, message);
+            case LOG_SEGMENT -> repair.onSegment(link, message);
+            case RAFT -> {
                 long epochMillis = message.readLong();
                 state.clock.addSample(link.getPeer(), epochMillis);
                 peerClocks.forEach(reader -> reader.onTimestamp(link, epochMillis));

@@ -3,6 +3,7 @@ package com.hexmoor.server.sequencer.raft;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -14,9 +15,6 @@ import java.util.List;
 
 /** What election and replication share: the term, the commit index, the log, the links and the clock. */
 final class RaftState {
-    /** The type of the envelope of every {@link RaftMessage}: long wall-clock time of the sender, then the message. */
-    static final int TIMESTAMPED_MESSAGE = 10;
-
     private record DeferredMessage(Link link, RaftMessage message) {}
 
     final NodeRuntime runtime;
@@ -104,7 +102,7 @@ final class RaftState {
         while (!deferredMessages.isEmpty()
                 && deferredMessages.getFirst().message.term() <= log.getWriter().getDurableTerm()) {
             DeferredMessage deferred = deferredMessages.removeFirst();
-            deferred.message.encode(out.clear().writeByte(TIMESTAMPED_MESSAGE).writeLong(runtime.getEpochMillis()));
+            deferred.message.encode(MessageType.RAFT.startMessage(out.clear()).writeLong(runtime.getEpochMillis()));
             if (deferred.message instanceof RaftMessage.Append append) {
                 appendSender.sendAppend(deferred.link, out, append.entries());
             } else {

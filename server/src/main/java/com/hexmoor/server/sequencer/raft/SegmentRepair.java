@@ -2,9 +2,10 @@ package com.hexmoor.server.sequencer.raft;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.MessageFragments;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.sequencer.log.DiskSpace;
 import com.hexmoor.server.sequencer.log.LogEntry;
@@ -23,12 +24,6 @@ import org.jspecify.annotations.Nullable;
  * links, so that a large reply delays no heartbeat.
  */
 final class SegmentRepair {
-    /** Request: varint lowest first index, varint limit of the first index (exclusive). */
-    static final int FETCH_SEGMENT = 8;
-
-    /** Reply: the committed entries of the first such segment, or nothing. */
-    static final int SEGMENT = 9;
-
     private static final long RETRY_INTERVAL_NANOS = 250_000_000;
     private static final long REPLY_TIMEOUT_NANOS = 10_000_000_000L;
 
@@ -100,8 +95,8 @@ final class SegmentRepair {
         Request request = requests.get(attemptCount);
         Link link = links.getLink(request.peer);
         if (link.isOpen()) {
-            link.send(new ByteWriter()
-                    .writeByte(FETCH_SEGMENT)
+            link.send(MessageType.FETCH_LOG_SEGMENT
+                    .startMessage()
                     .writeVarint(request.range.fromIndex())
                     .writeVarint(request.range.toIndex()));
             requestLink = link;
@@ -205,7 +200,7 @@ final class SegmentRepair {
     private static ByteWriter encodeReply(List<LogEntry> entries) {
         var out = new ByteWriter(
                 1 + entries.stream().mapToInt(entry -> entry.length).sum());
-        out.writeByte(SEGMENT);
+        MessageType.LOG_SEGMENT.startMessage(out);
         entries.forEach(entry -> entry.encode(out));
         return out;
     }

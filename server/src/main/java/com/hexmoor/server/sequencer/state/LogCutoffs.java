@@ -1,7 +1,6 @@
 package com.hexmoor.server.sequencer.state;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.messages.Batch;
@@ -47,7 +46,7 @@ public final class LogCutoffs {
         boolean hasCapacity = searchCount++ < MAX_SEARCH_COUNT;
         Consumer<Reply> onReply = reply -> {
             searchCount--;
-            var out = new ByteWriter().writeByte(MessageType.QUERY_REPLY).writeVarint(requestId);
+            var out = MessageType.QUERY_REPLY.startMessage().writeVarint(requestId);
             reply.encode(out);
             link.send(out);
         };

@@ -83,7 +83,7 @@ final class ArchivingReplicas {
             LongUnaryOperator archiver = leader.startArchiver(maintenance, volume);
             return new ScriptedNode(
                     (link, message) -> {
-                        boolean isRequest = message.readByte() == MessageType.FETCH_SEGMENT;
+                        boolean isRequest = MessageType.read(message) == MessageType.FETCH_SEGMENT;
                         message.readVarint();
                         if (isRequest) {
                             maintenance.onFetchSegment(link, message);

@@ -15,12 +15,12 @@ import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.ShadowLink;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.runtime.ShadowLink;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import java.util.ArrayList;
@@ -126,10 +126,10 @@ class CatchUpTest {
             return new ScriptedNode(
                     (link, message) -> {
                         var reply = new ByteWriter();
-                        int type = message.readByte();
+                        MessageType type = MessageType.read(message);
                         message.readVarint();
                         if (type == MessageType.FETCH_POSITION) {
-                            link.send(reply.writeByte(MessageType.POSITION).writeVarint(position));
+                            link.send(MessageType.POSITION.startMessage(reply).writeVarint(position));
                         } else if (servesHistory) {
                             server.onFetchHistory(link, message);
                         }
@@ -149,7 +149,7 @@ class CatchUpTest {
     private static void answerFetchSlice(Link link, ByteReader message) {
         message.readByte();
         message.readVarint();
-        var reply = new ByteWriter().writeByte(MessageType.SLICE).writeByte(Slice.STATUS_OK);
+        var reply = MessageType.SLICE.startMessage().writeByte(Slice.STATUS_OK);
         new Slice(LogCursor.decode(message)).drainTo(new LogCursor(LOG_POSITION, 0), reply);
         link.send(reply);
     }
@@ -164,9 +164,9 @@ class CatchUpTest {
                         return;
                     }
                     long previousPosition = inbox.getCursor().position();
-                    switch (message.readByte()) {
-                        case MessageType.POSITION -> catchUp.onPosition(link, message.readVarint());
-                        case MessageType.HISTORY -> {
+                    switch (MessageType.read(message)) {
+                        case POSITION -> catchUp.onPosition(link, message.readVarint());
+                        case HISTORY -> {
                             message.readVarint();
                             catchUp.onHistory(link, HistoryPiece.decode(message), runtime.getNanoTime());
                         }

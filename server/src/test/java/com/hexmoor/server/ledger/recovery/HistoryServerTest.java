@@ -102,7 +102,7 @@ class HistoryServerTest {
     }
 
     private void receivePiece(ByteReader message) {
-        assertThat(message.readByte()).isEqualTo(MessageType.HISTORY);
+        assertThat(MessageType.read(message)).isEqualTo(MessageType.HISTORY);
         Inbox inbox = inboxes.get(message.readVarintAsInt());
         HistoryPiece piece = HistoryPiece.decode(message);
         inbox.addHistory(piece.afterPosition(), piece.records());

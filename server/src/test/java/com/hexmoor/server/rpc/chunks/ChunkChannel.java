@@ -52,7 +52,7 @@ final class ChunkChannel {
 
     /** Sends one batch of the chunks of copies on {@link #toReceiver}, and returns the original message. */
     byte[] sendBatch(ChunkCopy... copies) {
-        var message = new ByteWriter().writeByte(MessageType.BATCHES);
+        var message = MessageType.BATCHES.startMessage();
         var batchOffsets = new IntArrayList();
         batchOffsets.addInt(message.getLength());
         List<Batch.Chunk> chunks = Arrays.stream(copies).map(ChunkCopy::chunk).toList();

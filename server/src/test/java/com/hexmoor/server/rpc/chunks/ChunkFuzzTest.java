@@ -22,8 +22,8 @@ class ChunkFuzzTest {
         return Stream.<Consumer<ByteWriter>>of(
                         copy::encodeMessage,
                         out -> out.writeBytes(compact, 0, compact.length),
-                        out -> id.encode(out.writeByte(MessageType.FETCH_CHUNKS)),
-                        out -> id.encode(out.writeByte(MessageType.CHUNK_UNAVAILABLE)))
+                        out -> id.encode(MessageType.FETCH_CHUNKS.startMessage(out)),
+                        out -> id.encode(MessageType.CHUNK_UNAVAILABLE.startMessage(out)))
                 .flatMap(Fuzzing::listVariants);
     }
 
@@ -36,7 +36,7 @@ class ChunkFuzzTest {
         channel.deliverGatewayCopy(ChunkChannel.createCopy(2, 100));
 
         Fuzzing.checkDecoder(input, in -> {
-            if (in.readByte() == MessageType.FETCH_CHUNKS) {
+            if (MessageType.read(in) == MessageType.FETCH_CHUNKS) {
                 channel.sender.onFetchChunks(channel.toReceiver, in);
             } else {
                 channel.assembler.onMessage(channel.toSender, new ByteReader(input));

@@ -66,7 +66,7 @@ class CompactSenderTest {
             records.writeSizedBytes(payload.toByteArray());
         }
         var chunk = new Batch.Chunk(7, 1, 7, records.getArray(), 0, records.getLength());
-        var message = new ByteWriter().writeByte(MessageType.BATCHES);
+        var message = MessageType.BATCHES.startMessage();
         new Batch(LogCursor.START, new LogCursor(7, 99), 1000, List.of(chunk)).encode(message);
         var batchOffsets = new IntArrayList();
         batchOffsets.addInt(1);

@@ -5,7 +5,6 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.MessageType;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +35,7 @@ class MessageAssemblerTest {
     void anIncompleteMessageDoesNotDelayOtherLinks() {
         channel.sendBatch(copy);
         channel.deliverSenderMessages();
-        byte[] plain = {MessageType.BATCHES, 0};
+        byte[] plain = MessageType.BATCHES.startMessage().writeByte(0).toByteArray();
 
         channel.assembler.onMessage(new RecordingLink(2), new ByteReader(plain));
 
@@ -154,7 +153,7 @@ class MessageAssemblerTest {
     void aQueueOverItsLimitClosesTheLink() {
         channel.sendBatch(copy);
         for (int count = 1; count < MAX_QUEUED_MESSAGES; count++) {
-            channel.toReceiver.send(new ByteWriter().writeByte(MessageType.BATCHES));
+            channel.toReceiver.send(MessageType.BATCHES.startMessage());
         }
         channel.deliverSenderMessages();
         assertThat(channel.toSender.isOpen()).isTrue();

@@ -9,6 +9,7 @@ import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.messages.ChunkTokens;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Placement;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
@@ -86,7 +87,7 @@ public final class TestGateway implements Node, SequencerClient.Listener {
 
     @Override
     public void onMessage(Link link, ByteReader message) {
-        client.onMessage(link, message.readByte(), message);
+        client.onMessage(link, MessageType.read(message), message);
     }
 
     @Override

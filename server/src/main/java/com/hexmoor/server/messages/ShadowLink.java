@@ -1,6 +1,7 @@
-package com.hexmoor.server.runtime;
+package com.hexmoor.server.messages;
 
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.runtime.Link;
 
 /**
  * A link of which one end or both belong to a node's shadow. It is the only user of connection, whose peer is the node.
@@ -8,9 +9,6 @@ import com.hexmoor.server.cluster.NodeConfig;
  * @param isLocalShadow whether this end belongs to this node's shadow
  */
 public record ShadowLink(Link connection, boolean isLocalShadow, boolean isPeerShadow) implements Link {
-    /** The opener's first message after the handshake: whether the sender is a shadow, and whether the receiver is. */
-    public static final int ENDPOINTS = 117;
-
     /** Returns the connection between two nodes that carries link. */
     public static Link getConnection(Link link) {
         return link instanceof ShadowLink shadowLink ? shadowLink.connection : link;

@@ -1,6 +1,7 @@
-package com.hexmoor.server.runtime;
+package com.hexmoor.server.messages;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.Link;
 
 /**
  * Reaches getPeer through the node at the other end of carrier. Unlike a direct link it can lose any message, so it suits only
@@ -8,15 +9,10 @@ import com.hexmoor.protocol.codec.ByteWriter;
  */
 public record ForwardedLink(Link carrier, int getPeer) implements Link {
 
-    /** To the forwarding node: varint index of the target, then a message. */
-    public static final int FORWARD = 118;
-
-    /** From the forwarding node: varint index of the source, then a message. */
-    public static final int FORWARDED = 119;
-
     @Override
     public void send(byte[] bytes, int offset, int length) {
-        ByteWriter envelope = new ByteWriter(length + 8).writeByte(FORWARD).writeVarint(getPeer);
+        ByteWriter envelope =
+                MessageType.FORWARD.startMessage(new ByteWriter(length + 8)).writeVarint(getPeer);
         MessageFragments.sendMessage(carrier, envelope.writeBytes(bytes, offset, length));
     }
 

@@ -1,14 +1,12 @@
-package com.hexmoor.server.runtime;
+package com.hexmoor.server.messages;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.Link;
 import org.jspecify.annotations.Nullable;
 
 /** Carries a message that cannot be split by its content, such as one log entry, over a link of any size limit. */
 public final class MessageFragments {
-    /** The type of a fragment: varint length of the whole message, then its next bytes. */
-    public static final int FRAGMENT = 123;
-
     private static final int MAX_HEADER_BYTES = 6;
     private static final int MAX_FRAGMENT_BYTES = 4 << 20;
 
@@ -25,7 +23,7 @@ public final class MessageFragments {
         var fragment = new ByteWriter(maxBytes);
         int stepBytes = maxBytes - MAX_HEADER_BYTES;
         for (int offset = 0; offset < message.getLength(); offset += stepBytes) {
-            fragment.clear().writeByte(FRAGMENT).writeVarint(message.getLength());
+            MessageType.FRAGMENT.startMessage(fragment.clear()).writeVarint(message.getLength());
             link.send(
                     fragment.writeBytes(message.getArray(), offset, Math.min(stepBytes, message.getLength() - offset)));
         }
