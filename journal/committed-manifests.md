@@ -44,7 +44,27 @@ until that mount, so a node that ever deletes a local file in the first does so 
 
 The claim stands for a new cluster whose zones all see the same bare directory. Otherwise a store has a random id, and a replica deletes nothing until two zones have verified a root in the store with its id.
 
+`BareMountPointTest` runs both cases from a cluster's first start. Writing it showed that the rule did not hold: the leader compared replica *slots*, so a standby counted as a second zone
+beside its own zone's replica, and the two deleted their files after reading one private directory. It now compares zones. If a mount later hides a shared directory, queries of the deleted segments fail, `status` warns, and the bytes are still below the mount point.
+
 I expected the id to replace `MountTable` and provisional stores. It does not: a cluster on one machine whose volume is unmounted would give the bare directory a new id, and all zones would read it. Both stay.
+
+## Releasing a previous store
+
+A replica forgets its previous store after a pass that has found every object in the new one. Three ways to pass without that remained:
+
+| Gap | Fix |
+|---|---|
+| A mount replaced the store during some steps of a pass, and was undone before its end | Each step reads the store's id before and after its work. Another id discards the pass. |
+| A pass skipped the objects that a restore had yet to copy, and the next one continued from its end | Such a pass releases nothing, and the first one after the restore's end starts again. |
+| Any sequencer's store could end the restore | Only the store of the committed roots can. |
+
+The third fix looked sufficient for the second gap, and is not: an operator's copy of a store has the same id.
+
+## The check before a write
+
+A replica read the announced manifest and its successor before each write, including up to 2 MiB of tokens in each. A cache would still have read each manifest once on each node, several times an interval.
+The object now starts with its hash and its branch, and the check reads under 200 bytes (`LedgerRootsTest`).
 
 ## Replaced tests
 
@@ -52,9 +72,12 @@ I expected the id to replace `MountTable` and provisional stores. It does not: a
 |---|---|
 | `LogBranchTest`: `abandonedStoreWithoutAnyStateIsRefused`, `eachKindOfObjectShowsTheAbandonedLog`, `returnBeforeTheFirstOperationIsRefused`, `abandonedRecordsThatAreNewerThanTheRollbackAreRefused` | The same faults, after which a restore must equal the continued log: `abandonedStoreWithoutAnyManifestGetsAnUnmixedBackup`, `noKindOfAbandonedObjectEntersTheBackup`, `returnBeforeTheFirstOperationGetsAnUnmixedBackup`, `abandonedRecordsThatAreNewerThanTheRollbackDoNotEnterTheBackup` |
 | `LogBranchTest`: `abandonedStoreIsRefusedAfterARollingUpgrade`, `abandonedStoreWithTheStatesOfAnEarlierBuildIsRefused`, `storeThatWasAbandonedBeforeTheUpgradeIsRefused`, `storeThatWasAbandonedWithADowngradeIsRefused`, `ownStoreWithTheStatesOfAnEarlierBuildKeepsTheBackup` | An earlier build's store has no manifest: `abandonedStoreWithoutAnyManifestGetsAnUnmixedBackup`, `ownRecordsKeepTheBackupWhateverTheClocks` |
-| `LogBranchTest`: the case without a later manifest, in the three tests that require an unchanged store | The same four tests |
+| `LogBranchTest`: the case without a later manifest, in the three tests that require an unchanged store | The case stays, and requires that a restore from that store gives exactly one of the two logs. |
 | `LogBranchTest.abandonedTailOfAnIdleLedgerIsNotRestoredBeforeItsReplacement` expected a correct restore while that ledger's replicas still use another store | It requires a refusal that names the ledger, and a correct restore once they have moved. |
 | `LogBranchTest.alteredTimeInATailKeepsTheBackup` | None: no record's time is evidence any more. |
 | `LedgerObjectsRollbackTest`: a segment alone shows a rollback | A root alone shows it. A segment's key has no position. |
 | `ArchiveOwnershipTest`: another log's store is not read | `AbandonedStoreTest`; every read is verified by its hash. |
 | `LogLineageTest`: tags, fork positions and record times | `LogCatalogTest` |
+| `MountTableTest.undeclaredBareMountPointIsRefused`, an expected failure | `BareMountPointTest` |
+| `HistoryArchiveTest.scrubReportsAMissingSegmentUnlessItsCopyWasPending` | `PendingRestoreCopyTest.scrubReportsAMissingSegmentOnlyOnceItsCopyHasEnded`; `ArchiveUrlChangeTest.objectsThatAwaitTheirCopyDoNotCountAsDamaged` |
+| `IdVerificationTest`: the scrub reports a damaged segment, or another ledger's | `ArchiveScrubTest` |

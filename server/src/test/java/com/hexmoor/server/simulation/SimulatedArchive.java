@@ -29,6 +29,7 @@ public final class SimulatedArchive implements Archive {
     private long callNanos;
     private long totalCallNanos;
     private long callCount;
+    private long readByteCount;
 
     private UnaryOperator<String> listingDamage = UnaryOperator.identity();
 
@@ -114,6 +115,10 @@ public final class SimulatedArchive implements Archive {
         return callCount;
     }
 
+    public long getReadByteCount() {
+        return readByteCount;
+    }
+
     long getTotalCallNanos() {
         return totalCallNanos;
     }
@@ -149,6 +154,7 @@ public final class SimulatedArchive implements Archive {
         if (objectOffset + length > bytes.length) {
             throw new ArchiveException(Kind.MISSING, key, null);
         }
+        readByteCount += length;
         System.arraycopy(bytes, (int) objectOffset, target, offset, length);
         if (length > 0 && hasDamagedResponse.test(key)) {
             target[offset + length - 1] ^= 1;
@@ -158,6 +164,7 @@ public final class SimulatedArchive implements Archive {
     @Override
     public byte[] readAll(String key) {
         byte[] bytes = getObject(key).clone();
+        readByteCount += bytes.length;
         if (bytes.length > 0 && hasDamagedResponse.test(key)) {
             bytes[bytes.length - 1] ^= 1;
         }

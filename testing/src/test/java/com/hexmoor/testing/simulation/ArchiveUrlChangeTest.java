@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.objects.manifest.StoreId;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -125,6 +126,31 @@ class ArchiveUrlChangeTest {
 
         newStore.getObjects().put(movedKey, content);
         cluster.runFor(10);
+        assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
+    }
+
+    /** Another volume receives each upload of one segment, and is replaced by the store before the pass continues. */
+    @Test
+    void uploadToAnotherVolumeDoesNotReleaseThePreviousStore() {
+        newStore.getObjects().clear();
+        String key = findSegmentKey(5);
+        newStore.setWriteListener(writtenKey -> {
+            if (writtenKey.equals(key)) {
+                byte[] storeId = newStore.getObjects().remove(StoreId.KEY);
+                StoreId.readOrCreate(newStore, 4711);
+                cluster.context.getScheduler().schedule(0, () -> {
+                    newStore.getObjects().remove(key);
+                    newStore.getObjects().put(StoreId.KEY, storeId);
+                });
+            }
+        });
+        changeUrl(0);
+        assertThat(newStore.getObjects().keySet()).doesNotContain(key);
+        assertThat(listProblemsAndWarnings()).anyMatch(text -> text.contains("previous archive"));
+
+        newStore.setWriteListener(_ -> {});
+        cluster.runFor(10);
+        assertThat(newStore.getObjects().keySet()).containsAll(listSealedKeys());
         assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
     }
 

@@ -51,15 +51,14 @@ class LogBranchTest {
     private long nextId = 1_000_000;
 
     @ParameterizedTest
-    @EnumSource(names = {"STOPPED_COPY", "RUNNING_COPY"})
+    @EnumSource
     void electionsDoNotClearARollbackThatWasTrustedDuringAnOutage(Rollback rollback) {
         rollBackDisks(rollback);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
 
         continueDuringOutage();
 
-        requireUnchanged(expectedObjects);
-        assertThat(listMessages()).anyMatch(message -> message.contains("another history"));
+        requireRefusalOrUnmixedBackup(rollback, expectedObjects);
         restartInTurn(machines, "archive_url", SECOND_URL);
         requireCompleteBackup(secondStore);
     }
@@ -227,7 +226,7 @@ class LogBranchTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"STOPPED_COPY", "RUNNING_COPY"})
+    @EnumSource
     void returnToTheAbandonedStoreKeepsTheTemporaryOne(Rollback rollback) {
         rollBackDisks(rollback);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
@@ -237,10 +236,10 @@ class LogBranchTest {
         restartInTurn(machines, "archive_url", FIRST_URL);
         commitTransfers(100, 1);
 
-        requireUnchanged(expectedObjects);
-        assertThat(listMessages())
-                .anyMatch(message -> message.contains("another history"))
-                .anyMatch(message -> message.contains("needs the previous archive " + SECOND_URL));
+        requireRefusalOrUnmixedBackup(rollback, expectedObjects);
+        assertThat(listMessages().stream()
+                        .anyMatch(message -> message.contains("needs the previous archive " + SECOND_URL)))
+                .isEqualTo(rollback != Rollback.RUNNING_COPY_WITHOUT_LATER_MANIFEST);
 
         // The outage makes the replicas try the abandoned store first as the source of their copy.
         SimulatedArchive thirdStore = addStore(THIRD_URL);
@@ -252,14 +251,19 @@ class LogBranchTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"STOPPED_COPY", "RUNNING_COPY"})
-    void replicaThatKeepsTheAbandonedUrlWritesNothing(Rollback rollback) {
+    @EnumSource
+    void replicaThatKeepsTheAbandonedUrlLeavesThatBackupIntact(Rollback rollback) {
         rollBackDisks(rollback);
         Map<String, byte[]> expectedObjects = Map.copyOf(firstStore.getObjects());
 
+        List<LogEntry> abandonedLog = readRestoredLog(firstStore);
+
         continueWithOneReplicaOnTheFirstStore();
 
-        requireUnchanged(expectedObjects);
+        if (rollback != Rollback.RUNNING_COPY_WITHOUT_LATER_MANIFEST) {
+            requireUnchanged(expectedObjects);
+        }
+        assertThat(readRestoredLog(firstStore)).isEqualTo(abandonedLog);
         restartInTurn(cluster.replicas.subList(0, 1), "archive_url", SECOND_URL);
         requireCompleteBackup(secondStore);
     }
@@ -587,9 +591,22 @@ class LogBranchTest {
         cluster.runFor(70);
         assertThat(listMessages()).isEmpty();
         List<LogEntry> expected = new FinalAudit(cluster.context, cluster.started.workload.getAdmin()).readLog();
+        assertThat(readRestoredLog(store)).isEqualTo(expected);
+    }
+
+    private List<LogEntry> readRestoredLog(SimulatedArchive store) {
         SimulationContext restored = restoreCluster(store);
-        assertThat(new FinalAudit(restored, new Workload(restored).getAdmin()).readLog())
-                .isEqualTo(expected);
+        return new FinalAudit(restored, new Workload(restored).getAdmin()).readLog();
+    }
+
+    /** Without a later manifest, the head of firstStore is in the continued log's lineage, so that log uses the store. */
+    private void requireRefusalOrUnmixedBackup(Rollback rollback, Map<String, byte[]> expectedObjects) {
+        if (rollback == Rollback.RUNNING_COPY_WITHOUT_LATER_MANIFEST) {
+            requireCompleteBackup(firstStore);
+        } else {
+            requireUnchanged(expectedObjects);
+            assertThat(listMessages()).anyMatch(message -> message.contains("another history"));
+        }
     }
 
     private List<String> listMessages() {

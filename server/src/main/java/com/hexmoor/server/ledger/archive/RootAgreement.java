@@ -188,8 +188,8 @@ final class RootAgreement {
             recordProposal(candidate.endPosition());
             List<NodeConfig> nodes = runtime.getCluster().nodes();
             if (candidate.proposer() < nodes.size()
-                    && nodes.get(candidate.proposer()).getReplicaSlot()
-                            != runtime.getSelf().getReplicaSlot()) {
+                    && nodes.get(candidate.proposer()).zone()
+                            != runtime.getSelf().zone()) {
                 // One verification suffices, so the replicas start theirs in turn.
                 verificationNanos.putIfAbsent(candidate, nowNanos + Math.max(0, rank - 1) * context.intervalNanos / 8);
             }
@@ -276,7 +276,15 @@ final class RootAgreement {
                     // This replica's file may be the wrong one, and be repaired by then.
                     verificationNanos.put(candidate, runtime.getNanoTime() + 2 * context.intervalNanos);
                     context.reportFailure(
-                            "archive_conflict", "root=" + candidate.root().key() + " is rejected: " + result.cause());
+                            "archive_conflict",
+                            "root=%s of proposer=%s is rejected: %s"
+                                    .formatted(
+                                            candidate.root().key(),
+                                            runtime.getCluster()
+                                                    .nodes()
+                                                    .get(candidate.proposer())
+                                                    .id(),
+                                            result.cause()));
                 }
             }
         });

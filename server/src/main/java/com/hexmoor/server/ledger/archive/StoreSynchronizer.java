@@ -23,8 +23,16 @@ import org.jspecify.annotations.Nullable;
  * copy may be incomplete, and then releases the previous stores.
  */
 final class StoreSynchronizer {
-    /** @param found the progress in the store at the start, which proves at the end that the store is still the same */
-    private record Pass(long storeId, StoreProgress found, StoreProgress target, List<EntryRange> ranges) {}
+    /**
+     * @param found the progress in the store at the start, which proves at the end that the store is still the same
+     * @param isRestorePending if set, the pass tolerates the absence of inherited objects, and so releases no store
+     */
+    private record Pass(
+            long storeId,
+            StoreProgress found,
+            StoreProgress target,
+            boolean isRestorePending,
+            List<EntryRange> ranges) {}
 
     private final ArchiveContext context;
     private final BackgroundQueue queue;
@@ -85,7 +93,10 @@ final class StoreSynchronizer {
             startStep(roots, _ -> isComplete && recordProgress(roots, current), this::finishPass);
         } else {
             EntryRange range = remainingRanges.element();
-            startStep(roots, scanner -> reconciler.reconcileEntries(scanner, request, range), this::finishRangeStep);
+            startStep(
+                    roots,
+                    scanner -> reconciler.reconcileEntries(scanner, request, range),
+                    step -> finishRangeStep(current, step));
         }
         return nextStepNanos;
     }
@@ -128,6 +139,7 @@ final class StoreSynchronizer {
         StoreProgress start = request.readsContent() ? StoreProgress.NONE : found;
         if (previous != null
                 && previous.storeId == storeId
+                && previous.isRestorePending == request.roots().isRestorePending()
                 && (found.equals(previous.found) || found.equals(previous.target))) {
             start = previous.target;
         }
@@ -145,6 +157,7 @@ final class StoreSynchronizer {
                 storeId,
                 found,
                 target,
+                request.roots().isRestorePending(),
                 Stream.concat(newRanges, sampler.selectDeletedEntries(tree).stream())
                         .toList());
     }
@@ -156,7 +169,15 @@ final class StoreSynchronizer {
         failedRanges.clear();
     }
 
-    private void finishRangeStep(TreeReconciler.Step step) {
+    private void finishRangeStep(Pass current, TreeReconciler.Step step) {
+        if (step.storeId() != current.storeId) {
+            // The next pass starts from the progress that its own store has.
+            pass = null;
+            lastPass = null;
+            remainingRanges.clear();
+            nextStepNanos = context.drawPollDeadline();
+            return;
+        }
         EntryRange range = remainingRanges.remove();
         TreeKey nextKey = step.nextKey();
         if (nextKey != null) {
@@ -179,7 +200,7 @@ final class StoreSynchronizer {
         if (!finished.target.equals(finished.found)) {
             finished.target.writeObject(store, progressKey);
         }
-        return roots.root() == null || roots.allowsLocalDeletion(store);
+        return !finished.isRestorePending && (roots.root() == null || roots.allowsLocalDeletion(store));
     }
 
     private void finishPass(boolean isStoreComplete) {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.archive;
 
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.history.ArchiveContext;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
@@ -9,6 +10,7 @@ import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.ObjectSource;
 import com.hexmoor.server.objects.Reconciler;
 import com.hexmoor.server.objects.manifest.LedgerRoots;
+import com.hexmoor.server.objects.manifest.StoreId;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.objects.tree.LedgerTree;
@@ -38,11 +40,12 @@ final class TreeReconciler {
     record Request(LedgerRoots roots, List<Archive> previousStores, boolean readsContent, long decidedPosition) {}
 
     /**
+     * @param storeId the id that the store had before and after the step, or {@link StoreId#NONE} if a mount has replaced it
      * @param nextKey where the next step starts, or null after the last entry
      * @param lostKeys the segments and id files of which no source has a copy
      * @param failures the causes for which other objects were skipped, so that a later step must repeat them
      */
-    record Step(@Nullable TreeKey nextKey, long byteCount, List<String> lostKeys, List<String> failures) {
+    record Step(long storeId, @Nullable TreeKey nextKey, long byteCount, List<String> lostKeys, List<String> failures) {
         /** For the node thread. */
         void reportProblems(ArchiveContext context) {
             lostKeys.forEach(context::reportDamagedObject);
@@ -55,19 +58,21 @@ final class TreeReconciler {
     /** The replica has deleted later files only after reading their objects from the current store. */
     private final long initialEndPosition;
 
+    private final long restoredPosition;
     private final @Nullable ArchivedIdFiles idFiles;
 
     TreeReconciler(ArchiveContext context, @Nullable ArchivedIdFiles idFiles) {
         this.context = context;
         this.idFiles = idFiles;
         objects = context.objects;
+        restoredPosition = context.runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION);
         initialEndPosition = context.history.getEndPosition();
     }
 
     /** Reconciles some entries at the start of range. */
     Step reconcileEntries(HistoryScanner scanner, Request request, EntryRange range) {
         TreeKey fromKey = range.fromKey();
-        request.roots.verifyStore(objects.getStore());
+        long storeId = request.roots.verifyStore(objects.getStore());
         LedgerTree tree = objects.getTree();
         var lostKeys = new ArrayList<String>();
         var failures = new ArrayList<String>();
@@ -76,10 +81,12 @@ final class TreeReconciler {
                 .takeWhile(entry -> entry.kind() == fromKey.kind() && entry.ordinal() < range.toOrdinal())
                 .iterator();
         long byteCount = 0;
+        TreeKey nextKey = null;
         for (int count = 0; entries.hasNext(); count++) {
             TreeEntry entry = entries.next();
             if (count == MAX_STEP_ENTRIES || (request.readsContent && byteCount >= MAX_STEP_BYTES)) {
-                return new Step(entry.getKey(), byteCount, lostKeys, failures);
+                nextKey = entry.getKey();
+                break;
             }
             var reconciler = new Reconciler(
                     objects.getStore(),
@@ -91,14 +98,13 @@ final class TreeReconciler {
                 // Everything else can be derived from the segments, or is a file that a sibling still has.
                 boolean isRequired = entry.kind().isPermanent()
                         && entry.lastPosition() <= scanner.getLocalPosition()
-                        && ref.equals(entry.objects().getFirst());
+                        && ref.equals(entry.objects().getFirst())
+                        && !awaitsRestoreCopy(request, entry);
                 byteCount += ref.size();
                 try {
                     Reconciler.Result result =
                             request.readsContent ? reconciler.reconcileObject(ref) : reconciler.reconcileIfAbsent(ref);
-                    if (result == Reconciler.Result.LOST
-                            && isRequired
-                            && request.roots.restoreSourceUrls().isEmpty()) {
+                    if (result == Reconciler.Result.LOST && isRequired) {
                         lostKeys.add(ref.key());
                     }
                 } catch (ArchiveException | HistoryUnavailableException failure) {
@@ -108,14 +114,15 @@ final class TreeReconciler {
                     failures.add(String.valueOf(failure.getMessage()));
                     if (isRequired
                             && entry.afterPosition() >= initialEndPosition
-                            && objects.getStore().getSize(ref.key()) == Archive.ABSENT
-                            && request.roots.restoreSourceUrls().isEmpty()) {
+                            && objects.getStore().getSize(ref.key()) == Archive.ABSENT) {
                         lostKeys.add(ref.key());
                     }
                 }
             }
         }
-        return new Step(null, byteCount, lostKeys, failures);
+        return request.roots.verifyStore(objects.getStore()) == storeId
+                ? new Step(storeId, nextKey, byteCount, lostKeys, failures)
+                : new Step(StoreId.NONE, fromKey, byteCount, List.of(), List.of());
     }
 
     /** Repairs the local file and the object of a node from each other, or from a previous store. */
@@ -132,6 +139,11 @@ final class TreeReconciler {
             new Reconciler(objects.getStore(), List.of(createLocalSource(scanner, tail, decidedPosition)))
                     .reconcileObjects(tail.objects());
         }
+    }
+
+    /** A restore copies only the entries through the restored position. */
+    private boolean awaitsRestoreCopy(Request request, TreeEntry entry) {
+        return request.roots.isRestorePending() && entry.lastPosition() <= restoredPosition;
     }
 
     private ObjectSource createLocalSource(HistoryScanner scanner, TreeEntry entry, long decidedPosition) {

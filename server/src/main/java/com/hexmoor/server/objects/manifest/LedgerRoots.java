@@ -2,7 +2,6 @@ package com.hexmoor.server.objects.manifest;
 
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Sha256;
-import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import java.util.List;
@@ -44,8 +43,7 @@ public record LedgerRoots(
 
     /** Like {@link #verifyStore}, but returns {@link StoreId#NONE} if store answers without the committed manifest. */
     public long findStoreId(Archive store) {
-        Manifest stored = ManifestStore.readManifest(store, manifestNumber);
-        return stored != null && Manifests.computeHash(stored).equals(manifestHash) && !hasForeignSuccessor(store)
+        return ManifestStore.hasHash(store, manifestNumber, manifestHash) && !hasForeignSuccessor(store)
                 ? StoreId.read(store)
                 : StoreId.NONE;
     }
@@ -57,11 +55,13 @@ public record LedgerRoots(
 
     /** The leader may have published the next manifest since its announcement. */
     private boolean hasForeignSuccessor(Archive store) {
-        if (!ManifestStore.hasManifest(store, manifestNumber + 1)) {
-            return false;
-        }
-        Manifest next = ManifestStore.readManifest(store, manifestNumber + 1);
-        return next == null || next.getBranchId() != branchId || Manifests.isFence(next);
+        return ManifestStore.hasManifest(store, manifestNumber + 1)
+                && !ManifestStore.hasBranch(store, manifestNumber + 1, branchId);
+    }
+
+    /** Returns whether a restore has yet to copy the objects that the cluster has inherited. */
+    public boolean isRestorePending() {
+        return !restoreSourceUrls.isEmpty();
     }
 
     /** Returns whether report proposes a successor of root. */

@@ -2,20 +2,30 @@ package com.hexmoor.server.objects.manifest;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.ChecksummedObjects;
+import com.hexmoor.server.objects.Sha256;
 import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and writes the manifests in a cluster's directory. Methods that take a store block, and throw ArchiveException. */
+/**
+ * Reads and writes the manifests in a cluster's directory. An object starts with a <em>header</em>, by which a replica recognizes it
+ * without reading the tokens: the manifest's hash, and its branch or 0 in a fence. Methods that take a store block, and throw
+ * ArchiveException.
+ */
 public final class ManifestStore {
     public static final String DIRECTORY = "manifests/";
 
@@ -25,6 +35,8 @@ public final class ManifestStore {
     /** Running sequencers change this object three times in each archive_interval_millis, even without traffic. */
     public static final String HEARTBEAT_KEY = "heartbeat";
 
+    private static final int HEADER_BYTES = Sha256.BYTE_COUNT + Long.BYTES;
+    private static final int READ_ATTEMPT_COUNT = 3;
     private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}");
 
     /** The highest number in a store, and the newest intact manifest if there is one. */
@@ -80,6 +92,20 @@ public final class ManifestStore {
         return manifest != null && manifest.getNumber() == number ? manifest : null;
     }
 
+    /** Returns whether the header of number has hash. */
+    static boolean hasHash(Archive store, long number, Sha256 hash) {
+        return matchesHeader(
+                store,
+                number,
+                header -> Arrays.equals(
+                        Arrays.copyOf(header, Sha256.BYTE_COUNT), hash.bytes().toByteArray()));
+    }
+
+    /** Returns whether the header of number is that of a manifest which branchId has committed. */
+    static boolean hasBranch(Archive store, long number, long branchId) {
+        return matchesHeader(store, number, header -> Bytes.getLong(header, Sha256.BYTE_COUNT) == branchId);
+    }
+
     /** Returns null if the hint is missing or damaged. */
     public static @Nullable Manifest readHint(Archive store) {
         return readObject(store, HINT_KEY);
@@ -124,15 +150,38 @@ public final class ManifestStore {
         }
     }
 
+    /** No checksum covers a partial read, so a damaged response looks like a mismatch. */
+    private static boolean matchesHeader(Archive store, long number, Predicate<byte[]> isExpected) {
+        var header = new byte[HEADER_BYTES];
+        try {
+            for (int attempt = 0; attempt < READ_ATTEMPT_COUNT; attempt++) {
+                store.read(formatKey(number), ChecksummedBlock.HEADER_BYTES, header, 0, HEADER_BYTES);
+                if (isExpected.test(header)) {
+                    return true;
+                }
+            }
+        } catch (ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+        }
+        return false;
+    }
+
     private static ByteWriter encodePayload(Manifest manifest) {
         byte[] bytes = manifest.toByteArray();
-        return new ByteWriter().writeBytes(bytes, 0, bytes.length);
+        return new ByteWriter()
+                .writeBytes(Sha256.compute(bytes).bytes().toByteArray(), 0, Sha256.BYTE_COUNT)
+                .writeLong(Manifests.isFence(manifest) ? 0 : manifest.getBranchId())
+                .writeBytes(bytes, 0, bytes.length);
     }
 
     private static @Nullable Manifest readObject(Archive store, String key) {
         ByteReader payload = ChecksummedObjects.read(store, key);
+        if (payload == null) {
+            return null;
+        }
         try {
-            return payload == null ? null : SchemaMessages.parseBody(Manifest.parser(), payload);
+            payload.skip(HEADER_BYTES);
+            return SchemaMessages.parseBody(Manifest.parser(), payload);
         } catch (MalformedDataException otherObject) {
             return null;
         }

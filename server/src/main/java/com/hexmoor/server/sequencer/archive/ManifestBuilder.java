@@ -4,6 +4,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.manifest.StoreId;
 import com.hexmoor.server.objects.proto.LedgerRoot;
 import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.objects.proto.RootReportProto;
@@ -55,7 +56,9 @@ final class ManifestBuilder {
         boolean isHeadDamaged = catalog.hasManifest()
                 && reports.stream().anyMatch(report -> report.getDamagedNumber() == last.getNumber());
         boolean endsRestore = last.getOrigin().getPendingSourcesCount() > 0
-                && reports.stream().anyMatch(StoreReport::getIsRestoreCompleted);
+                && reports.stream()
+                        .anyMatch(report ->
+                                report.getIsRestoreCompleted() && isStoreOfAllRoots(report.getStoreId(), last));
         long elapsedNanos = nowNanos - lastBuildNanos;
         boolean isDue = (elapsedNanos >= intervalNanos / 3
                         && (isHeadDamaged || endsRestore || state.getPosition() != last.getPosition()))
@@ -80,6 +83,14 @@ final class ManifestBuilder {
                             : last.getOrigin());
         }
         return catalog.addManifest(content);
+    }
+
+    /** A sequencer may use another store than the replicas, whose store still needs the old archive. */
+    private static boolean isStoreOfAllRoots(long storeId, Manifest manifest) {
+        return storeId != StoreId.NONE
+                && manifest.getRootsList().stream()
+                        .filter(LedgerRoot::hasRoot)
+                        .allMatch(root -> root.getStoreId() == storeId);
     }
 
     private static Manifest.Builder buildContent(

@@ -64,7 +64,7 @@ final class RootCollector {
                         || !report.getParentHash().equals(committed.getRoot().getHash())) {
                     continue;
                 }
-                if (nodes.get(report.getProposer()).getReplicaSlot() != reporter.getReplicaSlot()) {
+                if (nodes.get(report.getProposer()).zone() != reporter.zone()) {
                     verifiedRoots.merge(
                             ledger,
                             report,

@@ -1,0 +1,63 @@
+package com.hexmoor.server.objects.manifest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LedgerRootsTest {
+    private static final long BRANCH = 7;
+    private static final long STORE_ID = 5;
+    private static final Manifest MANIFEST = Manifest.newBuilder()
+            .setNumber(1)
+            .setBranchId(BRANCH)
+            .setTokens(ByteString.copyFrom(new byte[1 << 20]))
+            .build();
+
+    private final SimulatedArchive store = new SimulatedArchive(new SplittableRandom(1));
+    private final LedgerRoots roots =
+            new LedgerRoots(null, STORE_ID, List.of(), BRANCH, 0, 1, Manifests.computeHash(MANIFEST), List.of());
+
+    @BeforeEach
+    void createStoreId() {
+        StoreId.readOrCreate(store, STORE_ID);
+    }
+
+    @Test
+    void checkOfTheStoreReadsNoTokens() {
+        ManifestStore.publish(store, MANIFEST);
+        ManifestStore.publish(store, MANIFEST.toBuilder().setNumber(2).build());
+        long startByteCount = store.getReadByteCount();
+
+        assertThat(roots.findStoreId(store)).isEqualTo(STORE_ID);
+        assertThat(store.getReadByteCount() - startByteCount).isLessThan(200);
+    }
+
+    @Test
+    void storeWithoutTheManifestIsRefused() {
+        assertThat(roots.findStoreId(store)).isEqualTo(StoreId.NONE);
+        ManifestStore.publish(store, MANIFEST.toBuilder().setPosition(1).build());
+        assertThat(roots.findStoreId(store)).isEqualTo(StoreId.NONE);
+    }
+
+    @Test
+    void successorOfAnotherBranchIsRefused() {
+        ManifestStore.publish(store, MANIFEST);
+        ManifestStore.publish(
+                store, MANIFEST.toBuilder().setNumber(2).setBranchId(BRANCH + 1).build());
+        assertThat(roots.findStoreId(store)).isEqualTo(StoreId.NONE);
+    }
+
+    @Test
+    void fencedStoreIsRefused() {
+        ManifestStore.publish(store, MANIFEST);
+        ManifestStore.writeFence(store, new UUID(0, 2));
+        assertThat(roots.findStoreId(store)).isEqualTo(StoreId.NONE);
+    }
+}
