@@ -11,6 +11,7 @@ import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.files.DiskReserve;
 import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.lifecycle.InlineRuntime;
 import com.hexmoor.server.ledger.lifecycle.ReplicaWriter;
 import com.hexmoor.server.ledger.recovery.Generation;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
@@ -79,12 +80,9 @@ final class HistoryReplay implements LegacyHistory.Visitor, AutoCloseable {
                         target.getDirectory(ReplicaPart.HISTORY),
                         progress.sharedSegmentCount())
                 : null;
-        runtime = new InlineRuntime(
-                context,
-                ledger,
-                shared == null ? context.disk() : new StagingDisk(context.disk(), shared),
-                context.seed() + position);
-        writer = new ReplicaWriter(runtime, ledger, target, runtime::runUntil);
+        runtime = context.createRuntime(
+                ledger, shared == null ? context.disk() : new StagingDisk(context.disk(), shared), position);
+        writer = new ReplicaWriter(runtime, ledger, target, null);
         checkpointCursor = checkpoint == null ? new LegacyCursor(0, 0) : checkpoint.getCursor();
         if (checkpoint != null && !(progress.isVerified() && position == checkpointCursor.position())) {
             try {
@@ -171,7 +169,7 @@ final class HistoryReplay implements LegacyHistory.Visitor, AutoCloseable {
         checkpoint
                 .getUndecidedPositions()
                 .headSet(position, true)
-                .forEach(undecided -> started.addRecord(writer.readRecord(undecided)));
+                .forEach(undecided -> started.addRecord(writer.readRecord(undecided, new HistoryRecord())));
         return started;
     }
 

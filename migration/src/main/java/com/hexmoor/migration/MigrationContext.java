@@ -2,9 +2,11 @@ package com.hexmoor.migration;
 
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.ledger.lifecycle.InlineRuntime;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +22,7 @@ public record MigrationContext(
         @Nullable Archive archive,
         long memoryBytes,
         long seed,
-        EventLogger logger) {
-    /** Thread-safe; see {@link NodeRuntime#log}. */
-    public interface EventLogger {
-        void log(System.Logger.Level level, String event, Object... fields);
-    }
+        InlineRuntime.EventLogger logger) {
 
     public static MigrationContext of(NodeRuntime runtime) {
         return new MigrationContext(
@@ -35,5 +33,11 @@ public record MigrationContext(
                 runtime.getMemoryBytes(),
                 runtime.getRandom().nextLong(),
                 runtime::log);
+    }
+
+    /** Returns a runtime for the replica of ledger on replicaDisk, whose replay starts after position. */
+    InlineRuntime createRuntime(int ledger, Disk replicaDisk, long position) {
+        NodeConfig host = self.ledgers().contains(ledger) ? self : self.withLedgers(List.of(ledger));
+        return new InlineRuntime(cluster, host, replicaDisk, memoryBytes, seed + position, logger);
     }
 }

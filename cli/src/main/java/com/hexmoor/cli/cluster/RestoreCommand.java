@@ -4,6 +4,7 @@ import com.hexmoor.cli.command.ClusterDirectory;
 import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.backup.HistoryCopy;
+import com.hexmoor.server.backup.ItemMapper;
 import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.server.bootstrap.ClusterInitializer;
@@ -36,8 +37,6 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,7 +52,7 @@ import picocli.CommandLine.Spec;
 public final class RestoreCommand implements Callable<Integer> {
     private static final int TAIL_BYTES = 1 << 20;
     private static final int MAX_PRINTED_KEY_COUNT = 100;
-    private static final int CONCURRENT_COPY_COUNT = 32;
+    private static final ItemMapper COPY_MAPPER = new ConcurrentMapper(32);
 
     @Spec
     CommandSpec command;
@@ -109,6 +108,12 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "Stop the old cluster for good, even if it is running or the new one has another store.")
     boolean takesOver;
 
+    @Option(
+            names = "--keep-tokens",
+            description =
+                    "Keep the archived tokens valid, even if one may have been revoked before the restored position.")
+    boolean keepsTokens;
+
     /** The store of the new cluster, and whether that leaves the old one unfenced. An empty url is the local default. */
     private record Destination(String url, boolean isRehearsal) {}
 
@@ -119,7 +124,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 || hostsFile != null
                 || !overrides.isEmpty()
                 || defersCopy
-                || takesOver;
+                || takesOver
+                || keepsTokens;
         if (resumesCopy ? describesCluster : sourceUrl.isEmpty()) {
             throw new ParameterException(
                     command.commandLine(),
@@ -148,8 +154,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (!sourceUrls.isEmpty()) {
             printProgress("copying the older history, while the cluster can already run; keep " + sourceUrls
                     + " until this ends, and run " + resumeCommand + " if it fails");
-            reportLostObjects(
-                    HistoryCopy.copyInheritedObjects(target, openStore, RestoreCommand::mapConcurrently), sourceUrls);
+            reportLostObjects(HistoryCopy.copyInheritedObjects(target, openStore, COPY_MAPPER), sourceUrls);
             HistoryCopy.recordCompletion(target);
         }
         printProgress("the new cluster no longer needs the old cluster's objects"
@@ -172,7 +177,11 @@ public final class RestoreCommand implements Callable<Integer> {
         ClusterConfig cluster = ClusterInitializer.initialize(files, (randomId, tokenHash) -> {
             // The low half of a cluster's id salts the hashes in its id index.
             var id = new UUID(randomId.getMostSignificantBits(), old.clusterId().getLeastSignificantBits());
-            return writeArchive(source, old, files, id, tokenHash);
+            try (var scratch = new RestoreScratch(files.directory())) {
+                return writeArchive(source, old, files, id, tokenHash, scratch);
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
         });
         command.commandLine()
                 .getOut()
@@ -186,7 +195,13 @@ public final class RestoreCommand implements Callable<Integer> {
 
     /** Writes the new cluster's archive, and returns its configuration. Every check that can fail precedes the fence. */
     private ClusterConfig writeArchive(
-            ArchivedCluster source, ClusterConfig old, ClusterFiles files, UUID id, String tokenHash) {
+            ArchivedCluster source,
+            ClusterConfig old,
+            ClusterFiles files,
+            UUID id,
+            String tokenHash,
+            RestoreScratch scratch)
+            throws IOException {
         var fence = new SourceFence(source, old, this::printProgress);
         List<NodeConfig> draftNodes = hostsFile == null ? old.findActiveNodes() : planNodes(hostsFile, old.ledgers());
         Destination destination = selectDestination(fence, isOnOneMachine(draftNodes));
@@ -196,10 +211,10 @@ public final class RestoreCommand implements Callable<Integer> {
         Archive target = openTarget(draft, files);
         printProgress("copying the latest state of the ledgers to the new cluster's archive, "
                 + settings.get(SettingKeys.ARCHIVE_URL));
-        var options = new Restore.Options(acceptsDataLoss, TAIL_BYTES, RestoreCommand::mapConcurrently);
+        var options = new Restore.Options(acceptsDataLoss, keepsTokens, TAIL_BYTES, COPY_MAPPER, scratch.createSpace());
         boolean isMigrated = source.needsMigration();
         RestorePoint point = isMigrated
-                ? copyMigratedObjects(source, target, options)
+                ? copyMigratedObjects(source, scratch.createStore(), target, options)
                 : Restore.copyStartObjects(source.readBackup(), target, options);
         ClusterConfig cluster = createConfiguration(draft, point, files);
         if (hostsFile != null
@@ -224,20 +239,11 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     /** The converted trees can pass the restored position, so in target they would be evidence of a rollback. */
-    private RestorePoint copyMigratedObjects(ArchivedCluster source, Archive target, Restore.Options options) {
+    private RestorePoint copyMigratedObjects(
+            ArchivedCluster source, Archive treeStore, Archive target, Restore.Options options) {
         printProgress("the archive is of an earlier release, so its whole history is verified and copied first");
-        try {
-            Path temporaryDirectory = Files.createTempDirectory("hexmoor-restore");
-            try {
-                Archive treeStore = Archives.openRoot("file:" + temporaryDirectory);
-                return Restore.copyStartObjects(
-                        LegacyArchive.convert(source.store(), treeStore, options.mapper()), target, options);
-            } finally {
-                PathUtils.deleteDirectory(temporaryDirectory);
-            }
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
+        return Restore.copyStartObjects(
+                LegacyArchive.convert(source.store(), treeStore, options.mapper()), target, options);
     }
 
     /** Without --take-over, a restore writes to the store of a source only after that has stopped. */
@@ -354,12 +360,6 @@ public final class RestoreCommand implements Callable<Integer> {
         printProgress(loss + ", so retries and queries that need them will fail");
     }
 
-    private static <T, R> List<R> mapConcurrently(List<T> items, Function<T, R> function) {
-        return items.stream()
-                .gather(Gatherers.mapConcurrent(CONCURRENT_COPY_COUNT, function))
-                .toList();
-    }
-
     private static Archive openTarget(ClusterConfig cluster, ClusterFiles files) {
         Archive target = Archives.openAsOperator(cluster, files.directory());
         if (target == null) {
@@ -383,7 +383,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (heapMebibytes == 0) {
             return;
         }
-        List<Long> accountCounts = mapConcurrently(
+        List<Long> accountCounts = COPY_MAPPER.mapItems(
                 cluster.ledgers(), code -> point.countAccounts(cluster.ledgers().indexOf(code), target));
         for (NodeConfig node : cluster.nodes()) {
             long accountCount =

@@ -1,6 +1,7 @@
 package com.hexmoor.server.backup;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.ledger.history.ArchivedRecords;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.LogCursor;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -34,8 +36,11 @@ import java.util.stream.Stream;
  * @param proposals the descendants of tree that reach further, the furthest first; only their records are used
  */
 record LedgerSource(
-        int ledger, LedgerTree tree, long committedPosition, List<LedgerTree> proposals, ObjectReader reader) {
+        int ledger, LedgerTree tree, long committedPosition, List<Proposal> proposals, ObjectReader reader) {
     private static final int SCAN_PIECE_BYTES = 1 << 20;
+
+    /** A tree that may be one copy's computation, and the last cursor through which it has every record. */
+    record Proposal(LedgerTree tree, LogCursor end) {}
 
     @FunctionalInterface
     interface PieceConsumer {
@@ -53,13 +58,14 @@ record LedgerSource(
             try {
                 LedgerTree tree = root.hasRoot() ? loadWholeTree(root, reader) : LedgerTree.createEmpty(code);
 
-                List<LedgerTree> proposals =
+                List<Proposal> proposals =
                         ProposedRoots.findDescendants(
                                         store, tree, backup.manifest().getBranchId())
                                 .stream()
-                                .filter(proposal -> getEndPosition(proposal) > root.getCompletePosition())
-                                .sorted(Comparator.<LedgerTree>comparingLong(LedgerSource::getEndPosition)
-                                        .reversed())
+                                .map(proposed -> new Proposal(
+                                        proposed, findLastMark(proposed, reader).orElse(LogCursor.START)))
+                                .filter(proposal -> proposal.end.position() > root.getCompletePosition())
+                                .sorted(Comparator.comparingLong(proposal -> -proposal.end.position()))
                                 .toList();
                 return new LedgerSource(ledger, tree, root.getCompletePosition(), proposals, reader);
             } catch (ArchiveException | CorruptDataException failure) {
@@ -100,7 +106,33 @@ record LedgerSource(
     }
 
     long getReachablePosition() {
-        return proposals.isEmpty() ? committedPosition : getEndPosition(proposals.getFirst());
+        return proposals.isEmpty()
+                ? committedPosition
+                : proposals.getFirst().end.position();
+    }
+
+    /** Returns the last cursor of tree. A migration and a restore leave none, and the input hash starts after their records. */
+    LogCursor findCommittedMark(long restoredPosition) {
+        LogCursor mark = findLastMark(tree, reader).orElseGet(() -> new LogCursor(getEndPosition(tree), 0));
+        return mark.position() > restoredPosition ? mark : new LogCursor(restoredPosition, 0);
+    }
+
+    /** Returns the nearest end of a proposal at or after position, which must be reachable and not committed. */
+    LogCursor findProposedMark(long position) {
+        return proposals.reversed().stream()
+                .map(Proposal::end)
+                .filter(end -> end.position() >= position)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns whether a cursor shows that the log had only the revocations of tokens through position. */
+    boolean excludesRevocation(TokenTable tokens, long position) {
+        return proposals.stream()
+                .map(Proposal::end)
+                .anyMatch(end -> end.position() >= position
+                        && end.checksum() != 0
+                        && end.hasRevocationCount(tokens.getRevocationCount()));
     }
 
     /** Returns whether the ledger's first record, which is its creation, is at or before position. */
@@ -115,15 +147,18 @@ record LedgerSource(
 
     /** Visits the records and id results in (afterPosition, throughPosition]. Throws LostHistoryException. */
     void visitRecords(long afterPosition, long throughPosition, Consumer<HistoryRecord> visitor) {
+        readPieces(afterPosition, throughPosition, SCAN_PIECE_BYTES, (_, _, records) -> visitPiece(records, visitor));
+    }
+
+    /** Visits the records and id results of a piece from {@link #readPieces}. */
+    static void visitPiece(byte[] records, Consumer<HistoryRecord> visitor) {
         var record = new HistoryRecord();
-        readPieces(afterPosition, throughPosition, SCAN_PIECE_BYTES, (_, _, records) -> {
-            for (int offset = 0; offset < records.length; ) {
-                offset = record.parse(records, offset);
-                if (!record.isMark() || record.isIdResult()) {
-                    visitor.accept(record);
-                }
+        for (int offset = 0; offset < records.length; ) {
+            offset = record.parse(records, offset);
+            if (!record.isMark() || record.isIdResult()) {
+                visitor.accept(record);
             }
-        });
+        }
     }
 
     /** Reads (afterPosition, throughPosition] in consecutive pieces of about pieceBytes. Throws LostHistoryException. */
@@ -147,8 +182,9 @@ record LedgerSource(
             return Math.min(committedPosition, throughPosition);
         }
         RuntimeException firstFailure = null;
-        for (LedgerTree candidate :
-                Stream.concat(Stream.of(tree), proposals.stream()).toList()) {
+        for (LedgerTree candidate : Stream.concat(
+                        Stream.of(tree), proposals.stream().map(Proposal::tree))
+                .toList()) {
             long endPosition = Math.min(getEndPosition(candidate), throughPosition);
             try {
                 if (endPosition > afterPosition) {
@@ -165,6 +201,15 @@ record LedgerSource(
                 this,
                 afterPosition,
                 Objects.requireNonNull(firstFailure, "throughPosition is after the reachable position"));
+    }
+
+    private static Optional<LogCursor> findLastMark(LedgerTree tree, ObjectReader reader) {
+        try {
+            return Optional.ofNullable(new ArchivedRecords(tree, reader).findLastMark());
+        } catch (ArchiveException | CorruptDataException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+            return Optional.empty();
+        }
     }
 
     private static long getEndPosition(LedgerTree tree) {

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class PrefixCheck {
     private static final int WINDOW_POSITION_COUNT = 1 << 21;
 
-    /** The last position of the prefix, and why the next one is not part of it. */
-    record End(long position, String cause, boolean isContradiction) {}
-
     private final TokenTable tokens;
     private final long afterPosition;
 
@@ -38,13 +35,13 @@ final class PrefixCheck {
     }
 
     /** Returns null if the prefix through startPosition continues through maxPosition. Throws LostHistoryException. */
-    static @Nullable End findEnd(
+    static @Nullable PrefixEnd findEnd(
             List<LedgerSource> ledgers, TokenTable tokens, long startPosition, long maxPosition, ItemMapper mapper) {
         for (long position = startPosition; position < maxPosition; position += WINDOW_POSITION_COUNT) {
             long throughPosition = Math.min(maxPosition, position + WINDOW_POSITION_COUNT);
             var window = new PrefixCheck(tokens, position, (int) (throughPosition - position));
             mapper.mapItems(ledgers, ledger -> window.addLedger(ledger, throughPosition));
-            End end = window.findFirstDefect();
+            PrefixEnd end = window.findFirstDefect();
             if (end != null) {
                 return end;
             }
@@ -85,18 +82,20 @@ final class PrefixCheck {
         participantCounts[index] = (byte) participantCount;
     }
 
-    private synchronized @Nullable End findFirstDefect() {
+    private synchronized @Nullable PrefixEnd findFirstDefect() {
         for (int index = 0; index < checksums.length; index++) {
             long position = afterPosition + index;
             if (recordCounts[index] == 0) {
-                return new End(position, "the next operation is of a ledger whose history the archive lacks", false);
+                return new PrefixEnd(
+                        position, "the next operation is of a ledger whose history the archive lacks", false);
             }
             if (differingRecords.get(index) || recordCounts[index] != participantCounts[index]) {
-                return new End(
+                return new PrefixEnd(
                         position, "the ledgers' archived records of position " + (position + 1) + " differ", true);
             }
             if (unknownPrincipals.get(index)) {
-                return new End(position, "the next operation is of a principal that the archived tokens lack", false);
+                return new PrefixEnd(
+                        position, "the next operation is of a principal that the archived tokens lack", false);
             }
         }
         return null;

@@ -1,9 +1,11 @@
 package com.hexmoor.server.backup;
 
 import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.objects.ObjectSource;
 import com.hexmoor.server.objects.Reconciler;
 import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -16,6 +18,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the last complete position of a backup, and makes a target store sufficient for a cluster that starts there. */
 public final class Restore {
@@ -23,9 +26,11 @@ public final class Restore {
      * The choices of one restore.
      *
      * @param acceptsDataLoss whether lost objects may lower the position
+     * @param keepsTokens whether the manifest's tokens stay valid although one of them may have been revoked before the position
      * @param tailBytes the approximate size of the objects with the newest records
      */
-    public record Options(boolean acceptsDataLoss, int tailBytes, ItemMapper mapper) {}
+    public record Options(
+            boolean acceptsDataLoss, boolean keepsTokens, int tailBytes, ItemMapper mapper, ScratchSpace scratch) {}
 
     private record StartSegment(LedgerSource source, TreeEntry entry) {}
 
@@ -127,8 +132,10 @@ public final class Restore {
             notes.add("the ledgers " + layout.ledgers().subList(results.size(), allLedgers.size())
                     + " were added after the position, and are left out");
         }
+        TokenTable tokens = selectTokens(results.size(), position, notes);
         return new RestorePoint(
                 backup.manifest(),
+                tokens,
                 position,
                 results.stream()
                         .mapToLong(TreeTruncation.Result::timeMillis)
@@ -151,8 +158,7 @@ public final class Restore {
                 : allLedgers.stream()
                         .mapToLong(LedgerSource::committedPosition)
                         .reduce(backup.manifest().getPosition(), Math::min);
-        PrefixCheck.End end = PrefixCheck.findEnd(
-                ledgers, Manifests.decodeTokens(backup.manifest()), committedPosition, reachablePosition, mapper);
+        PrefixEnd end = findPrefixEnd(ledgers, committedPosition, reachablePosition);
         long position = end == null ? reachablePosition : end.position();
         long lastKnownPosition = allLedgers.stream()
                 .mapToLong(LedgerSource::getReachablePosition)
@@ -162,7 +168,7 @@ public final class Restore {
                 .map(LedgerSource::getCode)
                 .toList();
         String shortfall = "the old log reached at least position " + lastKnownPosition;
-        if (end != null && end.isContradiction()) {
+        if (end != null && end.isDamage()) {
             damage.add(end.cause());
         } else if (end != null) {
             notes.add(shortfall + ", but after position " + position + " " + end.cause());
@@ -173,13 +179,38 @@ public final class Restore {
                             : shortfall + ", but the archived history of " + String.join(", ", limitingCodes)
                                     + " ends at position " + position);
         }
-        if (position > backup.manifest().getPosition()) {
-            long timeMillis = backup.manifest().getTimeMillis();
-            notes.add("the tokens are those of position " + backup.manifest().getPosition()
-                    + (timeMillis == 0 ? "" : " and time " + Instant.ofEpochMilli(timeMillis))
-                    + "; revoke again every token that was revoked later");
-        }
         return position;
+    }
+
+    /** Returns null if the records in (committedPosition, maxPosition] pass every check. */
+    private @Nullable PrefixEnd findPrefixEnd(List<LedgerSource> ledgers, long committedPosition, long maxPosition) {
+        PrefixEnd end = PrefixCheck.findEnd(
+                ledgers, Manifests.decodeTokens(backup.manifest()), committedPosition, maxPosition, mapper);
+        PrefixEnd recomputedEnd =
+                Recomputation.findEnd(backup, ledgers, end == null ? maxPosition : end.position(), options.scratch());
+        return recomputedEnd == null ? end : recomputedEnd;
+    }
+
+    /** The cursors tell that a token was revoked after the manifest, but not which one. */
+    private TokenTable selectTokens(int ledgerCount, long position, List<String> notes) {
+        Manifest manifest = backup.manifest();
+        TokenTable tokens = Manifests.decodeTokens(manifest);
+        if (position <= manifest.getPosition()) {
+            return tokens.retainLedgers(ledgerCount);
+        }
+        String origin = "position " + manifest.getPosition()
+                + (manifest.getTimeMillis() == 0 ? "" : " and time " + Instant.ofEpochMilli(manifest.getTimeMillis()));
+        if (allLedgers.stream().anyMatch(ledger -> ledger.excludesRevocation(tokens, position))) {
+            notes.add("the tokens are those of " + origin + "; create again every token that was created later");
+        } else if (options.keepsTokens()) {
+            notes.add(
+                    "warning: the tokens are those of " + origin + "; revoke again every token that was revoked later");
+        } else {
+            notes.add("warning: every old token is revoked, because one may have been revoked after " + origin
+                    + "; create new ones for the same principals, or restore again with --keep-tokens");
+            return tokens.revokeAllTokens();
+        }
+        return tokens.retainLedgers(ledgerCount);
     }
 
     private void copyStartSegments(List<TreeTruncation.Result> results) {

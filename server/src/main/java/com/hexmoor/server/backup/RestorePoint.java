@@ -29,10 +29,14 @@ import java.util.stream.LongStream;
  * @param notes tells the operator what is lost or left out
  */
 public record RestorePoint(
-        Manifest source, long position, long timeMillis, List<LedgerTree> trees, List<String> notes) {
+        Manifest source,
+        TokenTable tokens,
+        long position,
+        long timeMillis,
+        List<LedgerTree> trees,
+        List<String> notes) {
     /** Writes the manifest from which the log of cluster starts. sourceUrl is the store of source. */
     public void publishInitialManifest(Archive target, ClusterConfig cluster, String sourceUrl, boolean isRehearsal) {
-        TokenTable tokens = Manifests.decodeTokens(source).retainLedgers(trees.size());
         Manifest.Builder manifest = Manifests.createBuilder(cluster, tokens, source.getAdminTokenHashesList())
                 .setNumber(Manifests.FIRST_NUMBER)
                 .setPosition(position)

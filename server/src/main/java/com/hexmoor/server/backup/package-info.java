@@ -4,6 +4,8 @@
  * <ul>
  *   <li>A restored byte is reached by a chain of hashes from the source's head manifest, or from a root that descends from that
  *       manifest's in the same branch of the log.
+ *   <li>Every restored record was computed twice: by two zones, or by one copy and then by the restore.
+ *   <li>No token is valid that was revoked before the restored position.
  *   <li>All ledgers end at one position, and the log has no gap through it.
  *   <li>Objects keep their keys. The package only reads the source.
  * </ul>

@@ -4,8 +4,6 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
 import com.hexmoor.protocol.model.LogEntry;
-import com.hexmoor.server.backup.ItemMapper;
-import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.simulation.Scheduler;
@@ -80,7 +78,7 @@ final class RestoreCheck {
         SimulatedCluster cluster = SimulatedRestores.createCluster(
                 random.source().nextLong(),
                 SimulatedRestores.readBackup(source),
-                new Restore.Options(false, (int) random.drawLogUniform(200, 20_000), ItemMapper::mapSerially));
+                SimulatedRestores.createOptions(false, true, (int) random.drawLogUniform(200, 20_000)));
         Scheduler oldScheduler = old.context.getScheduler();
         // Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
         long aheadMillis = oldLog.stream()

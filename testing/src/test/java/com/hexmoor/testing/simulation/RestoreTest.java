@@ -9,8 +9,6 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.backup.ItemMapper;
-import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.simulation.SimulatedArchive;
@@ -74,9 +72,8 @@ class RestoreTest {
                         : bytes);
         Map<String, byte[]> oldObjects = new TreeMap<>(backup.getObjects());
         SimulatedCluster cluster = SimulatedRestores.createCluster(
-                seed,
-                SimulatedRestores.readBackup(backup),
-                new Restore.Options(false, (int) random.drawLogUniform(200, 20_000), ItemMapper::mapSerially));
+                seed, SimulatedRestores.readBackup(backup), SimulatedRestores.createOptions(false, true, (int)
+                        random.drawLogUniform(200, 20_000)));
         int position = Math.toIntExact(cluster.getConfig().settings().get(SettingKeys.RESTORED_POSITION));
         List<LogEntry> prefix = oldLog.subList(0, position);
         // Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.

@@ -5,6 +5,7 @@ import com.hexmoor.server.backup.HistoryCopy;
 import com.hexmoor.server.backup.ItemMapper;
 import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.backup.RestorePoint;
+import com.hexmoor.server.backup.ScratchSpace;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
@@ -12,6 +13,7 @@ import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -21,6 +23,7 @@ import java.util.UUID;
 final class SimulatedRestores {
     static final String SOURCE_URL = "file:/old";
     private static final int TAIL_BYTES = 4096;
+    private static final long SCRATCH_HEAP_BYTES = 16 << 20;
 
     private SimulatedRestores() {}
 
@@ -39,7 +42,13 @@ final class SimulatedRestores {
     }
 
     static Restore.Options createOptions(boolean acceptsDataLoss) {
-        return new Restore.Options(acceptsDataLoss, TAIL_BYTES, ItemMapper::mapSerially);
+        return createOptions(acceptsDataLoss, false, TAIL_BYTES);
+    }
+
+    static Restore.Options createOptions(boolean acceptsDataLoss, boolean keepsTokens, int tailBytes) {
+        var scratch = new ScratchSpace(
+                new SimulatedDisk(new SplittableRandom(1)), SCRATCH_HEAP_BYTES, ItemMapper::mapSerially);
+        return new Restore.Options(acceptsDataLoss, keepsTokens, tailBytes, ItemMapper::mapSerially, scratch);
     }
 
     /** Returns a cluster that has not started, and that reads older objects from source. */

@@ -9,19 +9,27 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.backup.Backup;
+import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.ledger.history.TailObjects;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore takes the records that the replicas have archived after the last manifest, as far as they continue its log. */
 class UnpublishedRecordsTest {
@@ -111,6 +119,44 @@ class UnpublishedRecordsTest {
                 .hasMessageContainingAll("differ", "--accept-data-loss to restore position " + expectedPosition);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tokenThatWasRevokedAfterTheManifestIsNotValid(boolean isRevoked) {
+        SimulatedClient admin = cluster.started.workload.getAdmin();
+        var created = new ArrayList<Reply.CreatedToken>();
+        admin.sendRequestWithRetries(
+                new Request.CreateToken("member", TokenRole.TRANSFER, List.of()),
+                reply -> created.add((Reply.CreatedToken) reply));
+        commitDuringOutage();
+        if (isRevoked) {
+            admin.sendRequestWithRetries(
+                    new Request.RevokeToken(created.getFirst().token().id()), _ -> {});
+        }
+        cluster.runFor(1);
+        cluster.commitTransfers("USD", 10);
+        long expectedPosition = cluster.started.getDecidedPosition();
+        archiveWithOnlyTheStandby();
+
+        Backup backup = SimulatedRestores.readBackup(archive);
+        Manifest restored = SimulatedRestores.readBackup(SimulatedRestores.restoreCluster(cluster.context, archive)
+                        .getCluster()
+                        .getArchive())
+                .manifest();
+        String hash = TokenSecrets.hashSecret(created.getFirst().secret());
+        assertThat(Manifests.decodeTokens(backup.manifest()).findValidToken(hash))
+                .isNotNull();
+        assertThat(restored.getPosition()).isEqualTo(expectedPosition);
+        assertThat(Manifests.decodeTokens(restored).findValidToken(hash) == null)
+                .isEqualTo(isRevoked);
+        assertThat(Manifests.decodeTokens(restored).findPrincipalNumber("member"))
+                .isEqualTo(2);
+        RestorePoint kept = Restore.copyStartObjects(
+                backup,
+                new SimulatedArchive(new SplittableRandom(1)),
+                SimulatedRestores.createOptions(false, true, 4096));
+        assertThat(kept.tokens().findValidToken(hash)).isNotNull();
+    }
+
     /** Returns a store that has the objects of ten more FX transfers, but none of their roots and manifests. */
     private SimulatedArchive commitExchangesWithoutRoots() {
         var store = new SimulatedArchive(new SplittableRandom(1));
@@ -126,9 +172,10 @@ class UnpublishedRecordsTest {
     }
 
     private void writeProposal(Archive store, LedgerTree entries, long branch, LedgerTree parent) {
-        entries.toBuilder()
-                .build(new LogCursor(cluster.started.getDecidedPosition(), 0), branch, parent)
-                .writeNodes(store);
+        LogCursor end = SimulatedRestores.loadTree(archive, 0)
+                .getEnd()
+                .withInputHash(entries.getEnd().inputHash());
+        entries.toBuilder().build(end, branch, parent).writeNodes(store);
     }
 
     private long commitDuringOutage() {

@@ -173,6 +173,16 @@ public final class TokenTable {
         return new TokenTable(tokens, principalNames, creationCount, newRevocationCount);
     }
 
+    /** Returns the table with the same principals, and no valid token. */
+    public TokenTable revokeAllTokens() {
+        long validCount =
+                tokensById.values().stream().filter(token -> !token.revoked()).count();
+        List<Token> tokens = tokensById.values().stream()
+                .map(token -> createRevoked(token, token.principalNumber()))
+                .toList();
+        return new TokenTable(tokens, principalNames, creationCount, revocationCount + validCount);
+    }
+
     public ByteWriter encode(ByteWriter out) {
         out.writeVarint(tokensById.size());
         tokensById.values().forEach(token -> token.encode(out));

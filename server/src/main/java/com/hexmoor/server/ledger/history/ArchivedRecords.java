@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.ByteArrayFile;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.tree.EntryKind;
@@ -39,6 +40,21 @@ public final class ArchivedRecords {
         LogCursor mark = reachedPosition < through.position() ? new LogCursor(reachedPosition, 0) : through;
         HistoryRecord.encodeMark(mark, out);
         return mark.position();
+    }
+
+    /** Returns the tree's end if that is a cursor of the log, or else the last mark of its last segment, or else null. */
+    public @Nullable LogCursor findLastMark() {
+        if (tree.getEnd().checksum() != 0) {
+            return tree.getEnd();
+        }
+        TreeEntry last = tree.findLast(EntryKind.SEGMENT);
+        ObjectRef ref = last == null ? null : last.findObject(HistoryFormat.MARKS_SUFFIX);
+        if (ref == null) {
+            return null;
+        }
+        var marks = new MarkList();
+        marks.addEncoded(HistoryFormat.readBlock(new ByteArrayFile(reader.readAll(ref)), ref.key(), 0));
+        return marks.findAtOrBefore(tree.getEnd().position());
     }
 
     private @Nullable Segment openSegmentAt(long position) {

@@ -31,6 +31,11 @@ final class MarkList {
         return entry == null ? null : entry.getValue();
     }
 
+    synchronized @Nullable LogCursor findAtOrBefore(long position) {
+        var entry = marksByPosition.floorEntry(position);
+        return entry == null ? null : entry.getValue();
+    }
+
     synchronized void removeThrough(long position) {
         marksByPosition.headMap(position, true).clear();
     }

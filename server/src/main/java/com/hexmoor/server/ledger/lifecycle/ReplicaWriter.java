@@ -12,29 +12,28 @@ import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
+import com.hexmoor.server.ledger.ids.IdCheckQueues;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.recovery.Generation;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.snapshot.CheckpointMetadata;
 import com.hexmoor.server.messages.ResultStream;
-import com.hexmoor.server.runtime.NodeRuntime;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongUnaryOperator;
+import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.scheduling.Decision;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the files of a replica from history records, without a node. It continues from the files of an earlier writer. Methods block,
  * and throw {@link CorruptDataException} if the execution contradicts a record's outcome.
  */
 public final class ReplicaWriter implements AutoCloseable {
-    /** Alternates doWork, which returns a deadline, with the runtime's background tasks, at least once and until isDone holds. */
-    public interface TaskRunner {
-        void runUntil(BooleanSupplier isDone, LongUnaryOperator doWork);
-    }
-
     private static final int REPLAY_BYTES = 256 << 10;
 
-    private final TaskRunner runner;
+    /** On the runtime's clock, which counts only the waits between the attempts. */
+    private static final long ID_CHECK_TIMEOUT_NANOS = 30_000_000_000L;
+
+    private final InlineRuntime runtime;
     private final CheckpointStore checkpoints;
     private final Accounts accounts;
     private final History history;
@@ -43,8 +42,9 @@ public final class ReplicaWriter implements AutoCloseable {
     private final Checkpointer checkpointer;
     private boolean isSynced;
 
-    public ReplicaWriter(NodeRuntime runtime, int ledger, Generation generation, TaskRunner runner) {
-        this.runner = runner;
+    /** objects has the segments and id files that generation omits. The writer only reads its stores. */
+    public ReplicaWriter(InlineRuntime runtime, int ledger, Generation generation, @Nullable LedgerObjects objects) {
+        this.runtime = runtime;
         HeapBudget.Share memory = new HeapBudget(runtime).getShare(ledger);
         LoadedCheckpoint loaded = LoadedCheckpoint.load(runtime, generation, false);
         CheckpointMetadata metadata = loaded.metadata();
@@ -55,14 +55,16 @@ public final class ReplicaWriter implements AutoCloseable {
                 generation.getDirectory(ReplicaPart.HISTORY),
                 metadata == null ? 0 : metadata.historyPosition(),
                 memory.getTotalBytes(),
-                null);
+                objects);
         idIndex = new IdIndex(
                 runtime,
                 ledger,
                 generation.getDirectory(ReplicaPart.IDS),
                 metadata == null ? null : metadata.idManifest(),
                 memory.getIdBytes(),
-                new HistoryIdRecords(history));
+                new HistoryIdRecords(history),
+                new IdCheckQueues(runtime),
+                objects);
         engine = new LedgerEngine(runtime, ledger, accounts, history, idIndex);
         if (metadata != null) {
             engine.restoreState(new ByteReader(metadata.engineState()));
@@ -91,15 +93,34 @@ public final class ReplicaWriter implements AutoCloseable {
                 outcomes.addOutcome(record.position, record.outcome, 0, 0);
             }
         }
-        var encoded = new ByteWriter();
-        outcomes.copyTo(encoded);
-        engine.applyResults(new ByteReader(encoded.toByteArray()));
+        applyOutcomes(outcomes);
         executeAndWait(records, false);
     }
 
-    /** Reads an executed record. */
-    public HistoryRecord readRecord(long position) {
-        var record = new HistoryRecord();
+    /** Executes records, which end with a mark, and ignores their outcomes. Those that need another ledger stay undecided. */
+    public void executeWithoutOutcomes(byte[] records) {
+        engine.executeWithoutOutcomes(records, 0, records.length, false, false);
+        waitForIds();
+    }
+
+    /**
+     * Decides the executed operation at position by outcome, unless it is decided. All earlier ones must be. Returns false if this
+     * ledger's own checks do not give outcome, which another ledger's then must.
+     */
+    public boolean decideOperation(long position, int outcome) {
+        Decision decision = engine.findUndecided(position);
+        if (decision == null) {
+            return true;
+        }
+        boolean isOwnOutcome = Decision.toOutcome(decision.getFailure()) == outcome;
+        var outcomes = new ResultStream();
+        outcomes.addOutcome(position, outcome, 0, 0);
+        applyOutcomes(outcomes);
+        return isOwnOutcome;
+    }
+
+    /** Loads an executed record into record, and returns that. */
+    public HistoryRecord readRecord(long position, HistoryRecord record) {
         history.read(position, record);
         return record;
     }
@@ -118,14 +139,14 @@ public final class ReplicaWriter implements AutoCloseable {
     public void writeCheckpoint() {
         long completedCount = checkpointer.getCompletedCount();
         checkpointer.startCheckpoint();
-        runner.runUntil(
+        runtime.runUntil(
                 () -> checkpointer.getCompletedCount() > completedCount,
                 nowNanos -> Math.min(checkpointer.doWork(nowNanos), doWork(nowNanos)));
-        runner.runUntil(history::isSealingComplete, this::doWork);
+        runtime.runUntil(history::isSealingComplete, this::doWork);
         // A start reads the footer of each segment that the journal has as unsealed.
         isSynced = false;
         history.sync(() -> isSynced = true);
-        runner.runUntil(() -> isSynced, this::doWork);
+        runtime.runUntil(() -> isSynced, this::doWork);
     }
 
     @Override
@@ -135,16 +156,26 @@ public final class ReplicaWriter implements AutoCloseable {
         checkpoints.close();
     }
 
+    private void applyOutcomes(ResultStream outcomes) {
+        var encoded = new ByteWriter();
+        outcomes.copyTo(encoded);
+        engine.applyResults(new ByteReader(encoded.toByteArray()));
+    }
+
     private void executeAndWait(byte[] records, boolean inHistory) {
         engine.executeRecords(records, 0, records.length, inHistory, 0, false);
-        runner.runUntil(() -> !idIndex.hasPendingChecks() && !idIndex.isBacklogged(), this::doWork);
+        waitForIds();
+    }
+
+    private void waitForIds() {
+        runtime.runUntil(() -> !idIndex.hasPendingChecks() && !idIndex.isBacklogged(), this::doWork);
     }
 
     private long doWork(long nowNanos) {
         idIndex.deliverChecks(engine.getIdCheckListener());
-        if (idIndex.hasSlowChecks()) {
+        if (idIndex.hasSlowChecks() && idIndex.getCheckDelayNanos(nowNanos) > ID_CHECK_TIMEOUT_NANOS) {
             throw new HistoryUnavailableException(
-                    "an id check before position=" + getPosition() + " cannot read an earlier segment");
+                    "an id check before position=" + getPosition() + " cannot read an earlier segment or id file");
         }
         long deadlineNanos = engine.doWork(nowNanos);
         engine.collectPublication(false).clear();

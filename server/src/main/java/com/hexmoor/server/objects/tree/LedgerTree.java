@@ -118,7 +118,7 @@ public final class LedgerTree {
 
     /** Returns the cursor through which the tree has every record. Its checksum is 0 if only a segment reaches it. */
     public LogCursor getEnd() {
-        return new LogCursor(header.getEndPosition(), header.getEndChecksum());
+        return new LogCursor(header.getEndPosition(), header.getEndChecksum(), header.getEndInputHash());
     }
 
     public long getSegmentCount() {

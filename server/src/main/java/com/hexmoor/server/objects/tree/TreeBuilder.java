@@ -65,6 +65,7 @@ public final class TreeBuilder {
                 .setBranch(branch)
                 .setEndPosition(end.position())
                 .setEndChecksum(end.checksum())
+                .setEndInputHash(end.inputHash())
                 .setTop((level.isEmpty() ? TreeNode.EMPTY : level.getFirst()).toProto())
                 .build();
         ObjectRef root = addContent(hash -> keys.formatRootKey(generation, end.position(), hash), header.toByteArray());

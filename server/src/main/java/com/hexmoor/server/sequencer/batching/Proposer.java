@@ -400,7 +400,8 @@ public final class Proposer {
         LogCursor start = state.getCursor();
         long timeMillis = Math.max(state.getTimeMillis(), clockRounds.getConfirmedEpochMillis());
         long epoch = start.checksum() == 0 ? runtime.getRandom().nextLong() : 0;
-        LogCursor end = BatchEntry.computeEnd(start, epoch, timeMillis, chunks);
+        LogCursor end = BatchEntry.computeEnd(start, epoch, timeMillis, chunks)
+                .withRevocationCount(state.getTokens().getRevocationCount());
         ByteWriter buffer = BatchEntry.encode(start, end, timeMillis, chunks);
         Segment segment = log.findLastSegment();
         // A segment ends only before a batch, so the last two segments hold the newest committed batch.

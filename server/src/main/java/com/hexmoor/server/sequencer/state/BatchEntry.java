@@ -82,7 +82,7 @@ public record BatchEntry(BitSet ledgers, List<Long> firstUnplacedNumbers, Batch 
         return offsets;
     }
 
-    /** A bijection of checksum for any value, so that logs that have diverged never converge again. */
+    /** A bijection of checksum for any value, so that equal batches keep diverged logs apart. */
     private static long mixChecksum(long checksum, long value) {
         long mixed = (checksum ^ value) * 0x9E3779B97F4A7C15L;
         return mixed ^ (mixed >>> 29);

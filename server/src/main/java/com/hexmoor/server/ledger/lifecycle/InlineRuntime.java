@@ -1,8 +1,8 @@
-package com.hexmoor.migration;
+package com.hexmoor.server.ledger.lifecycle;
 
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.process.ThreadedWorkerPool;
+import com.hexmoor.server.ledger.history.HistoryUnavailableException;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;
@@ -13,31 +13,42 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Runs one replica's storage and its background tasks on the calling thread, without peers or an archive. Its clock skips idle time. */
-final class InlineRuntime implements NodeRuntime {
+public final class InlineRuntime implements NodeRuntime {
+    /** Thread-safe; see {@link NodeRuntime#log}. */
+    public interface EventLogger {
+        void log(System.Logger.Level level, String event, Object... fields);
+    }
+
     private static final long STEP_NANOS = 1_000_000;
     private static final long MAX_IDLE_STEP_NANOS = 10_000_000;
 
     /** Bounds a wait for a merge that lacks disk space. */
     private static final long TIMEOUT_NANOS = 24 * 3600 * 1_000_000_000L;
 
-    private final MigrationContext context;
+    private final ClusterConfig cluster;
     private final NodeConfig self;
     private final Disk disk;
     private final RandomGenerator random;
-    private final WorkerPool workers = new ThreadedWorkerPool(1);
+    private final long memoryBytes;
+    private final EventLogger logger;
+    private final WorkerPool workers = new SingleWorker();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private long nowNanos = STEP_NANOS;
 
-    InlineRuntime(MigrationContext context, int ledger, Disk disk, long seed) {
-        this.context = context;
+    /** self must host the replica's ledger. seed determines the names of new files. */
+    public InlineRuntime(
+            ClusterConfig cluster, NodeConfig self, Disk disk, long memoryBytes, long seed, EventLogger logger) {
+        this.cluster = cluster;
+        this.self = self;
         this.disk = disk;
-        self = context.self().ledgers().contains(ledger)
-                ? context.self()
-                : context.self().withLedgers(List.of(ledger));
+        this.memoryBytes = memoryBytes;
+        this.logger = logger;
         random = new SplittableRandom(seed);
     }
 
@@ -53,14 +64,14 @@ final class InlineRuntime implements NodeRuntime {
                 tasks.remove().run();
             }
             if (nowNanos > timeoutNanos) {
-                throw new MigrationException("the replay makes no progress; check the free disk space");
+                throw new HistoryUnavailableException("the replay makes no progress; check the free disk space");
             }
         } while (!isDone.getAsBoolean());
     }
 
     @Override
     public ClusterConfig getCluster() {
-        return context.cluster();
+        return cluster;
     }
 
     @Override
@@ -85,7 +96,7 @@ final class InlineRuntime implements NodeRuntime {
 
     @Override
     public Link connect(int peer) {
-        throw new UnsupportedOperationException("a migration has no link to peer=" + peer);
+        throw new UnsupportedOperationException("a replay has no link to peer=" + peer);
     }
 
     @Override
@@ -105,14 +116,33 @@ final class InlineRuntime implements NodeRuntime {
 
     @Override
     public long getMemoryBytes() {
-        return context.memoryBytes();
+        return memoryBytes;
     }
 
     @Override
     public void log(System.Logger.Level level, String event, Object... fields) {
-        context.logger().log(level, event, fields);
+        logger.log(level, event, fields);
     }
 
     @Override
     public void registerMetric(String name, String help, DoubleSupplier value, String... labels) {}
+
+    private static final class SingleWorker implements WorkerPool {
+        @Override
+        public int getWorkerCount() {
+            return 1;
+        }
+
+        @Override
+        public void runAll(int taskCount, IntConsumer task) {
+            IntStream.range(0, taskCount).forEach(task);
+        }
+
+        @Override
+        public void waitUntil(BooleanSupplier condition) {
+            if (!condition.getAsBoolean()) {
+                throw new IllegalStateException("the only worker waits for another task");
+            }
+        }
+    }
 }

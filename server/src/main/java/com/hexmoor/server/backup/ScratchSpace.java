@@ -1,0 +1,11 @@
+package com.hexmoor.server.backup;
+
+import com.hexmoor.server.runtime.Disk;
+
+/**
+ * The resources with which a restore executes ledgers.
+ *
+ * @param disk holds a snapshot and the later history of each ledger that mapper runs at a time
+ * @param memoryBytes the heap of one such ledger
+ */
+public record ScratchSpace(Disk disk, long memoryBytes, ItemMapper mapper) {}
