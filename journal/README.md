@@ -118,6 +118,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [typed-settings](typed-settings.md) | Typed settings |
 | [last-copy](last-copy.md) | A second computation for a ledger's last copy |
 | [simulated-divergence](simulated-divergence.md) | Divergence in the simulator |
+| [limits-of-lost-ledgers-and-clocks](limits-of-lost-ledgers-and-clocks.md) | Proofs for transfers that wait for a lost ledger, and for a wrong majority of clocks |
+| [reviewed-tests](reviewed-tests.md) | Review of the replaced tests, and tests that depended on their seed |
 
 ## Bugs
 

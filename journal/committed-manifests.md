@@ -74,7 +74,7 @@ The object now starts with its hash and its branch, and the check reads under 20
 | `LogBranchTest`: `abandonedStoreIsRefusedAfterARollingUpgrade`, `abandonedStoreWithTheStatesOfAnEarlierBuildIsRefused`, `storeThatWasAbandonedBeforeTheUpgradeIsRefused`, `storeThatWasAbandonedWithADowngradeIsRefused`, `ownStoreWithTheStatesOfAnEarlierBuildKeepsTheBackup` | An earlier build's store has no manifest: `abandonedStoreWithoutAnyManifestGetsAnUnmixedBackup`, `ownRecordsKeepTheBackupWhateverTheClocks` |
 | `LogBranchTest`: the case without a later manifest, in the three tests that require an unchanged store | The case stays, and requires that a restore from that store gives exactly one of the two logs. |
 | `LogBranchTest.abandonedTailOfAnIdleLedgerIsNotRestoredBeforeItsReplacement` expected a correct restore while that ledger's replicas still use another store | It requires a refusal that names the ledger, and a correct restore once they have moved. |
-| `LogBranchTest.alteredTimeInATailKeepsTheBackup` | None: no record's time is evidence any more. |
+| `LogBranchTest.alteredTimeInATailKeepsTheBackup` | `alteredTailKeepsTheBackup` |
 | `LedgerObjectsRollbackTest`: a segment alone shows a rollback | A root alone shows it. A segment's key has no position. |
 | `ArchiveOwnershipTest`: another log's store is not read | `AbandonedStoreTest`; every read is verified by its hash. |
 | `LogLineageTest`: tags, fork positions and record times | `LogCatalogTest` |

@@ -68,7 +68,7 @@ On real processes, each scenario ran once at 20,000/s, with 200,000 accounts and
 
 ## Tests changed when the invariants were combined
 
-None of these changes has had an independent review.
+A [review](reviewed-tests.md) has since made several of them stricter.
 
 | Test | Cause | Change |
 |---|---|---|

@@ -79,6 +79,8 @@ class TokenLeaseTest {
     void lookupDoesNotDenyAPrincipalThatTheCachedTableLacks() {
         FrameClient admin = fixture.connectClient(
                 1, fixture.createToken("auditor", TokenRole.ADMIN).secret());
+        // The gateway may need a sequencer to learn of this token.
+        admin.waitUntil(() -> admin.welcome != null);
         blockLinks(sequencers);
         FrameClient member = fixture.connectClient(
                 0, fixture.createToken("new-bank", TokenRole.TRANSFER).secret());

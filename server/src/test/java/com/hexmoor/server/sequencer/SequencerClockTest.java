@@ -127,6 +127,20 @@ class SequencerClockTest {
     }
 
     @Test
+    void reportsAMajorityOfClocksThatIsBehind() {
+        String metric = "hexmoor_raft_clock_offset_seconds";
+        assertThat(group.readMetric(leader, metric)).isCloseTo(0, within(0.01));
+
+        setClockOffsets(node -> node.role() != Role.SEQUENCER, -DAY_MILLIS);
+        group.getMachine(firstFollower).setClockOffsetMillis(-DAY_MILLIS);
+        group.scheduler.runFor(3 * SECOND);
+
+        for (int sequencer : new int[] {leader, secondFollower}) {
+            assertThat(group.readMetric(sequencer, metric)).isCloseTo(86_400, within(1.0));
+        }
+    }
+
+    @Test
     void reportsBatchTimeThatAWrongMajorityMovedAlsoAfterTheClocksReturn() {
         String metric = "hexmoor_log_time_ahead_seconds";
         checkBatchTime();

@@ -32,6 +32,24 @@ import java.util.random.RandomGenerator;
 public final class BenchmarkRuntime implements NodeRuntime {
     private static final long MAX_PARK_NANOS = 10_000_000;
 
+    private record ClosedLink(int getPeer) implements Link {
+        @Override
+        public void send(byte[] bytes, int offset, int length) {}
+
+        @Override
+        public long getQueuedBytes() {
+            return 0;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return false;
+        }
+
+        @Override
+        public void close() {}
+    }
+
     private final NodeConfig self = new NodeConfig(0, "ledger-0", Role.LEDGER, 0, "localhost", 0, 0, 0, List.of(0));
     private final Thread nodeThread = Thread.currentThread();
     private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
@@ -108,9 +126,10 @@ public final class BenchmarkRuntime implements NodeRuntime {
         return random;
     }
 
+    /** A replica asks its peers whenever a slow machine leaves an operation undecided for 300 ms. No peer is reachable. */
     @Override
     public Link connect(int peer) {
-        throw new UnsupportedOperationException("a benchmark runtime has no network to reach peer=" + peer);
+        return new ClosedLink(peer);
     }
 
     @Override

@@ -68,21 +68,26 @@ class RestoreFaultTest {
             LostCluster old = runAndLoseCluster(server.getArchiveUrl());
             restoreCluster(
                     old, "--from", server.getArchiveUrl(), "--defer-copy", "--set", "archive_url=file:" + newArchive);
-            try (Stream<Path> files = Files.walk(newArchive)) {
-                // A segment that ends after the snapshot is copied at once, but a common checkpoint never is.
-                assertThat(files).noneMatch(path -> path.endsWith("checkpoints"));
-            }
+            // A segment that ends after the snapshot is copied at once, but a common checkpoint never is.
+            assertThat(listFileNames(newArchive)).noneMatch(name -> name.endsWith(".accounts"));
             try (var cluster = new FaultCluster(getNewDirectory())) {
                 cluster.startAllNodes();
                 runCommand("verify");
 
                 runCommand("restore", "--resume");
+                assertThat(listFileNames(newArchive)).anyMatch(name -> name.endsWith(".accounts"));
                 server.close();
 
                 cluster.killNodes(cluster.listNodes(node -> !node.ledgers().isEmpty()));
                 cluster.startAllNodes();
                 checkRestoredCluster(cluster, old);
             }
+        }
+    }
+
+    private static List<String> listFileNames(Path root) throws IOException {
+        try (Stream<Path> files = Files.walk(root)) {
+            return files.map(path -> path.getFileName().toString()).toList();
         }
     }
 

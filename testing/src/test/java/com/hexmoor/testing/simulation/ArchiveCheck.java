@@ -48,8 +48,7 @@ final class ArchiveCheck {
     void requireHistories(List<LogEntry> log) {
         for (LogEvent event : context.getCluster().getLogEvents()) {
             PromiseViolation.require(
-                    !event.name().equals("archive_conflict")
-                            || supervisor.isDamaged(context.getCluster().getMachine(event.nodeIndex())),
+                    !event.name().equals("archive_conflict") || involvesDamagedMachine(event),
                     "sealed segments are equal on all replicas",
                     event::toString);
         }
@@ -62,6 +61,15 @@ final class ArchiveCheck {
                 context.getScheduler().runFor(POLL_INTERVAL_NANOS);
             }
         }
+    }
+
+    /** Returns whether the verifier that logged conflict, or the proposer that it names, has diverged or lost data. */
+    private boolean involvesDamagedMachine(LogEvent conflict) {
+        return context
+                .findMachines(node -> node.index() == conflict.nodeIndex()
+                        || conflict.fields().getLast().contains(" proposer=" + node.id() + " "))
+                .stream()
+                .anyMatch(supervisor::isDamaged);
     }
 
     /** Returns why the archive is not complete yet, or null. Wrong records are a violation at once. */

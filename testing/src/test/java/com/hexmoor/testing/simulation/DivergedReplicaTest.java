@@ -89,8 +89,7 @@ class DivergedReplicaTest {
     void replicasThatReceiveAWrongOutcomeOutvoteItsSender() {
         executeOnDivergedReplica(OVERDRAFT);
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
-        requireOnlyDivergedCorrected();
-        requireCorrectBalances();
+        requireSurvivorCorrected();
     }
 
     @Test
@@ -100,7 +99,7 @@ class DivergedReplicaTest {
         requireOnlyDivergedCorrected();
 
         healthy.getLast().start(NodeFactory::createNode);
-        requireCorrectBalances();
+        requireSurvivorCorrected();
     }
 
     @Test
@@ -118,6 +117,28 @@ class DivergedReplicaTest {
     }
 
     @Test
+    void replicaWhoseChecksExcludeTheOutcomeOfTwoSiblingsRebuilds() {
+        diverged.pause();
+        executeOperation(OVERDRAFT);
+        // The transfer leaves the log and the relays' windows, so the replica fetches it together with its outcome.
+        cluster.commitTransfers("EUR", 2000);
+        alterAccountTable();
+        cluster.context
+                .getCluster()
+                .getNetwork()
+                .resetLinks(diverged.getConfig().index(), 1);
+        diverged.resume();
+
+        requireOnlyDivergedRebuilds();
+        assertThat(cluster.findEvents(diverged, "outcome_conflict")).isNotEmpty();
+        assertThat(healthy)
+                .allMatch(machine ->
+                        cluster.findEvents(machine, "outcome_conflict").isEmpty());
+        requireCorrectBalances();
+        cluster.auditCluster();
+    }
+
+    @Test
     void wrongOutcomeOnAnotherLedgerDestroysNoCorrectState() {
         executeOnDivergedReplica(FX_OVERDRAFT);
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
@@ -127,18 +148,19 @@ class DivergedReplicaTest {
     @Test
     void divergedSurvivorCommitsNoOverdraft() {
         isTotalConserved = false;
-        requireNoOverdraft();
+        requireNoOverdraft(4 * SECOND);
         assertThat(cluster.findEvents(diverged, "total_not_conserved")).hasSize(1);
     }
 
     @Test
     void survivorWithAConservedTotalCommitsNoOverdraft() {
-        requireNoOverdraft();
+        requireNoOverdraft(10 * SECOND);
     }
 
-    private void requireNoOverdraft() {
+    /** timeoutNanos starts 6 s after the submission. */
+    private void requireNoOverdraft(long timeoutNanos) {
         Call call = executeOnDivergedReplica(FX_OVERDRAFT);
-        cluster.started.requireFinished(10 * SECOND);
+        cluster.started.requireFinished(timeoutNanos);
         assertThat(call.getLastResult().code()).as(OVERDRAFT_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
     }
 
@@ -216,6 +238,7 @@ class DivergedReplicaTest {
         SimulatedMachine copy = healthy.getLast();
         cluster.restartWithEmptyDisk(copy);
         cluster.waitUntilReady(copy);
+        assertThat(cluster.findEvents(copy, "snapshot_installed")).isNotEmpty();
         assertThat(getBalance(copy)).isEqualTo(BALANCE);
 
         healthy.getFirst().start(NodeFactory::createNode);
@@ -264,8 +287,7 @@ class DivergedReplicaTest {
                 .forEach(relay -> cluster.restartMachine(relay, _ -> {}));
 
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
-        requireOnlyDivergedCorrected();
-        requireCorrectBalances();
+        requireSurvivorCorrected();
     }
 
     @Test

@@ -10,7 +10,6 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -68,13 +67,7 @@ final class DivergenceFaults {
         this.workload = workload;
         this.damage = damage;
         random = new RandomChoices(new SplittableRandom(seed ^ SEED_SALT).split());
-        // One replica alone uploads a tail, so a diverged one fails ArchiveCheck; see journal/simulated-divergence.md.
-        boolean hasArchive = !context.getCluster()
-                .getConfig()
-                .settings()
-                .get(SettingKeys.ARCHIVE_URL)
-                .isEmpty();
-        isDrawn = random.drawChance(RUN_PROBABILITY) && !hasArchive;
+        isDrawn = random.drawChance(RUN_PROBABILITY);
         ledgerCodes = context.getLedgers().getCodes();
         ledger = random.drawInt(0, ledgerCodes.size() - 1);
         target = random.pickElement(context.findMachines(node -> node.ledgers().contains(ledger)));

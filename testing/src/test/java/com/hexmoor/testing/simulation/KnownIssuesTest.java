@@ -9,6 +9,7 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
@@ -24,6 +25,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Known issues of ordering, execution and reads. Each expected failure is followed by its control, which omits the trigger. */
 class KnownIssuesTest {
@@ -48,29 +52,55 @@ class KnownIssuesTest {
         checkReadAfterDivergence("ledger-usd-2");
     }
 
-    @Test
-    @ExpectedFailure(COMMIT_PROMISE)
-    void dependentTransferCommitsWhileAnotherLedgerIsLost() {
-        checkDebitBehindWaitingCredit(0);
+    /** The two cases differ only in a balance of the lost ledger; see journal/limits-of-lost-ledgers-and-clocks.md. */
+    @ParameterizedTest
+    @CsvSource({"5, COMMITTED", "4, INSUFFICIENT_FUNDS"})
+    void dependentTransferWaitsForALostLedgerAndThenGetsItsSerialOutcome(long eurBalance, ResultCode expected) {
+        submitWaitingCredit(PAYER, 0, eurBalance);
+        requireWaitAndOutcome(Transfer.of(TransferId.of(3), "USD", NEW_ACCOUNT, PAYEE, 5), expected);
     }
 
-    /** Under either outcome of the waiting transfer, exactly one of the two credits to collector commits. */
+    @ParameterizedTest
+    @ValueSource(longs = {5, 4})
+    void transferFundedByCorrelatedOutcomesWaitsForALostLedgerAndThenCommits(long eurBalance) {
+        requireWaitAndOutcome(submitCorrelatedCredits(eurBalance), ResultCode.COMMITTED);
+    }
+
     @Test
     @ExpectedFailure(COMMIT_PROMISE)
     void transferFundedByCorrelatedOutcomesCommitsWhileAnotherLedgerIsLost() {
+        requireCommit(submitCorrelatedCredits(5));
+    }
+
+    /** Under either outcome of the waiting transfer, exactly one of two credits commits. Returns a debit of their account. */
+    private Transfer submitCorrelatedCredits(long eurBalance) {
         long payer = NEW_ACCOUNT + 1;
         long collector = NEW_ACCOUNT + 2;
         submitOperation(new AccountOpening("USD", payer, 5, 0));
         submitOperation(new AccountOpening("USD", collector, 0, 0));
-        submitWaitingCredit(payer, 0);
+        submitWaitingCredit(payer, 0, eurBalance);
         submitOperation(Transfer.of(TransferId.of(3), "USD", payer, collector, 5));
         submitOperation(Transfer.of(TransferId.of(4), "USD", NEW_ACCOUNT, collector, 5));
-        requireCommit(Transfer.of(TransferId.of(5), "USD", collector, PAYEE, 5));
+        return Transfer.of(TransferId.of(5), "USD", collector, PAYEE, 5);
+    }
+
+    /** While EUR is paused, dependent must get no outcome and delay no independent transfer. */
+    private void requireWaitAndOutcome(Transfer dependent, ResultCode expected) {
+        Call call = submitOperation(dependent);
+        requireCommit(payment);
+        scheduler.runFor(300 * SECOND);
+        assertThat(call.isFinished()).as("%s has an outcome", call).isFalse();
+
+        cluster.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::resume);
+        cluster.requireFinished(30 * SECOND);
+        assertThat(call.getLastResult().code()).isEqualTo(expected);
+        new FinalAudit(cluster.context, cluster.workload.getAdmin()).auditCluster();
     }
 
     @Test
     void fundedTransferCommitsWhileAnotherLedgerIsLost() {
-        checkDebitBehindWaitingCredit(5);
+        submitWaitingCredit(PAYER, 5, 5);
+        requireCommit(Transfer.of(TransferId.of(3), "USD", NEW_ACCOUNT, PAYEE, 5));
     }
 
     @Test
@@ -123,7 +153,7 @@ class KnownIssuesTest {
 
     @Test
     void statementOfAnUninvolvedAccountIsReadWhileATransferWaits() {
-        submitWaitingCredit(PAYER, 0);
+        submitWaitingCredit(PAYER, 0, 5);
         requirePayeeStatement();
     }
 
@@ -137,7 +167,7 @@ class KnownIssuesTest {
     @Test
     void pageOfUninvolvedAccountsIsReadWhileATransferWaits() {
         submitOperation(new AccountOpening("USD", NEW_ACCOUNT + 1, 7, 0));
-        submitWaitingCredit(PAYER, 0);
+        submitWaitingCredit(PAYER, 0, 5);
         List<Reply> involved = requestAccount(NEW_ACCOUNT);
         List<Reply> uninvolved = requestAccount(NEW_ACCOUNT + 1);
         scheduler.runFor(SECOND);
@@ -214,14 +244,9 @@ class KnownIssuesTest {
         assertThat(page.accounts().getFirst().balance()).as(READ_PROMISE).isEqualTo(Divergence.OPENING_BALANCE);
     }
 
-    /** Debits 5 from a USD account whose credit of 5 waits for EUR. */
-    private void checkDebitBehindWaitingCredit(long openingBalance) {
-        submitWaitingCredit(PAYER, openingBalance);
-        requireCommit(Transfer.of(TransferId.of(3), "USD", NEW_ACCOUNT, PAYEE, 5));
-    }
-
-    /** Opens NEW_ACCOUNT with openingBalance, pauses EUR, and credits it with 5 from payer in an FX transfer. */
-    private void submitWaitingCredit(long payer, long openingBalance) {
+    /** Opens NEW_ACCOUNT with openingBalance, pauses EUR, and credits it with 5 from payer in an FX transfer, which also debits 5 from a EUR account with eurBalance. */
+    private void submitWaitingCredit(long payer, long openingBalance, long eurBalance) {
+        submitOperation(new AccountOpening("EUR", NEW_ACCOUNT, eurBalance, 0));
         submitOperation(new AccountOpening("USD", NEW_ACCOUNT, openingBalance, 0));
         cluster.requireFinished(SECOND);
         cluster.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::pause);
@@ -229,7 +254,7 @@ class KnownIssuesTest {
                 TransferId.of(2),
                 new Leg("USD", payer, -5),
                 new Leg("USD", NEW_ACCOUNT, 5),
-                new Leg("EUR", PAYER, -5),
+                new Leg("EUR", NEW_ACCOUNT, -5),
                 new Leg("EUR", PAYEE, 5)));
         scheduler.runFor(100 * MILLISECOND);
         assertThat(cluster.getMachine("ledger-usd-0")

@@ -12,6 +12,7 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -374,6 +375,36 @@ class LogBranchTest {
             assertThat(listMessages()).isEmpty();
         }
         requireCompleteBackup(firstStore);
+    }
+
+    /** Another ledger's tail has valid checksums, so only the hash in the tree tells it from the original. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alteredTailKeepsTheBackup(boolean hasValidChecksums) {
+        Map<String, byte[]> oldManifests = commitAcrossRestart();
+        byte[] altered =
+                firstStore.readAll(findLastTailKey(hasValidChecksums ? 1 : 0)).clone();
+        if (!hasValidChecksums) {
+            altered[altered.length / 2] ^= 1;
+        }
+        cluster.replicas.forEach(SimulatedMachine::crash);
+        firstStore.getObjects().put(findLastTailKey(0), altered);
+
+        StoredManifests.replaceObjects(firstStore, oldManifests);
+        cluster.runFor(5);
+
+        assertThat(SimulatedRestores.readBackup(firstStore).manifest().getPosition())
+                .isGreaterThan(1100);
+        restartTogether(cluster.replicas, "archive_url", FIRST_URL);
+        requireCompleteBackup(firstStore);
+    }
+
+    private String findLastTailKey(int ledger) {
+        return SimulatedRestores.loadTree(firstStore, ledger)
+                .findLast(EntryKind.TAIL)
+                .objects()
+                .getFirst()
+                .key();
     }
 
     @Test

@@ -402,11 +402,13 @@ class OldRetryTest {
 
     @Test
     void lookupsEndSoonAfterTheLastOldRetry() {
-        // A gateway looks up the openings that precede its first report.
+        // A gateway looks up each attempt at an opening that precedes its first report.
         double setupLookupCount =
                 cluster.getMachine("gateway-0").getRunningProcess().sumMetric("hexmoor_gateway_id_lookups_total");
         assertThat(setupLookupCount)
-                .isLessThanOrEqualTo(cluster.workload.getCalls().size());
+                .isLessThanOrEqualTo(cluster.workload.getCalls().stream()
+                        .mapToInt(SimulatedClient.Call::getAttemptCount)
+                        .sum());
         EmptyIdCovers.installInterceptor(cluster);
         fillArchive(false);
         requireResults(submitOperations(createTransfers(1, 600)), SECOND);

@@ -44,6 +44,10 @@ final class SimulatedClient {
             return operation;
         }
 
+        int getAttemptCount() {
+            return attemptCount;
+        }
+
         long getStartNanos() {
             return startNanos;
         }

@@ -1,0 +1,31 @@
+# Review of the tests that the four invariants replaced
+
+**Problem.** The invariants ended the setups of many tests, and their authors replaced them. A model that had written none of the changes compared each with its predecessor.
+
+| Test | Finding | Change |
+|---|---|---|
+| `RestoreFaultTest`, deferred copy | It required that no common checkpoint is copied, but never that one exists. | It requires one after `restore --resume`. |
+| `TokenCheckerTest` | Stricter: an unconfirmed token is refused, and use no longer extends a cached verdict. | None |
+| `SequencerClockTest` | The new test covered only clocks that are ahead, and its limit had no proof. | A case for clocks that are behind, and [the proof](limits-of-lost-ledgers-and-clocks.md) |
+| `LockModel` | The third hop is the roots' vote, which the design requires. `DeadlineCheckTest` still fails a slower chain. | None |
+| `IsolatedSurvivorTest` | Stricter: it also gives the operator's consent, and keeps its assertions. | None |
+| `LogBranchTest.alteredTimeInATailKeepsTheBackup` | Deleted with its mechanism, but its fault and its promise remain. | `alteredTailKeepsTheBackup` |
+| `DivergedReplicaTest`: corrected survivors | Three cases accepted a recomputation in place of a rebuild, without the audit. | They run the audit. |
+| `divergedSurvivorCommitsNoOverdraft` | It shared the longer wait that only a conserved total needs. | The outcome is due 10 s after the submission again. |
+| `copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica` | It no longer showed that the copy came from the diverged replica. | It requires the snapshot again. |
+| `outcome_conflict` | No test asserted it. | `replicaWhoseChecksExcludeTheOutcomeOfTwoSiblingsRebuilds` |
+| `HistoryLostTest`, `BareMountPointTest`, `RestoreCommandTest.lostFirstSegmentWithoutASnapshotFailsUntilItIsRecovered` | Each has its proof, and tests the safest behaviour. Two limits were not in the fault model. | The [fault model](../docs/guarantees.md#limits-that-no-design-removes) lists all. |
+| `KnownIssuesTest`: transfers that depend on a lost ledger | No proof, and no passing test | Both are [added](limits-of-lost-ledgers-and-clocks.md). The correlated case is costly, not impossible, so it stays a known issue. |
+
+## Tests that failed on some commits
+
+A scripted test has a fixed seed, but any change to a node shifts its delays. Running it with other seeds shows whether its assertion depends on them.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TickIntervalsTest` | The tick follows the mean latency, and the injected delay was random: 44 to 77 chunks against a minimum of 50, and 2 failures in 40 seeds. | A constant delay of 6 ms, and the range 70 to 95 in place of 50 to 110. 100 seeds pass. A minimum computed from the measured latency still failed 2 of 100. |
+| `TokenLeaseTest` | It cut the gateway off before that knew a new token, so the connection was refused in 5 of 40 seeds. | It waits for the welcome. 100 seeds pass. |
+| `OldRetryTest.lookupsEndSoonAfterTheLastOldRetry` | It allowed one lookup for each opening of the setup, but a refused opening is looked up again. | One for each attempt |
+| `ForeignCheckpointTest` | It failed on every run until it was ported to keys with hashes. | None |
+| `PlanPipelineThreadingTest` | On a busy machine an operation stayed undecided for 300 ms. The replica then asked its shadow, and the benchmark's runtime threw. A clock that runs 100 times faster showed it in both cases. | That runtime returns a closed link. |
+| `WorkerFaultTest` | Two sequencers stopped on a shadow's request for roots, because its peer index is no node's. | Already fixed in `RootCollector` |
