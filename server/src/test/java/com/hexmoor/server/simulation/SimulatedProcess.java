@@ -224,7 +224,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
         return Objects.requireNonNull(membership, "the process has not started");
     }
 
-    /** Lets messageInterceptor inspect or alter each message before the node gets it. */
+    /** Lets messageInterceptor inspect or alter each message of a peer before the node gets it. It gets no client frames. */
     public void setMessageInterceptor(Consumer<ByteReader> messageInterceptor) {
         this.messageInterceptor = messageInterceptor;
     }
@@ -269,7 +269,9 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public void onMessage(Link link, ByteReader message) {
-        messageInterceptor.accept(message);
+        if (link.getPeer() != Link.CLIENT) {
+            messageInterceptor.accept(message);
+        }
         try {
             getMembership().onMessage(link, message);
         } catch (MalformedDataException exception) {
