@@ -14,11 +14,13 @@ import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.messages.ChunkTokens;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.DurablePositions;
 import com.hexmoor.server.sequencer.SequencerNode;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -60,7 +62,7 @@ final class SequencerWarmUp implements Node, SequencerClient.Listener {
             for (NodeConfig replica : cluster.findReplicas(0)) {
                 group.createRuntime(replica.index())
                         .connect(sequencer)
-                        .send(MessageType.DURABLE_POSITIONS.startMessage().writeVarint(0));
+                        .send(SchemaMessages.encodeMessage(DurablePositions.getDefaultInstance()));
             }
         }
         int gatewayIndex = cluster.findNodes(Role.GATEWAY).getFirst().index();

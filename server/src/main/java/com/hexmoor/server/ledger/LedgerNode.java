@@ -21,10 +21,14 @@ import com.hexmoor.server.ledger.shadow.ShadowHost;
 import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.ShadowLink;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.schema.DurablePositions;
+import com.hexmoor.server.schema.FetchLogEnd;
+import com.hexmoor.server.schema.LogEnd;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -110,9 +114,8 @@ public final class LedgerNode implements HostingNode {
             case COMMITTED_ROOTS -> services.roots().onCommittedRoots(message);
             case LOG_END -> {
                 answeringSequencers.set(link.getPeer());
-                long requestNanos = message.readVarint();
-                long endPosition = message.readVarint();
-                hosts.forEach(host -> host.onLogEnd(link.getPeer(), requestNanos, endPosition));
+                LogEnd reply = SchemaMessages.parseBody(LogEnd.parser(), message);
+                hosts.forEach(host -> host.onLogEnd(link.getPeer(), reply.getRequestNanos(), reply.getLastPosition()));
             }
             default -> { // The sender's configuration may be older, and still place the ledger here.
                 int ledger = message.readVarintAsInt();
@@ -278,16 +281,17 @@ public final class LedgerNode implements HostingNode {
     }
 
     private ByteWriter encodeDurablePositions(List<ReplicaHost> reportedHosts) {
-        var message = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(reportedHosts.size());
-        reportedHosts.forEach(host -> message.writeVarint(host.ledger)
-                .writeVarint(host.findReplica().map(Replica::getDurablePosition).orElse(0L)));
-        // The source of a move must not retire for any of these.
-        reportedHosts.stream()
-                .filter(host -> !host.isReady()
-                        || freeDiskBytes < diskReserveBytes
-                        || services.memory().getAccountRatio() > MAX_MOVE_ACCOUNT_RATIO)
-                .forEach(host -> message.writeVarint(host.ledger));
-        return message;
+        boolean lacksCapacity =
+                freeDiskBytes < diskReserveBytes || services.memory().getAccountRatio() > MAX_MOVE_ACCOUNT_RATIO;
+        var report = DurablePositions.newBuilder();
+        for (ReplicaHost host : reportedHosts) {
+            report.addReplicas(DurablePositions.Replica.newBuilder()
+                    .setLedger(host.ledger)
+                    .setPosition(
+                            host.findReplica().map(Replica::getDurablePosition).orElse(0L))
+                    .setIsBackfilling(!host.isReady() || lacksCapacity));
+        }
+        return SchemaMessages.encodeMessage(report.build());
     }
 
     private void sendDurablePositions() {
@@ -304,7 +308,8 @@ public final class LedgerNode implements HostingNode {
 
     private void requestLogEndIfNeeded() {
         if (!isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
-            sendToSequencers(MessageType.FETCH_LOG_END.startMessage().writeVarint(runtime.getNanoTime()));
+            sendToSequencers(SchemaMessages.encodeMessage(
+                    FetchLogEnd.newBuilder().setSendNanos(runtime.getNanoTime()).build()));
         }
     }
 

@@ -1,5 +1,6 @@
 package com.hexmoor.server.messages;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
@@ -8,6 +9,7 @@ import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.schema.ExecuteCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +26,22 @@ public record AdminCommand(long callerTokenId, long knownRevocationCount, int en
     public static final int LAYOUT_ENTRY = 6;
     public static final int TIME_ENTRY = 7;
 
-    public void encode(ByteWriter out) {
-        out.writeVarint(callerTokenId)
-                .writeVarint(knownRevocationCount)
-                .writeByte(entryType)
-                .writeSizedBytes(payload);
+    public ExecuteCommand toRequest(long requestId) {
+        return ExecuteCommand.newBuilder()
+                .setRequestId(requestId)
+                .setCallerTokenId(callerTokenId)
+                .setKnownRevocationCount(knownRevocationCount)
+                .setEntryType(entryType)
+                .setPayload(ByteString.copyFrom(payload))
+                .build();
     }
 
-    public static AdminCommand decode(ByteReader in) {
-        return new AdminCommand(in.readVarint(), in.readVarint(), in.readByte(), in.readSizedBytes());
+    public static AdminCommand fromRequest(ExecuteCommand request) {
+        return new AdminCommand(
+                request.getCallerTokenId(),
+                request.getKnownRevocationCount(),
+                request.getEntryType(),
+                request.getPayload().toByteArray());
     }
 
     /** Returns whether this is a repeat, or a layout that another change has preceded. Its caller sees the result. */

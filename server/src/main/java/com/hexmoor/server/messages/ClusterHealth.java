@@ -1,8 +1,6 @@
 package com.hexmoor.server.messages;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
-import java.util.ArrayList;
+import com.hexmoor.server.schema.LedgerHealthProto;
 import java.util.List;
 
 /**
@@ -50,41 +48,38 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             this(available, lagMillis, saturated, saturatedAccounts, liveNodes, Load.NONE);
         }
 
-        /** Omits the allowance. */
-        void encode(ByteWriter out) {
-            out.writeBoolean(available).writeVarint(lagMillis).writeBoolean(saturated);
-            out.writeVarint(load.backlogMillis)
-                    .writeVarint(load.freeAccountCount)
-                    .writeVarint(load.accountPosition);
-            load.ids.encode(out);
-            out.writeBoolean(load.silent);
-            out.writeVarint(saturatedAccounts.size());
-            saturatedAccounts.forEach(out::writeVarint);
-            out.writeVarint(liveNodes.size());
-            liveNodes.forEach(out::writeVarint);
+        /** ledger is the index of this ledger. */
+        LedgerHealthProto toProto(int ledger) {
+            return LedgerHealthProto.newBuilder()
+                    .setLedger(ledger)
+                    .setIsAvailable(available)
+                    .setLagMillis(lagMillis)
+                    .setIsSaturated(saturated)
+                    .addAllSaturatedAccounts(saturatedAccounts)
+                    .addAllLiveNodes(liveNodes)
+                    .setBacklogMillis(load.backlogMillis)
+                    .setFreeAccountCount(load.freeAccountCount)
+                    .setAccountPosition(load.accountPosition)
+                    .setIds(load.ids.toProto())
+                    .setIsSilent(load.silent)
+                    .setAllowance(allowance.toProto())
+                    .build();
         }
 
-        static Ledger decode(ByteReader in, HeapAllowance allowance) {
-            var ledger = new Ledger(
-                    in.readBoolean(),
-                    in.readVarintAsInt(),
-                    in.readBoolean(),
-                    new ArrayList<>(),
-                    new ArrayList<>(),
+        static Ledger fromProto(LedgerHealthProto proto) {
+            return new Ledger(
+                    proto.getIsAvailable(),
+                    proto.getLagMillis(),
+                    proto.getIsSaturated(),
+                    proto.getSaturatedAccountsList(),
+                    proto.getLiveNodesList(),
                     new Load(
-                            in.readVarintAsInt(),
-                            in.readVarint(),
-                            in.readVarint(),
-                            IdStatus.decode(in),
-                            in.readBoolean()),
-                    allowance);
-            for (int count = in.readCount(); count > 0; count--) {
-                ledger.saturatedAccounts.add(in.readVarint());
-            }
-            for (int count = in.readCount(); count > 0; count--) {
-                ledger.liveNodes.add(in.readVarintAsInt());
-            }
-            return ledger;
+                            proto.getBacklogMillis(),
+                            proto.getFreeAccountCount(),
+                            proto.getAccountPosition(),
+                            IdStatus.fromProto(proto.getIds()),
+                            proto.getIsSilent()),
+                    HeapAllowance.fromProto(proto.getAllowance()));
         }
     }
 

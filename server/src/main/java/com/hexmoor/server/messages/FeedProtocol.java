@@ -49,15 +49,13 @@ public final class FeedProtocol {
     public static final int PUBLISH = 13;
     /** Publication: a {@link ResultStream} of balances. */
     public static final int BALANCES = 14;
-    /** Publication: a {@link ReplicaReport}, then the varint account count, which a loading replica omits. */
+    /** Publication: a FeedReport. */
     public static final int REPORT = 15;
 
     /** Publication: no body. The relay forgets the replica, which any other section attaches. */
     public static final int DETACH = 16;
     /** Publication: the varint number of the next publication, which can continue only the one numbered 1 lower. */
     public static final int PUBLICATION_NUMBER = 17;
-    /** Publication: a {@link HeapAllowance}, after each report. */
-    public static final int HEAP_ALLOWANCE = 18;
 
     /** Leaf to root: the varint peer index and ledger of a copy whose results need a second computation, and its {@link Publication}. */
     public static final int PUBLISH_COPY = 19;

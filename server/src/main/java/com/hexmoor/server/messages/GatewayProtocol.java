@@ -1,10 +1,7 @@
 package com.hexmoor.server.messages;
 
-/** The messages between a gateway and a sequencer. A gateway keeps a link to every sequencer. */
+/** A gateway keeps a link to every sequencer, and exchanges the messages of gateway.proto on it. */
 public final class GatewayProtocol {
-
-    /** The version in TOKEN_VERSION while the sequencer may lack a revocation. It confirms no gateway's table. */
-    public static final long UNKNOWN_TOKEN_VERSION = Long.MAX_VALUE;
 
     public static final long HEARTBEAT_INTERVAL_NANOS = 100_000_000;
 

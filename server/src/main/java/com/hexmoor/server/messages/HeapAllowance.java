@@ -1,7 +1,6 @@
 package com.hexmoor.server.messages;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.schema.HeapAllowanceProto;
 
 /**
  * The heap in which a replica could keep the operations after position, if all of them had to wait.
@@ -17,11 +16,15 @@ public record HeapAllowance(long position, long byteCount, boolean hasUndecided)
         return byteCount != Long.MAX_VALUE;
     }
 
-    public void encode(ByteWriter out) {
-        out.writeVarint(position).writeVarint(byteCount).writeBoolean(hasUndecided);
+    public HeapAllowanceProto toProto() {
+        return HeapAllowanceProto.newBuilder()
+                .setPosition(position)
+                .setByteCount(byteCount)
+                .setHasUndecided(hasUndecided)
+                .build();
     }
 
-    public static HeapAllowance decode(ByteReader in) {
-        return new HeapAllowance(in.readVarint(), in.readVarint(), in.readBoolean());
+    public static HeapAllowance fromProto(HeapAllowanceProto proto) {
+        return new HeapAllowance(proto.getPosition(), proto.getByteCount(), proto.getHasUndecided());
     }
 }

@@ -1,7 +1,6 @@
 package com.hexmoor.server.messages;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.schema.IdStatusProto;
 
 /**
  * Tells gateways which of a ledger's ids they must look up before sequencing them.
@@ -16,12 +15,14 @@ public record IdStatus(long coverPosition, boolean isArchiveStalled) {
         return new IdStatus(Math.max(coverPosition, other.coverPosition), isArchiveStalled || other.isArchiveStalled);
     }
 
-    void encode(ByteWriter out) {
-        out.writeVarint(coverPosition << 1 | (isArchiveStalled ? 1 : 0));
+    IdStatusProto toProto() {
+        return IdStatusProto.newBuilder()
+                .setCoverPosition(coverPosition)
+                .setIsArchiveStalled(isArchiveStalled)
+                .build();
     }
 
-    static IdStatus decode(ByteReader in) {
-        long word = in.readVarint();
-        return new IdStatus(word >>> 1, (word & 1) != 0);
+    static IdStatus fromProto(IdStatusProto proto) {
+        return new IdStatus(proto.getCoverPosition(), proto.getIsArchiveStalled());
     }
 }

@@ -1,26 +1,27 @@
 package com.hexmoor.server.messages;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.HistoryMark;
+import com.hexmoor.server.schema.LeaderState;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The most recent branches of a log, the oldest first. Two logs are equal through a position only if it is in the same branch of both. */
 public record LogBranches(List<Branch> branches) {
     /** Has the positions after startPosition, through the startPosition of the next branch. */
     public record Branch(long id, long startPosition) {}
 
-    public static LogBranches decode(ByteReader in) {
-        return new LogBranches(Stream.generate(() -> new Branch(in.readLong(), in.readVarint()))
-                .limit(in.readCount())
+    public static LogBranches fromProto(List<LeaderState.Branch> branches) {
+        return new LogBranches(branches.stream()
+                .map(branch -> new Branch(branch.getId(), branch.getStartPosition()))
                 .toList());
     }
 
-    public ByteWriter encode(ByteWriter out) {
-        out.writeVarint(branches.size());
-        branches.forEach(branch -> out.writeLong(branch.id).writeVarint(branch.startPosition));
-        return out;
+    public List<LeaderState.Branch> toProto() {
+        return branches.stream()
+                .map(branch -> LeaderState.Branch.newBuilder()
+                        .setId(branch.id)
+                        .setStartPosition(branch.startPosition)
+                        .build())
+                .toList();
     }
 
     /** Returns the mark of position, or NONE if it precedes every branch. */

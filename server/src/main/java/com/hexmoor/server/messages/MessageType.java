@@ -1,14 +1,46 @@
 package com.hexmoor.server.messages;
 
+import com.google.protobuf.MessageLite;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.schema.ActivePrincipal;
+import com.hexmoor.server.schema.BatchesUnavailable;
+import com.hexmoor.server.schema.CheckSecret;
+import com.hexmoor.server.schema.CheckTokens;
+import com.hexmoor.server.schema.ChunkRefused;
+import com.hexmoor.server.schema.ClockReading;
+import com.hexmoor.server.schema.CommandDone;
+import com.hexmoor.server.schema.CurrentLayout;
+import com.hexmoor.server.schema.DurablePositions;
+import com.hexmoor.server.schema.ExecuteCommand;
+import com.hexmoor.server.schema.FetchClock;
+import com.hexmoor.server.schema.FetchLayout;
+import com.hexmoor.server.schema.FetchLogEnd;
+import com.hexmoor.server.schema.FetchLogSegment;
+import com.hexmoor.server.schema.FetchPosition;
+import com.hexmoor.server.schema.GatewayHello;
+import com.hexmoor.server.schema.GetStatus;
+import com.hexmoor.server.schema.LeaderState;
+import com.hexmoor.server.schema.LogEnd;
+import com.hexmoor.server.schema.Ping;
+import com.hexmoor.server.schema.Pong;
+import com.hexmoor.server.schema.RelayHealthProto;
+import com.hexmoor.server.schema.SecretVerdict;
+import com.hexmoor.server.schema.ShadowEndpoints;
+import com.hexmoor.server.schema.SiblingStatusProto;
+import com.hexmoor.server.schema.StatusReply;
+import com.hexmoor.server.schema.SubscribeBatches;
+import com.hexmoor.server.schema.SubscribeResults;
+import com.hexmoor.server.schema.TokenTableUpdate;
+import com.hexmoor.server.schema.TokenVersion;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The first byte of every message between nodes. Replies travel on the link of their request. */
 public enum MessageType {
-    /** Between sequencers: varint lowest first index, varint limit of the first index (exclusive). */
-    FETCH_LOG_SEGMENT(8),
+    FETCH_LOG_SEGMENT(8, FetchLogSegment.class),
 
     /** Reply to FETCH_LOG_SEGMENT: the committed entries of the first such segment, or nothing. */
     LOG_SEGMENT(9),
@@ -16,15 +48,9 @@ public enum MessageType {
     /** Between sequencers: long wall-clock time of the sender, then a RaftMessage. */
     RAFT(10),
 
-    /** Gateway to sequencer, first on each link and to each new leader, which answers with its tokens: long session. */
-    HELLO(20),
+    HELLO(20, GatewayHello.class),
 
-    /**
-     * Sequencer to gateway, on each change and as the leader's heartbeat: varint term, boolean leader, varint
-     * admission epoch, varint committed position. The epoch is 0 while the leader drops chunks; a new non-zero value
-     * asks the gateway to resend. A sized bit set of the ledgers to refuse and the {@link LogBranches} follow.
-     */
-    LEADER_STATE(21),
+    LEADER_STATE(21, LeaderState.class),
 
     /** Gateway to leader: a {@link SubmittedChunk}. */
     APPEND_CHUNK(22),
@@ -38,35 +64,19 @@ public enum MessageType {
     /** Leader to gateway: varint request id, varint position. It also answers every lower request id. */
     READ_POSITION(25),
 
-    /** Leader to gateway: a TokenTable. */
-    TOKEN_TABLE(26),
+    TOKEN_TABLE(26, TokenTableUpdate.class),
 
-    /** Gateway to leader: varint request id, then an {@link AdminCommand}. */
-    COMMAND(27),
+    COMMAND(27, ExecuteCommand.class),
 
-    /** Leader to gateway, after a TOKEN_TABLE that reflects the command: varint request id, and any refusal. */
-    COMMAND_DONE(28),
+    COMMAND_DONE(28, CommandDone.class),
 
-    /** Gateway to every sequencer: long gateway time, varint version of its token table. */
-    CHECK_TOKENS(29),
+    CHECK_TOKENS(29, CheckTokens.class),
 
-    /**
-     * The answer of a sequencer that has everything a leader with a quorum has committed: that long, varint version  of
-     * its token table, and the table if it is newer than the gateway's.
-     */
-    TOKEN_VERSION(30),
+    TOKEN_VERSION(30, TokenVersion.class),
 
-    /**
-     * Leader to gateway: varint sequence number of a chunk, the ids of its tokens whose revocation is committed, and
-     * the varint SessionTable#getEvictionLimitPosition.
-     */
-    CHUNK_REFUSED(31),
+    CHUNK_REFUSED(31, ChunkRefused.class),
 
-    /**
-     * Relay to sequencer: varint afterPosition, or {@code -1} for the newest committed batch, the selection of records,
-     * and a boolean: whether a sequencer that is not current may send its newest batch.
-     */
-    SUBSCRIBE_BATCHES(40),
+    SUBSCRIBE_BATCHES(40, SubscribeBatches.class),
 
     /**
      * Sequencer to relay: varint committed position, then zero or more {@link Batch}es with their hashes. Also sent as
@@ -74,8 +84,7 @@ public enum MessageType {
      */
     BATCHES(41),
 
-    /** Sequencer to relay: no body. The log no longer has afterPosition, or no batch ends there. */
-    BATCHES_UNAVAILABLE(42),
+    BATCHES_UNAVAILABLE(42, BatchesUnavailable.class),
 
     /**
      * Replica to sequencer: varint ledger, {@link LogCursor} with its input hash, varint size at which the slice ends.
@@ -85,26 +94,18 @@ public enum MessageType {
     /** Sequencer to replica: varint ledger, a {@link Slice} status byte, and the slice if the status is OK. */
     SLICE(44),
 
-    /**
-     * Replica to sequencers: count, then for each hosted replica varint ledger and durable position; then the
-     * backfilling ledgers.
-     */
-    DURABLE_POSITIONS(45),
+    DURABLE_POSITIONS(45, DurablePositions.class),
 
-    /** Sequencer to sequencer: varint time of sending. */
-    PING(46),
+    PING(46, Ping.class),
 
-    /** Reply to PING: its time, then the varint median round trip to the third sequencer in nanoseconds, or 0. */
-    PONG(47),
+    PONG(47, Pong.class),
 
-    /** Gateway to relay: long session. Starts the RESULTS and HEALTH messages on this link. */
-    SUBSCRIBE_RESULTS(50),
+    SUBSCRIBE_RESULTS(50, SubscribeResults.class),
 
     /** Relay to gateway; see {@link ResultStream}. */
     RESULTS(51),
 
-    /** Relay to gateway: a {@link RelayHealth}. */
-    HEALTH(52),
+    HEALTH(52, RelayHealthProto.class),
 
     /**
      * Gateway to relay: varint minPosition, varint target position, varint nanoseconds to wait for that target, then
@@ -128,8 +129,7 @@ public enum MessageType {
      */
     RELEASE_DEBITS(57),
 
-    /** Gateway to gateway: the varint number of a principal that has just made a call. */
-    ACTIVE_PRINCIPAL(58),
+    ACTIVE_PRINCIPAL(58, ActivePrincipal.class),
 
     /** Root to gateway: like RESULTS, for outcomes that two computations have produced. */
     CONFIRMED_RESULTS(59),
@@ -158,11 +158,9 @@ public enum MessageType {
     /** A piece of the reply to FETCH_HISTORY: varint ledger, varint afterPosition, boolean isLast, history records. */
     HISTORY(66),
 
-    /** Replica to sibling: varint ledger. */
-    FETCH_POSITION(67),
+    FETCH_POSITION(67, FetchPosition.class),
 
-    /** Reply to FETCH_POSITION: varint ledger, boolean isReady, varint history size, a {@link ReplicaReport}. */
-    POSITION(68),
+    POSITION(68, SiblingStatusProto.class),
 
     /** Replica to sibling: varint ledger, then the nodes that contradict an outcome of the receiver. */
     OUTCOME_CONFLICT(69),
@@ -194,11 +192,9 @@ public enum MessageType {
     /** The reply to FETCH_CHUNKS for a chunk that the sequencer no longer caches: its id. */
     CHUNK_UNAVAILABLE(83),
 
-    /** Ledger node to sequencers: varint send time. */
-    FETCH_LOG_END(90),
+    FETCH_LOG_END(90, FetchLogEnd.class),
 
-    /** Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log. */
-    LOG_END(91),
+    LOG_END(91, LogEnd.class),
 
     /** Replica to sibling: varint ledger, varint request id. The sibling keeps one snapshot open for the link. */
     OPEN_SNAPSHOT(92),
@@ -238,8 +234,7 @@ public enum MessageType {
      */
     ID_RESULTS(115),
 
-    /** The opener's first message after the handshake: whether the sender is a shadow, and whether the receiver is. */
-    ENDPOINTS(117),
+    ENDPOINTS(117, ShadowEndpoints.class),
 
     /** To the forwarding node: varint index of the target, then a message. */
     FORWARD(118),
@@ -247,23 +242,25 @@ public enum MessageType {
     /** From the forwarding node: varint index of the source, then a message. */
     FORWARDED(119),
 
-    /** A Handshake, whether its layout is confirmed, the FixedSettings, and whether the node has an archive. */
+    /** A Handshake, whose encoding every release can read, then the HandshakeDetails. */
     HANDSHAKE(120),
 
-    /** No body. */
-    FETCH_LAYOUT(121),
+    FETCH_LAYOUT(121, FetchLayout.class),
 
-    /** The reply to FETCH_LAYOUT: a Layout. */
-    LAYOUT(122),
+    LAYOUT(122, CurrentLayout.class),
 
     /** The type of a fragment: varint length of the whole message, then its next bytes. */
     FRAGMENT(123),
 
-    /** Sequencer to any node: no body. */
-    FETCH_CLOCK(125),
+    FETCH_CLOCK(125, FetchClock.class),
 
-    /** Reply to FETCH_CLOCK: long wall-clock time in milliseconds. */
-    CLOCK(126),
+    CLOCK(126, ClockReading.class),
+
+    // On a control link, a varint request id precedes the type.
+    GET_STATUS(150, GetStatus.class),
+    STATUS(151, StatusReply.class),
+    CHECK_SECRET(152, CheckSecret.class),
+    SECRET_VERDICT(153, SecretVerdict.class),
 
     /** Ledger node to sequencers: a ReportRoots. */
     REPORT_ROOTS(130),
@@ -293,16 +290,38 @@ public enum MessageType {
 
     private static final @Nullable MessageType[] TYPES_BY_NUMBER = new MessageType[256];
 
+    private static final Map<Class<?>, MessageType> TYPES_BY_SCHEMA = new HashMap<>();
+
     static {
         for (MessageType type : values()) {
             TYPES_BY_NUMBER[type.number] = type;
+            if (type.schema != null) {
+                TYPES_BY_SCHEMA.put(type.schema, type);
+            }
         }
     }
 
     private final int number;
+    private final @Nullable Class<? extends MessageLite> schema;
 
+    /** Defines a type that is encoded by hand. */
     MessageType(int number) {
+        this(number, null);
+    }
+
+    MessageType(int number, @Nullable Class<? extends MessageLite> schema) {
         this.number = number;
+        this.schema = schema;
+    }
+
+    /** Returns the type whose schema is the class of body. */
+    static MessageType getByBody(MessageLite body) {
+        MessageType type = TYPES_BY_SCHEMA.get(body.getClass());
+        if (type == null) {
+            throw new IllegalArgumentException(
+                    "no message type has schema=" + body.getClass().getSimpleName());
+        }
+        return type;
     }
 
     /** Reads the type of message, or throws MalformedDataException. */
@@ -320,6 +339,12 @@ public enum MessageType {
 
     public int getNumber() {
         return number;
+    }
+
+    /** Returns null if the type is encoded by hand. */
+    @Nullable
+    Class<? extends MessageLite> getSchema() {
+        return schema;
     }
 
     /** Returns a new writer that has this type's number. */

@@ -1,7 +1,10 @@
 package com.hexmoor.server.messages;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.schema.LedgerHealthProto;
+import com.hexmoor.server.schema.RelayHealthProto;
 import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,31 +21,34 @@ public record RelayHealth(long position, BitSet servedLedgers, SortedMap<Integer
 
     /** Passes consumer one or more HEALTH messages of at most maxBytes. */
     public void encodeMessages(int maxBytes, Consumer<ByteWriter> consumer) {
-        var message = MessageType.HEALTH.startMessage().writeVarint(position);
-        message.writeSizedBytes(servedLedgers.toByteArray());
+        RelayHealthProto header = RelayHealthProto.newBuilder()
+                .setPosition(position)
+                .setServedLedgers(ByteString.copyFrom(servedLedgers.toByteArray()))
+                .build();
+        ByteWriter message = SchemaMessages.encodeMessage(header);
         int headerBytes = message.getLength();
-        var entry = new ByteWriter();
         ledgers.forEach((index, ledger) -> {
-            entry.clear().writeVarint(index);
-            ledger.allowance().encode(entry);
-            ledger.encode(entry);
-            if (message.getLength() + entry.getLength() > maxBytes) {
+            // Protobuf parses a concatenation of messages as their merge.
+            RelayHealthProto entry = RelayHealthProto.newBuilder()
+                    .addLedgers(ledger.toProto(index))
+                    .build();
+            if (message.getLength() + entry.getSerializedSize() > maxBytes) {
                 consumer.accept(message);
                 message.truncate(headerBytes);
             }
-            message.writeBytes(entry);
+            SchemaMessages.appendBody(entry, message);
         });
         consumer.accept(message);
     }
 
     /** Decodes a HEALTH message after its type. */
     public static RelayHealth decode(ByteReader in) {
-        var health = new RelayHealth(in.readVarint(), BitSet.valueOf(in.readSizedBytes()), new TreeMap<>());
-        while (in.hasRemaining()) {
-            int index = in.readVarintAsInt();
-            HeapAllowance allowance = HeapAllowance.decode(in);
-            health.ledgers.put(index, ClusterHealth.Ledger.decode(in, allowance));
+        RelayHealthProto proto = SchemaMessages.parseBody(RelayHealthProto.parser(), in);
+        var ledgers = new TreeMap<Integer, ClusterHealth.Ledger>();
+        for (LedgerHealthProto ledger : proto.getLedgersList()) {
+            ledgers.put(SchemaMessages.checkLedger(ledger.getLedger()), ClusterHealth.Ledger.fromProto(ledger));
         }
-        return health;
+        return new RelayHealth(
+                proto.getPosition(), BitSet.valueOf(proto.getServedLedgers().toByteArray()), ledgers);
     }
 }

@@ -1,9 +1,7 @@
 package com.hexmoor.server.messages;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
-import java.util.ArrayList;
+import com.hexmoor.server.schema.ReplicaReportProto;
 import java.util.List;
 
 /**
@@ -13,7 +11,7 @@ import java.util.List;
  * @param saturated see {@link ClusterHealth.Ledger}
  * @param coldCheckDelayMillis the age of the oldest id check that waits for the local disk, or 0
  * @param freeAccountCount how many more accounts the replica's node can hold after executedPosition
- * @param accountCount the replica's accounts, or UNKNOWN_COUNT; only {@link #encodeSection} writes it
+ * @param accountCount the replica's accounts, or UNKNOWN_COUNT
  */
 public record ReplicaReport(
         long executedPosition,
@@ -66,70 +64,46 @@ public record ReplicaReport(
         return hashes.stream().anyMatch(first -> hashes.stream().anyMatch(first::contradicts));
     }
 
-    private ReplicaReport withAccountCount(long newAccountCount) {
-        return new ReplicaReport(
-                executedPosition,
-                serving,
-                saturated,
-                saturatedAccounts,
-                hashes,
-                coldCheckDelayMillis,
-                freeAccountCount,
-                ids,
-                newAccountCount);
-    }
-
-    /** Writes the body of a {@link FeedProtocol#REPORT} section. */
-    public void encodeSection(ByteWriter out, int maxAccountBytes) {
-        encode(out, maxAccountBytes);
-        if (accountCount != UNKNOWN_COUNT) {
-            out.writeVarint(accountCount);
-        }
-    }
-
-    public static ReplicaReport decodeSection(ByteReader in) {
-        ReplicaReport report = decode(in);
-        return in.hasRemaining() ? report.withAccountCount(in.readVarint()) : report;
-    }
-
     /** Omits the saturated accounts that could exceed maxAccountBytes. */
     @SuppressWarnings("EnumOrdinal") // Scope documents it as the encoding.
-    public void encode(ByteWriter out, int maxAccountBytes) {
-        out.writeVarint(executedPosition).writeBoolean(serving).writeBoolean(saturated);
-        out.writeVarint(coldCheckDelayMillis).writeVarint(freeAccountCount);
-        ids.encode(out);
-        int accountCount = Math.min(saturatedAccounts.size(), maxAccountBytes / MAX_VARINT_BYTES);
-        out.writeVarint(accountCount);
-        saturatedAccounts.subList(0, accountCount).forEach(out::writeVarint);
-        out.writeVarint(hashes.size());
-        hashes.forEach(hash ->
-                out.writeVarint(hash.position).writeByte(hash.scope.ordinal()).writeLong(hash.value));
+    public ReplicaReportProto toProto(int maxAccountBytes) {
+        int sentCount = Math.min(saturatedAccounts.size(), maxAccountBytes / MAX_VARINT_BYTES);
+        var proto = ReplicaReportProto.newBuilder()
+                .setExecutedPosition(executedPosition)
+                .setIsServing(serving)
+                .setIsSaturated(saturated)
+                .addAllSaturatedAccounts(saturatedAccounts.subList(0, sentCount))
+                .setColdCheckDelayMillis(coldCheckDelayMillis)
+                .setFreeAccountCount(freeAccountCount)
+                .setIds(ids.toProto())
+                .setAccountCount(accountCount);
+        for (Hash hash : hashes) {
+            proto.addHashes(ReplicaReportProto.Hash.newBuilder()
+                    .setPosition(hash.position)
+                    .setScope(hash.scope.ordinal())
+                    .setValue(hash.value));
+        }
+        return proto.build();
     }
 
-    public static ReplicaReport decode(ByteReader in) {
-        var report = new ReplicaReport(
-                in.readVarint(),
-                in.readBoolean(),
-                in.readBoolean(),
-                new ArrayList<>(),
-                new ArrayList<>(),
-                in.readVarintAsInt(),
-                in.readVarint(),
-                IdStatus.decode(in),
-                UNKNOWN_COUNT);
-        for (int count = in.readCount(); count > 0; count--) {
-            report.saturatedAccounts.add(in.readVarint());
-        }
-        for (int count = in.readCount(); count > 0; count--) {
-            report.hashes.add(new Hash(in.readVarint(), readScope(in), in.readLong()));
-        }
-        return report;
+    public static ReplicaReport fromProto(ReplicaReportProto proto) {
+        return new ReplicaReport(
+                proto.getExecutedPosition(),
+                proto.getIsServing(),
+                proto.getIsSaturated(),
+                proto.getSaturatedAccountsList(),
+                proto.getHashesList().stream()
+                        .map(hash -> new Hash(hash.getPosition(), toScope(hash.getScope()), hash.getValue()))
+                        .toList(),
+                proto.getColdCheckDelayMillis(),
+                proto.getFreeAccountCount(),
+                IdStatus.fromProto(proto.getIds()),
+                proto.getAccountCount());
     }
 
     @SuppressWarnings("EnumOrdinal")
-    private static Scope readScope(ByteReader in) {
-        int ordinal = in.readByte();
-        if (ordinal >= Scope.values().length) {
+    private static Scope toScope(int ordinal) {
+        if (ordinal < 0 || ordinal >= Scope.values().length) {
             throw new MalformedDataException("unknown hash scope=" + ordinal);
         }
         return Scope.values()[ordinal];

@@ -1,12 +1,20 @@
 package com.hexmoor.server.monitoring;
 
+import com.google.protobuf.MessageLite;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.monitoring.TokenChecker.TokenVerdict;
 import com.hexmoor.server.process.net.LinkPurpose;
 import com.hexmoor.server.process.net.ManagedLink;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.schema.CheckSecret;
+import com.hexmoor.server.schema.GetStatus;
+import com.hexmoor.server.schema.SecretVerdict;
+import com.hexmoor.server.schema.StatusReply;
 import java.nio.channels.ClosedChannelException;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,12 +36,21 @@ public final class ControlClient {
 
     /** Returns the status of the node with index peer, or fails when the link closes. Thread-safe. */
     public CompletableFuture<NodeStatus> readStatus(int peer) {
-        return sendRequest(peer, new ByteWriter().writeByte(ControlProtocol.GET_STATUS))
-                .thenApply(ControlProtocol::decodeStatus);
+        return requestStatus(peer, GetStatus.getDefaultInstance()).thenApply(StatusReplies::toStatus);
+    }
+
+    CompletableFuture<StatusReply> requestStatus(int peer, GetStatus request) {
+        return sendRequest(peer, request).thenApply(reply -> SchemaMessages.parseBody(StatusReply.parser(), reply));
+    }
+
+    CompletableFuture<TokenVerdict> checkToken(int peer, String token) {
+        return sendRequest(peer, CheckSecret.newBuilder().setToken(token).build())
+                .thenApply(reply -> TokenVerdict.valueOf(
+                        SchemaMessages.parseBody(SecretVerdict.parser(), reply).getVerdict()));
     }
 
     /** Returns the reply's body, or fails when the link closes. Thread-safe. */
-    CompletableFuture<ByteReader> sendRequest(int peer, ByteWriter request) {
+    private CompletableFuture<ByteReader> sendRequest(int peer, MessageLite request) {
         var reply = new CompletableFuture<ByteReader>();
         transport.getLoop().post(() -> {
             Connection connection = connections.get(peer);
@@ -43,7 +60,8 @@ public final class ControlClient {
             }
             connection.isUsed = true;
             connection.replies.put(++lastRequestId, reply);
-            connection.link.send(new ByteWriter().writeVarint(lastRequestId).writeBytes(request));
+            connection.link.send(
+                    new ByteWriter().writeVarint(lastRequestId).writeBytes(SchemaMessages.encodeMessage(request)));
         });
         return reply;
     }
@@ -67,6 +85,7 @@ public final class ControlClient {
         public void onMessage(Link source, ByteReader message) {
             CompletableFuture<ByteReader> reply = replies.remove(message.readVarint());
             if (reply != null) {
+                MessageType.read(message);
                 reply.complete(message);
             }
         }

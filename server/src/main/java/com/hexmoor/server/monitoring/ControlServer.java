@@ -1,15 +1,24 @@
 package com.hexmoor.server.monitoring;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.monitoring.TokenChecker.TokenVerdict;
 import com.hexmoor.server.process.net.ManagedLink;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.schema.CheckSecret;
+import com.hexmoor.server.schema.GetStatus;
+import com.hexmoor.server.schema.SecretVerdict;
+import com.hexmoor.server.schema.StatusReply;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -34,22 +43,30 @@ public final class ControlServer implements ManagedLink.Listener {
             link.close();
             return;
         }
-        ByteWriter reply = new ByteWriter().writeVarint(request.readVarint());
-        switch (request.readByte()) {
-            case ControlProtocol.GET_STATUS -> {
-                ControlProtocol.encodeStatus(status.get(), reply);
-                Layout layout = transport.getCluster().layout();
-                if (request.hasRemaining() && request.readVarint() < layout.version()) {
-                    layout.encode(reply);
-                }
-                link.send(reply);
-            }
-            case ControlProtocol.CHECK_TOKEN ->
-                checkToken(request.readString())
-                        .thenAcceptAsync(
-                                verdict -> link.send(reply.writeString(verdict.name())), transport.getLoop()::post);
+        long requestId = request.readVarint();
+        Consumer<MessageLite> sendReply = reply ->
+                link.send(new ByteWriter().writeVarint(requestId).writeBytes(SchemaMessages.encodeMessage(reply)));
+        switch (MessageType.read(request)) {
+            case GET_STATUS ->
+                sendReply.accept(createStatusReply(SchemaMessages.parseBody(GetStatus.parser(), request)));
+            case CHECK_SECRET ->
+                checkToken(SchemaMessages.parseBody(CheckSecret.parser(), request)
+                                .getToken())
+                        .thenApply(verdict -> SecretVerdict.newBuilder()
+                                .setVerdict(verdict.name())
+                                .build())
+                        .thenAcceptAsync(sendReply, transport.getLoop()::post);
             default -> link.close();
         }
+    }
+
+    private StatusReply createStatusReply(GetStatus request) {
+        StatusReply.Builder reply = StatusReplies.startReply(status.get());
+        Layout layout = transport.getCluster().layout();
+        if (request.hasLayoutVersion() && request.getLayoutVersion() < layout.version()) {
+            reply.setLayout(ByteString.copyFrom(layout.toBytes()));
+        }
+        return reply.build();
     }
 
     private CompletableFuture<TokenVerdict> checkToken(String token) {

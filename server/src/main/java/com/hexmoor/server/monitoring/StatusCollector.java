@@ -1,14 +1,15 @@
 package com.hexmoor.server.monitoring;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.NodeLoop;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.schema.GetStatus;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -65,20 +66,19 @@ public final class StatusCollector {
 
     private static ClusterStatus collect(ClusterConfig cluster, ControlClient control, Consumer<Layout> onNewerLayout)
             throws InterruptedException {
-        ByteWriter request = new ByteWriter()
-                .writeByte(ControlProtocol.GET_STATUS)
-                .writeVarint(cluster.layout().version());
+        GetStatus request = GetStatus.newBuilder()
+                .setLayoutVersion(cluster.layout().version())
+                .build();
         List<CompletableFuture<NodeStatus>> replies = new ArrayList<>();
         BlockingQueue<Boolean> successes = new LinkedBlockingQueue<>();
         List<NodeConfig> nodes = cluster.findActiveNodes();
         for (NodeConfig node : nodes) {
-            CompletableFuture<NodeStatus> reply = control.sendRequest(node.index(), request)
+            CompletableFuture<NodeStatus> reply = control.requestStatus(node.index(), request)
                     .thenApply(body -> {
-                        NodeStatus status = ControlProtocol.decodeStatus(body);
-                        if (body.hasRemaining()) {
-                            onNewerLayout.accept(Layout.decode(body));
+                        if (body.hasLayout()) {
+                            onNewerLayout.accept(Layout.decode(SchemaMessages.readField(body.getLayout())));
                         }
-                        return status;
+                        return StatusReplies.toStatus(body);
                     });
             reply.whenComplete((_, failure) -> successes.add(failure == null));
             replies.add(reply);

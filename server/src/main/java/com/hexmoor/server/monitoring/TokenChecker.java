@@ -48,7 +48,7 @@ public final class TokenChecker {
     private final ClientConnector connector;
     private final BooleanSupplier isLeaseExpired;
     private final Executor executor;
-    private final BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> sendRequest;
+    private final BiFunction<Integer, String, CompletableFuture<TokenVerdict>> sendRequest;
     private final LongSupplier nanoClock;
     private final VerdictCache verdicts = new VerdictCache();
 
@@ -67,7 +67,7 @@ public final class TokenChecker {
                 self,
                 connector,
                 isLeaseExpired,
-                control::sendRequest,
+                control::checkToken,
                 System::nanoTime);
     }
 
@@ -77,7 +77,7 @@ public final class TokenChecker {
             NodeConfig self,
             ClientConnector connector,
             BooleanSupplier isLeaseExpired,
-            BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> sendRequest,
+            BiFunction<Integer, String, CompletableFuture<TokenVerdict>> sendRequest,
             LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         this.cluster = cluster;
@@ -151,10 +151,7 @@ public final class TokenChecker {
 
     private CompletableFuture<TokenVerdict> askNode(NodeConfig node, String token) {
         return sendRequest
-                .apply(
-                        node.index(),
-                        new ByteWriter().writeByte(ControlProtocol.CHECK_TOKEN).writeString(token))
-                .thenApply(reply -> TokenVerdict.valueOf(reply.readString()))
+                .apply(node.index(), token)
                 .orTimeout(ANSWER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> TokenVerdict.UNKNOWN);
     }

@@ -9,6 +9,7 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.SectionWriter;
 import com.hexmoor.server.relay.evaluation.Evaluator;
 import com.hexmoor.server.relay.evaluation.Exchange;
@@ -23,6 +24,7 @@ import com.hexmoor.server.relay.peers.LedgerPeer;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.FeedReport;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -129,9 +131,11 @@ final class FeedServer {
                 case FeedProtocol.PUBLICATION_NUMBER -> replica.setPublicationNumber(body.readVarint());
                 case FeedProtocol.PUBLISH -> onPublication(replica, Publication.decode(ledger, body), nowNanos);
                 case FeedProtocol.BALANCES -> ResultStream.decode(body, balances.votes.createHandler(link.getPeer()));
-                case FeedProtocol.REPORT ->
-                    peers.onReport(replica, ReplicaReport.decodeSection(body), window, nowNanos);
-                case FeedProtocol.HEAP_ALLOWANCE -> replica.allowance = HeapAllowance.decode(body);
+                case FeedProtocol.REPORT -> {
+                    FeedReport report = SchemaMessages.parseBody(FeedReport.parser(), body);
+                    peers.onReport(replica, ReplicaReport.fromProto(report.getReport()), window, nowNanos);
+                    replica.allowance = HeapAllowance.fromProto(report.getAllowance());
+                }
                 case FeedProtocol.SUBSCRIBE -> feeds.subscribe(replica, body.readVarint(), LogCursor.decode(body));
 
                 case FeedProtocol.UNSUBSCRIBE -> feeds.unsubscribe(replica);

@@ -6,6 +6,7 @@ import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.relay.evaluation.Evaluator;
 import com.hexmoor.server.relay.gateways.Gateways;
 import com.hexmoor.server.relay.log.LogSubscription;
@@ -15,6 +16,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.schema.SubscribeResults;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,7 +99,11 @@ public final class RelayNode implements Node {
             }
             case PUBLICATION -> server.onNodeMessage(link, message, nowNanos);
             case EXCHANGE -> server.onRelayMessage(link, message, nowNanos);
-            case SUBSCRIBE_RESULTS -> gateways.subscribe(link, message.readLong());
+            case SUBSCRIBE_RESULTS ->
+                gateways.subscribe(
+                        link,
+                        SchemaMessages.parseBody(SubscribeResults.parser(), message)
+                                .getSession());
             case READ_BALANCES -> server.balances.addRequest(link, message, nowNanos);
             default -> throw new IllegalStateException("unexpected message type=" + type);
         }

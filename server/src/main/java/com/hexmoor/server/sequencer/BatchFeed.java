@@ -5,12 +5,15 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.chunks.ChunkFilter;
 import com.hexmoor.server.rpc.chunks.CompactSender;
 import com.hexmoor.server.rpc.chunks.RecordSelection;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.BatchesUnavailable;
+import com.hexmoor.server.schema.SubscribeBatches;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.raft.Raft;
@@ -83,13 +86,14 @@ final class BatchFeed {
 
     /** Starts a subscription, replacing any earlier one on link. */
     void subscribe(Link link, ByteReader message) {
+        SubscribeBatches request = SchemaMessages.parseBody(SubscribeBatches.parser(), message);
         subscriptions.put(
                 link,
                 new Subscription(
                         link,
-                        message.readVarint(),
-                        RecordSelection.decode(message),
-                        message.hasRemaining() && message.readBoolean()));
+                        request.getAfterPosition(),
+                        RecordSelection.fromRequest(request),
+                        request.getAcceptsStalePosition()));
     }
 
     void onClosed(Link link) {
@@ -169,7 +173,7 @@ final class BatchFeed {
     private void sendBatches(Subscription subscription, List<HashedBatch> batches) {
         if (batches.isEmpty() || !continuesAfter(batches.getFirst().entry(), subscription.sentPosition)) {
             subscription.isEnded = true;
-            subscription.link.send(MessageType.BATCHES_UNAVAILABLE.startMessage(out.clear()));
+            subscription.link.send(SchemaMessages.encodeMessage(BatchesUnavailable.getDefaultInstance()));
             return;
         }
         startMessage();

@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
@@ -10,14 +11,24 @@ import com.hexmoor.server.messages.GatewayProtocol;
 import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Placement;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.SubmittedChunk;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
 import com.hexmoor.server.rpc.chunks.ChunkCopy;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.schema.CheckTokens;
+import com.hexmoor.server.schema.ChunkRefused;
+import com.hexmoor.server.schema.CommandDone;
+import com.hexmoor.server.schema.ExecuteCommand;
+import com.hexmoor.server.schema.GatewayHello;
+import com.hexmoor.server.schema.LeaderState;
+import com.hexmoor.server.schema.TokenTableUpdate;
+import com.hexmoor.server.schema.TokenVersion;
 import com.hexmoor.server.sequencer.batching.Proposer;
 import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -36,8 +47,6 @@ final class GatewayService {
      * leader has nothing to commit for a refusal, and may lack a token.
      */
     private record PendingReply(ByteWriter message, long index, long round) {}
-
-    private record TokenCheck(long checkNanos, long gatewayVersion) {}
 
     private record DeferredCommand(long requestId, AdminCommand command, long clockRound) {}
 
@@ -76,7 +85,7 @@ final class GatewayService {
     private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
 
     /** The last check of each link whose answer confirmed nothing. It is answered again as soon as it can be confirmed. */
-    private final Map<Link, TokenCheck> unconfirmedChecks = new LinkedHashMap<>();
+    private final Map<Link, CheckTokens> unconfirmedChecks = new LinkedHashMap<>();
 
     private final ByteWriter out = new ByteWriter();
     private @Nullable Proposer proposer;
@@ -139,12 +148,13 @@ final class GatewayService {
 
     void onMessage(Link link, MessageType type, ByteReader message) {
         if (type == MessageType.HELLO) {
-            long session = message.readLong();
+            long session =
+                    SchemaMessages.parseBody(GatewayHello.parser(), message).getSession();
             gateways.computeIfAbsent(link, _ -> new Gateway(link, session)).sentTokens = null;
             return;
         }
         if (type == MessageType.CHECK_TOKENS) {
-            answerTokenCheck(link, new TokenCheck(message.readLong(), message.readVarint()));
+            answerTokenCheck(link, SchemaMessages.parseBody(CheckTokens.parser(), message));
             return;
         }
         Gateway gateway = gateways.get(link);
@@ -155,9 +165,10 @@ final class GatewayService {
             case APPEND_CHUNK -> onChunk(gateway, proposer, SubmittedChunk.decode(message));
             case READ_INDEX -> gateway.reads.add(new PendingRead(message.readVarint(), raft.requestRound()));
             case COMMAND -> {
+                ExecuteCommand request = SchemaMessages.parseBody(ExecuteCommand.parser(), message);
                 gateway.commands.add(new DeferredCommand(
-                        message.readVarint(),
-                        AdminCommand.decode(message),
+                        request.getRequestId(),
+                        AdminCommand.fromRequest(request),
                         raft.getClockRounds().startRound()));
                 executeCommands(gateway, proposer);
             }
@@ -263,10 +274,11 @@ final class GatewayService {
     private void offerChunk(Gateway gateway, Proposer currentProposer, SubmittedChunk submitted) {
         long[] revokedIds = currentProposer.offerChunk(submitted);
         if (revokedIds.length > 0) {
-            var reply = MessageType.CHUNK_REFUSED
-                    .startMessage()
-                    .writeVarint(submitted.chunk().sequenceNumber());
-            SubmittedChunk.encodeTokenIds(revokedIds, reply).writeVarint(currentProposer.getEvictionLimitPosition());
+            ByteWriter reply = SchemaMessages.encodeMessage(ChunkRefused.newBuilder()
+                    .setSequenceNumber(submitted.chunk().sequenceNumber())
+                    .addAllRevokedTokenIds(Arrays.stream(revokedIds).boxed().toList())
+                    .setEvictionLimitPosition(currentProposer.getEvictionLimitPosition())
+                    .build());
             gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex(), raft.requestRound()));
         }
     }
@@ -284,42 +296,52 @@ final class GatewayService {
     }
 
     private void onCommand(Gateway gateway, Proposer currentProposer, long requestId, AdminCommand command) {
-        var reply = MessageType.COMMAND_DONE.startMessage().writeVarint(requestId);
+        var reply = CommandDone.newBuilder().setRequestId(requestId);
         Reply.Failure refusal = currentProposer.executeCommand(command);
         if (refusal != null) {
-            refusal.encodeBody(reply);
+            var body = new ByteWriter();
+            refusal.encodeBody(body);
+            reply.setRefusal(SchemaMessages.toField(body));
         }
-        gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex(), raft.requestRound()));
+        gateway.replies.add(new PendingReply(
+                SchemaMessages.encodeMessage(reply.build()), currentProposer.getLastIndex(), raft.requestRound()));
     }
 
-    private void answerTokenCheck(Link link, TokenCheck check) {
+    private void answerTokenCheck(Link link, CheckTokens check) {
         unconfirmedChecks.remove(link);
         if (!raft.isCurrent() || link.getQueuedBytes() > MAX_QUEUED_BYTES) {
             return;
         }
         TokenTable tokens = committedState.getTokens();
         boolean isUnknown = mayLackRevocation.getAsBoolean();
+        var reply = TokenVersion.newBuilder().setCheckNanos(check.getCheckNanos());
         if (isUnknown) {
             unconfirmedChecks.put(link, check);
+        } else {
+            reply.setTableVersion(tokens.getVersion());
+            if (tokens.getVersion() > check.getTableVersion()) {
+                reply.setTable(encodeTable(tokens));
+            }
         }
-        MessageType.TOKEN_VERSION
-                .startMessage(out.clear())
-                .writeLong(check.checkNanos)
-                .writeVarint(isUnknown ? GatewayProtocol.UNKNOWN_TOKEN_VERSION : tokens.getVersion());
-        if (!isUnknown && tokens.getVersion() > check.gatewayVersion) {
-            tokens.encode(out);
-        }
-        MessageFragments.sendMessage(link, out);
+        MessageFragments.sendMessage(link, SchemaMessages.encodeMessage(reply.build()));
+    }
+
+    private static ByteString encodeTable(TokenTable tokens) {
+        return SchemaMessages.toField(tokens.encode(new ByteWriter()));
     }
 
     private void sendLeaderState(Gateway gateway) {
-        MessageType.LEADER_STATE.startMessage(out.clear()).writeVarint(raft.getTerm());
-        out.writeBoolean(proposer != null).writeVarint(isAdmitting && !gateway.isBlocked ? admissionEpoch : 0);
-        out.writeVarint(committedState.getPosition()).writeSizedBytes(refusedLedgers.toByteArray());
-        // The gateway must know this term's branch before it sends a chunk, although that branch may not be committed
-        // yet.
+        // The gateway must know this term's branch before it sends a chunk, although it may not be committed yet.
         SequencerState state = proposer == null ? committedState : proposer.getState();
-        MessageFragments.sendMessage(gateway.link, state.getLogBranches().encode(out));
+        LeaderState message = LeaderState.newBuilder()
+                .setTerm(raft.getTerm())
+                .setIsLeader(proposer != null)
+                .setAdmissionEpoch(isAdmitting && !gateway.isBlocked ? admissionEpoch : 0)
+                .setCommittedPosition(committedState.getPosition())
+                .addAllRefusedLedgers(refusedLedgers.stream().boxed().toList())
+                .addAllBranches(state.getLogBranches().toProto())
+                .build();
+        MessageFragments.sendMessage(gateway.link, SchemaMessages.encodeMessage(message));
     }
 
     private void sendTokenReplies(Gateway gateway) {
@@ -327,7 +349,10 @@ final class GatewayService {
         if (!tokens.equals(gateway.sentTokens)) {
             gateway.sentTokens = tokens;
             MessageFragments.sendMessage(
-                    gateway.link, tokens.encode(MessageType.TOKEN_TABLE.startMessage(out.clear())));
+                    gateway.link,
+                    SchemaMessages.encodeMessage(TokenTableUpdate.newBuilder()
+                            .setTable(encodeTable(tokens))
+                            .build()));
         }
         while (!gateway.replies.isEmpty()
                 && gateway.replies.getFirst().index <= raft.getCommitIndex()

@@ -1,11 +1,14 @@
 package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.Ping;
+import com.hexmoor.server.schema.Pong;
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
 import java.util.List;
@@ -90,16 +93,18 @@ final class RoundTripMonitor {
 
     void onPing(Link link, ByteReader message) {
         Peer third = peers.get(1 - findSlot(link));
-        link.send(MessageType.PONG
-                .startMessage()
-                .writeVarint(message.readVarint())
-                .writeVarint(third.medianNanos));
+        Ping ping = SchemaMessages.parseBody(Ping.parser(), message);
+        link.send(SchemaMessages.encodeMessage(Pong.newBuilder()
+                .setPingNanos(ping.getSendNanos())
+                .setRoundTripNanos(third.medianNanos)
+                .build()));
     }
 
     void onPong(Link link, ByteReader message) {
         Peer peer = peers.get(findSlot(link));
-        peer.addSample(Math.max(1, runtime.getNanoTime() - message.readVarint()));
-        peer.reportedNanos = message.readVarint();
+        Pong pong = SchemaMessages.parseBody(Pong.parser(), message);
+        peer.addSample(Math.max(1, runtime.getNanoTime() - pong.getPingNanos()));
+        peer.reportedNanos = pong.getRoundTripNanos();
     }
 
     /** Pings the peers while the committed position advances, and returns whether to transfer the leadership now. */
@@ -109,7 +114,8 @@ final class RoundTripMonitor {
         }
         pingedPosition = position;
         nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
-        var ping = MessageType.PING.startMessage().writeVarint(nowNanos);
+        ByteWriter ping = SchemaMessages.encodeMessage(
+                Ping.newBuilder().setSendNanos(nowNanos).build());
         peers.forEach(peer -> links.getLink(peer.index).send(ping));
 
         long ownNanos = Math.min(peers.getFirst().medianNanos, peers.getLast().medianNanos);

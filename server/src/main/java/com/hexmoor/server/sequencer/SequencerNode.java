@@ -7,6 +7,7 @@ import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
 import com.hexmoor.server.rpc.chunks.CompactSender;
 import com.hexmoor.server.rpc.chunks.MessageAssembler;
@@ -14,6 +15,9 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.schema.ClockReading;
+import com.hexmoor.server.schema.FetchLogEnd;
+import com.hexmoor.server.schema.LogEnd;
 import com.hexmoor.server.sequencer.archive.CatalogService;
 import com.hexmoor.server.sequencer.batching.Proposer;
 import com.hexmoor.server.sequencer.log.DiskSpace;
@@ -126,11 +130,17 @@ public final class SequencerNode implements Node {
                         message.readVarintAsInt());
             case QUERY -> cutoffs.onQuery(link, message);
             case DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
-            case FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
+            case FETCH_LOG_END ->
+                logEndRequests.put(
+                        link,
+                        SchemaMessages.parseBody(FetchLogEnd.parser(), message).getSendNanos());
             case STORE_REPORT -> catalog.onStoreReport(link, message, raft.isTrusted());
             case REPORT_ROOTS -> catalog.onReportRoots(link, message);
             case FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);
-            case CLOCK -> raft.onClock(link, message.readLong());
+            case CLOCK ->
+                raft.onClock(
+                        link,
+                        SchemaMessages.parseBody(ClockReading.parser(), message).getEpochMillis());
             case PING -> roundTrips.onPing(link, message);
             case PONG -> roundTrips.onPong(link, message);
             default -> throw new MalformedDataException("a sequencer does not accept message type=" + type);
@@ -248,8 +258,10 @@ public final class SequencerNode implements Node {
 
     private void answerLogEndRequests() {
         if (!logEndRequests.isEmpty() && raft.isTrusted()) {
-            logEndRequests.forEach((link, sendNanos) -> link.send(
-                    MessageType.LOG_END.startMessage().writeVarint(sendNanos).writeVarint(log.getLastPosition())));
+            logEndRequests.forEach((link, sendNanos) -> link.send(SchemaMessages.encodeMessage(LogEnd.newBuilder()
+                    .setRequestNanos(sendNanos)
+                    .setLastPosition(log.getLastPosition())
+                    .build())));
             logEndRequests.clear();
         }
     }

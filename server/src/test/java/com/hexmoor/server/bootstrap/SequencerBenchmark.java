@@ -14,11 +14,14 @@ import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.messages.ChunkTokens;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.DurablePositions;
+import com.hexmoor.server.schema.SubscribeBatches;
 import com.hexmoor.server.simulation.ScriptedNode;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -183,7 +186,9 @@ public final class SequencerBenchmark {
                     Link link = links.getLink(runtime.getSelf().zone());
                     if (!link.equals(subscribedLink[0])) {
                         subscribedLink[0] = link;
-                        link.send(MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(-1));
+                        link.send(SchemaMessages.encodeMessage(SubscribeBatches.newBuilder()
+                                .setAfterPosition(-1)
+                                .build()));
                     }
                     return nowNanos + 100_000_000;
                 });
@@ -193,8 +198,10 @@ public final class SequencerBenchmark {
     private Node createReplica(NodeRuntime runtime) {
         var links = new PeerLinks(runtime);
         return new ScriptedNode((_, _) -> {}, nowNanos -> {
-            var report = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(1);
-            report.writeVarint(0).writeVarint(relayedPosition.get());
+            var report = SchemaMessages.encodeMessage(DurablePositions.newBuilder()
+                    .addReplicas(
+                            DurablePositions.Replica.newBuilder().setLedger(0).setPosition(relayedPosition.get()))
+                    .build());
             cluster.findNodes(Role.SEQUENCER)
                     .forEach(node -> links.getLink(node.index()).send(report));
             return nowNanos + 1_000_000_000;

@@ -15,9 +15,10 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.DurablePositions;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -57,7 +58,7 @@ final class GatewayFixture {
             } else if (role == Role.RELAY) {
                 machine.start(runtime -> {
                     // In place of the ledger nodes: a leader admits nothing before the first report.
-                    var report = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(0);
+                    var report = SchemaMessages.encodeMessage(DurablePositions.getDefaultInstance());
                     config.findNodes(Role.SEQUENCER)
                             .forEach(node -> runtime.connect(node.index()).send(report));
                     relays.add(new ScriptedRelay(runtime));

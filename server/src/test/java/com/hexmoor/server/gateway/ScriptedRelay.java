@@ -8,6 +8,7 @@ import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RelayHealth;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
 import com.hexmoor.server.rpc.chunks.MessageAssembler;
 import com.hexmoor.server.runtime.Link;
@@ -15,6 +16,8 @@ import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.SubscribeBatches;
+import com.hexmoor.server.schema.SubscribeResults;
 import com.hexmoor.server.simulation.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -86,7 +89,11 @@ final class ScriptedRelay implements Node {
 
     private void routeMessage(Link link, ByteReader message) {
         switch (MessageType.read(message)) {
-            case SUBSCRIBE_RESULTS -> gateways.put(message.readLong(), link);
+            case SUBSCRIBE_RESULTS ->
+                gateways.put(
+                        SchemaMessages.parseBody(SubscribeResults.parser(), message)
+                                .getSession(),
+                        link);
             case BATCHES -> {
                 message.readVarint();
                 while (message.hasRemaining()) {
@@ -120,7 +127,8 @@ final class ScriptedRelay implements Node {
         Link link = peerLinks.getLink(runtime.getSelf().zone());
         if (!link.equals(sequencerLink)) {
             sequencerLink = link;
-            link.send(MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(position));
+            link.send(SchemaMessages.encodeMessage(
+                    SubscribeBatches.newBuilder().setAfterPosition(position).build()));
         }
         while (!queue.isEmpty() && queue.getFirst().doneNanos <= nowNanos) {
             QueuedChunk chunk = queue.removeFirst();

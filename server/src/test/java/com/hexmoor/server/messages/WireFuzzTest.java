@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.server.schema.ReplicaReportProto;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,8 @@ class WireFuzzTest {
                         out -> batch.encode(MessageType.BATCHES.startMessage(out)),
                         out -> results.copyTo(MessageType.RESULTS.startMessage(out)),
                         out -> health.encodeMessages(100, out::writeBytes),
-                        out -> report.encode(MessageType.PUBLICATION.startMessage(out), 100))
+                        out -> SchemaMessages.appendBody(
+                                report.toProto(100), MessageType.PUBLICATION.startMessage(out)))
                 .flatMap(Fuzzing::listVariants);
     }
 
@@ -51,7 +53,7 @@ class WireFuzzTest {
                 case BATCHES -> new Slice(LogCursor.START).addBatch(Batch.decode(in), 0);
                 case RESULTS -> ResultStream.decode(in, new ResultStream.Handler() {});
                 case HEALTH -> RelayHealth.decode(in);
-                case PUBLICATION -> ReplicaReport.decode(in);
+                case PUBLICATION -> ReplicaReport.fromProto(SchemaMessages.parseBody(ReplicaReportProto.parser(), in));
                 default -> {}
             }
         });

@@ -39,8 +39,7 @@ class TokenCheckerTest {
                 null,
                 () -> false,
                 (node, _) -> node == cluster.findNodes(Role.GATEWAY).getLast().index()
-                        ? CompletableFuture.completedFuture(new ByteReader(
-                                new ByteWriter().writeString("INVALID").toByteArray()))
+                        ? CompletableFuture.completedFuture(TokenVerdict.INVALID)
                         : CompletableFuture.failedFuture(new IOException("refused")),
                 () -> nowNanos);
         cluster = createCluster(6);
@@ -72,9 +71,8 @@ class TokenCheckerTest {
                 gateways.getFirst(),
                 connector,
                 () -> true,
-                (node, _) -> CompletableFuture.completedFuture(new ByteReader(new ByteWriter()
-                        .writeString(node == gateways.getLast().index() ? otherVerdict : "UNKNOWN")
-                        .toByteArray())),
+                (node, _) -> CompletableFuture.completedFuture(
+                        TokenVerdict.valueOf(node == gateways.getLast().index() ? otherVerdict : "UNKNOWN")),
                 () -> nowNanos);
 
         assertThat(checker.check("token")).isEqualTo(expected);
@@ -126,9 +124,7 @@ class TokenCheckerTest {
                 () -> false,
                 (node, _) -> hasOutage.get() && node != reachableNode
                         ? CompletableFuture.failedFuture(new IOException("refused"))
-                        : CompletableFuture.completedFuture(new ByteReader(new ByteWriter()
-                                .writeString(gatewayVerdict.get().name())
-                                .toByteArray())),
+                        : CompletableFuture.completedFuture(gatewayVerdict.get()),
                 () -> nowNanos);
         assertThat(checker.check("token")).isEqualTo(TokenVerdict.READS_LOG);
         gatewayVerdict.set(TokenVerdict.INVALID);

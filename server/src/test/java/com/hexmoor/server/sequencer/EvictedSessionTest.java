@@ -9,8 +9,10 @@ import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.SubmittedChunk;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.schema.GatewayHello;
 import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.BitSet;
@@ -71,7 +73,8 @@ class EvictedSessionTest {
                 .getMachine(group.cluster.getConfig().getNode("gateway-0").index())
                 .getRunningProcess()
                 .connect(leader);
-        link.send(MessageType.HELLO.startMessage().writeLong(-1));
+        link.send(SchemaMessages.encodeMessage(
+                GatewayHello.newBuilder().setSession(-1).build()));
         for (long session = 1; session <= sessionCount; session++) {
             var message = MessageType.APPEND_CHUNK.startMessage();
             var chunk = new Batch.Chunk(session, 1, 1, record, 0, record.length);

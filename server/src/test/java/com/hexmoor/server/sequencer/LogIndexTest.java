@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.schema.SubscribeBatches;
 import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -133,7 +135,10 @@ class LogIndexTest {
         SimulatedMachine relay = group.cluster.getMachine(3);
         relay.crash();
         relay.start(runtime -> {
-            runtime.connect(0).send(MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(position));
+            runtime.connect(0)
+                    .send(SchemaMessages.encodeMessage(SubscribeBatches.newBuilder()
+                            .setAfterPosition(position)
+                            .build()));
             return new ScriptedNode((_, reply) -> {
                 assertThat(MessageType.read(reply)).isEqualTo(MessageType.BATCHES);
                 reply.readVarint();

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.schema.FetchLogSegment;
+import com.hexmoor.server.schema.SubscribeBatches;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedNetwork;
@@ -176,13 +179,19 @@ class LogRepairTest {
 
         List<MessageType> replyTypes = sendFromRelay(
                 leader,
-                MessageType.FETCH_LOG_SEGMENT.startMessage().writeVarint(2).writeVarint(1000));
+                SchemaMessages.encodeMessage(FetchLogSegment.newBuilder()
+                        .setFromIndex(2)
+                        .setLimitIndex(1000)
+                        .build()));
         group.scheduler.runFor(SECOND);
         assertThat(replyTypes).isEmpty();
 
         replyTypes = sendFromRelay(
                 leader,
-                MessageType.FETCH_LOG_SEGMENT.startMessage().writeVarint(999).writeVarint(1000));
+                SchemaMessages.encodeMessage(FetchLogSegment.newBuilder()
+                        .setFromIndex(999)
+                        .setLimitIndex(1000)
+                        .build()));
         group.scheduler.runFor(SECOND);
         assertThat(replyTypes).hasSize(1);
     }
@@ -194,7 +203,9 @@ class LogRepairTest {
         group.getMachine(follower).setTaskDelayNanos(100_000 * SECOND);
 
         List<MessageType> replyTypes = sendFromRelay(
-                follower, MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(0));
+                follower,
+                SchemaMessages.encodeMessage(
+                        SubscribeBatches.newBuilder().setAfterPosition(0).build()));
         group.scheduler.runFor(3 * SECOND);
         assertThat(replyTypes).containsOnly(MessageType.BATCHES);
         replyTypes.clear();

@@ -8,11 +8,13 @@ import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Placement;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.SubscribeBatches;
 import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.ScriptedNode;
 import java.util.ArrayList;
@@ -131,7 +133,9 @@ final class PublishedLog {
         }
 
         private static void subscribe(Link link, long afterPosition) {
-            link.send(MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(afterPosition));
+            link.send(SchemaMessages.encodeMessage(SubscribeBatches.newBuilder()
+                    .setAfterPosition(afterPosition)
+                    .build()));
         }
     }
 }

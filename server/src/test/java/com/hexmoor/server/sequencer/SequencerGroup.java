@@ -12,11 +12,13 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.DurablePositions;
 import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.ScriptedNode;
@@ -146,8 +148,10 @@ final class SequencerGroup {
 
     /** Reports to every sequencer that the replicas in the first zoneCount zones have ledger durable at position. */
     void reportDurable(int ledger, long position, int zoneCount) {
-        var message = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(1);
-        message.writeVarint(ledger).writeVarint(position);
+        var message = SchemaMessages.encodeMessage(DurablePositions.newBuilder()
+                .addReplicas(
+                        DurablePositions.Replica.newBuilder().setLedger(ledger).setPosition(position))
+                .build());
         for (SimulatedProcess process : ledgerProcesses.subList(0, zoneCount)) {
             for (int sequencer = 0; sequencer < 3; sequencer++) {
                 send(process, sequencer, message);
@@ -216,7 +220,7 @@ final class SequencerGroup {
     /** Sends an empty report once a second, since a leader admits nothing before its first one. */
     private Node createLedgerNode(NodeRuntime runtime) {
         var links = new PeerLinks(runtime);
-        var report = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(0);
+        var report = SchemaMessages.encodeMessage(DurablePositions.getDefaultInstance());
         return new ScriptedNode((_, reply) -> sliceReplies.add(reply), nowNanos -> {
             IntStream.range(0, 3).forEach(sequencer -> links.getLink(sequencer).send(report));
             return nowNanos + SECOND;

@@ -18,10 +18,12 @@ import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Placement;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.schema.SubscribeBatches;
 import com.hexmoor.server.sequencer.state.SessionTable;
 import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.ScriptedNode;
@@ -296,7 +298,9 @@ class SequencerLimitsTest {
         SimulatedMachine relay = group.cluster.getMachine(3);
         relay.crash();
         relay.start(runtime -> {
-            runtime.connect(0).send(MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(-1));
+            runtime.connect(0)
+                    .send(SchemaMessages.encodeMessage(
+                            SubscribeBatches.newBuilder().setAfterPosition(-1).build()));
             return new ScriptedNode((_, reply) -> replies.add(reply));
         });
         group.waitUntil("the sequencer replies", () -> !replies.isEmpty());

@@ -20,9 +20,11 @@ import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.SubscribeResults;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -142,9 +144,9 @@ public final class RelayRecorder implements ResultStream.Handler {
                 relayLinks.add(runtime.connect(relay.index()));
                 relayLinks
                         .getLast()
-                        .send(MessageType.SUBSCRIBE_RESULTS
-                                .startMessage(scratch.clear())
-                                .writeLong(SESSION));
+                        .send(SchemaMessages.encodeMessage(SubscribeResults.newBuilder()
+                                .setSession(SESSION)
+                                .build()));
             }
         }
         return new ScriptedNode((link, message) -> {

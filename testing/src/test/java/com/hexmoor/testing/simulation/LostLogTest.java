@@ -8,8 +8,9 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.schema.DurablePositions;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -117,7 +118,7 @@ class LostLogTest {
         List<SimulatedProcess> senders = context.findMachines(node -> node.role() == Role.RELAY).stream()
                 .map(SimulatedMachine::getRunningProcess)
                 .toList();
-        var report = MessageType.DURABLE_POSITIONS.startMessage().writeVarint(0);
+        var report = SchemaMessages.encodeMessage(DurablePositions.getDefaultInstance());
         for (NodeConfig sequencer : context.getCluster().getConfig().findNodes(Role.SEQUENCER)) {
             for (SimulatedMachine host :
                     context.findMachines(node -> node.role().hostsReplicas())) {

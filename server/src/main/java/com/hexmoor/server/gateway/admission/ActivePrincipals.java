@@ -4,9 +4,10 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.ActivePrincipal;
 
 /** Knows whether several principals use the cluster. Each gateway tells the others of at most two in a second. */
 public final class ActivePrincipals {
@@ -37,9 +38,8 @@ public final class ActivePrincipals {
     /** Notes a submission or a request on this gateway. */
     public void onClientCall(long principal, long nowNanos) {
         if (recordActivity(principal, nowNanos)) {
-            ByteWriter message = MessageType.ACTIVE_PRINCIPAL
-                    .startMessage(new ByteWriter(16))
-                    .writeVarint(principal);
+            ByteWriter message = SchemaMessages.encodeMessage(
+                    ActivePrincipal.newBuilder().setPrincipal(principal).build());
             for (NodeConfig gateway : runtime.getCluster().findNodes(Role.GATEWAY)) {
                 if (gateway.index() != runtime.getSelf().index()) {
                     peerLinks.getLink(gateway.index()).send(message);
@@ -50,7 +50,8 @@ public final class ActivePrincipals {
 
     /** Handles an ACTIVE_PRINCIPAL message after its type byte. */
     public void onMessage(ByteReader message) {
-        recordActivity(message.readVarint(), runtime.getNanoTime());
+        recordActivity(
+                SchemaMessages.parseBody(ActivePrincipal.parser(), message).getPrincipal(), runtime.getNanoTime());
     }
 
     /** Returns false if the last refresh interval already has this principal, or two others. */

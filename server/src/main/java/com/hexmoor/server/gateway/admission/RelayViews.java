@@ -1,6 +1,5 @@
 package com.hexmoor.server.gateway.admission;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RelayTree;
@@ -9,12 +8,13 @@ import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.IdStatus;
-import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RelayHealth;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.SubscribeResults;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -114,9 +114,8 @@ public final class RelayViews implements ReplicaClient.Relays {
         Link link = peerLinks.getLink(relay.config.index());
         if (!link.equals(relay.link)) {
             relay.link = link;
-            link.send(MessageType.SUBSCRIBE_RESULTS
-                    .startMessage(new ByteWriter(16))
-                    .writeLong(session));
+            link.send(SchemaMessages.encodeMessage(
+                    SubscribeResults.newBuilder().setSession(session).build()));
         }
         return link;
     }

@@ -4,8 +4,9 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.messages.AdminCommand;
 import com.hexmoor.server.messages.MessageFragments;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.schema.CommandDone;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,18 +31,18 @@ final class CommandQueue {
         if (lastSentId == lastId) {
             return;
         }
-        commands.tailMap(lastSentId, false).forEach((id, pending) -> {
-            var out = MessageType.COMMAND.startMessage().writeVarint(id);
-            pending.command.encode(out);
-            MessageFragments.sendMessage(link, out);
-        });
+        commands.tailMap(lastSentId, false)
+                .forEach((id, pending) -> MessageFragments.sendMessage(
+                        link, SchemaMessages.encodeMessage(pending.command.toRequest(id))));
         lastSentId = lastId;
     }
 
     void onCommandDone(ByteReader message) {
-        PendingCommand pending = commands.remove(message.readVarint());
+        CommandDone reply = SchemaMessages.parseBody(CommandDone.parser(), message);
+        PendingCommand pending = commands.remove(reply.getRequestId());
         if (pending != null) {
-            pending.onDone.accept(message.hasRemaining() ? Reply.Failure.decodeBody(message) : null);
+            pending.onDone.accept(
+                    reply.hasRefusal() ? Reply.Failure.decodeBody(SchemaMessages.readField(reply.getRefusal())) : null);
         }
     }
 }

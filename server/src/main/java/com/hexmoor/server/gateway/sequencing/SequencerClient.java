@@ -16,11 +16,15 @@ import com.hexmoor.server.messages.GatewayProtocol;
 import com.hexmoor.server.messages.LogBranches;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Placement;
-import com.hexmoor.server.messages.SubmittedChunk;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.chunks.ChunkCopier;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.ChunkRefused;
+import com.hexmoor.server.schema.GatewayHello;
+import com.hexmoor.server.schema.LeaderState;
+import com.hexmoor.server.schema.TokenTableUpdate;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -214,7 +218,7 @@ public final class SequencerClient {
             return;
         }
         if (type == MessageType.LEADER_STATE) {
-            onLeaderState(link, message);
+            onLeaderState(link, SchemaMessages.parseBody(LeaderState.parser(), message));
         }
         if (!link.equals(leaderLink)) {
             if (type == MessageType.READ_POSITION) {
@@ -227,10 +231,12 @@ public final class SequencerClient {
             case LEADER_STATE -> {}
             case PLACEMENTS -> onPlacements(message);
             case READ_POSITION -> onReadPosition(message.readVarint(), message.readVarint());
-            case TOKEN_TABLE -> tokens.onLeaderTable(TokenTable.decode(message));
+            case TOKEN_TABLE ->
+                tokens.onLeaderTable(TokenTable.decode(
+                        SchemaMessages.readField(SchemaMessages.parseBody(TokenTableUpdate.parser(), message)
+                                .getTable())));
             case COMMAND_DONE -> commands.onCommandDone(message);
-            case CHUNK_REFUSED ->
-                onChunkRefused(message.readVarint(), SubmittedChunk.decodeTokenIds(message), message.readVarint());
+            case CHUNK_REFUSED -> onChunkRefused(SchemaMessages.parseBody(ChunkRefused.parser(), message));
             default -> throw new MalformedDataException("unknown sequencer message type=" + type);
         }
     }
@@ -238,7 +244,7 @@ public final class SequencerClient {
     /** Sends what is pending, and returns the time at which to call again at the latest. */
     public long doWork(long nowNanos) {
         sendHellos();
-        tokens.sendChecksIfDue(helloLinks, out, nowNanos);
+        tokens.sendChecksIfDue(helloLinks, nowNanos);
         reads.expireRequests(nowNanos);
         long deadlineNanos = nowNanos + GatewayProtocol.HEARTBEAT_INTERVAL_NANOS;
         Link link = leaderLink;
@@ -255,7 +261,8 @@ public final class SequencerClient {
     }
 
     private void sendHello(Link link) {
-        link.send(MessageType.HELLO.startMessage(out.clear()).writeLong(session));
+        link.send(SchemaMessages.encodeMessage(
+                GatewayHello.newBuilder().setSession(session).build()));
     }
 
     private void sendHellos() {
@@ -268,12 +275,11 @@ public final class SequencerClient {
         }
     }
 
-    private void onLeaderState(Link link, ByteReader message) {
-        long term = message.readVarint();
-        boolean isLeader = message.readBoolean();
-        long epoch = message.readVarint();
+    private void onLeaderState(Link link, LeaderState state) {
+        long term = state.getTerm();
+        long epoch = state.getAdmissionEpoch();
         boolean isCurrent = link.equals(leaderLink);
-        if (!isLeader) {
+        if (!state.getIsLeader()) {
             leaderLink = isCurrent ? null : leaderLink;
             return;
         }
@@ -296,10 +302,9 @@ public final class SequencerClient {
         leaderLink = link;
         leaderTerm = term;
         admissionEpoch = epoch;
-        long leaderPosition = message.readVarint();
-        refusedLedgers = BitSet.valueOf(message.readSizedBytes());
-        boolean hasNewBranches = history.setBranches(LogBranches.decode(message));
-        recordCommit(leaderPosition);
+        refusedLedgers = SchemaMessages.toLedgerSet(state.getRefusedLedgersList());
+        boolean hasNewBranches = history.setBranches(LogBranches.fromProto(state.getBranchesList()));
+        recordCommit(state.getCommittedPosition());
         if (hasNewBranches) {
             listener.onBranchesChanged();
         }
@@ -353,8 +358,12 @@ public final class SequencerClient {
         commands.addCommand(new AdminCommand(callerTokenId, revocationCount, entryType, payload), onDone);
     }
 
-    private void onChunkRefused(long sequenceNumber, long[] revokedIds, long evictionLimitPosition) {
-        boolean mayBeSequenced = chunks.mayHaveEvictedPlacement(evictionLimitPosition);
+    private void onChunkRefused(ChunkRefused refusal) {
+        long sequenceNumber = refusal.getSequenceNumber();
+        long[] revokedIds = refusal.getRevokedTokenIdsList().stream()
+                .mapToLong(Long::longValue)
+                .toArray();
+        boolean mayBeSequenced = chunks.mayHaveEvictedPlacement(refusal.getEvictionLimitPosition());
         BitSet offsets = chunks.removeRevokedOperations(sequenceNumber, revokedIds);
         if (!offsets.isEmpty()) {
             listener.onOperationsRemoved(sequenceNumber, offsets, mayBeSequenced);

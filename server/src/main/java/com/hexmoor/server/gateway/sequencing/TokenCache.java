@@ -3,8 +3,10 @@ package com.hexmoor.server.gateway.sequencing;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.tokens.TokenTable;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.schema.CheckTokens;
+import com.hexmoor.server.schema.TokenVersion;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,26 +61,30 @@ final class TokenCache {
 
     /** A confirmation counts from when its check was sent, so an answer that waited out a pause extends nothing. */
     void onTokenVersion(ByteReader message) {
-        long checkNanos = message.readLong();
-        long version = message.readVarint();
+        TokenVersion reply = SchemaMessages.parseBody(TokenVersion.parser(), message);
+        long checkNanos = reply.getCheckNanos();
+        long version = reply.getTableVersion();
         answeredNanos = Math.max(answeredNanos, checkNanos);
-        if (version > getVersion() && message.hasRemaining()) {
-            setTable(TokenTable.decode(message));
+        if (version > getVersion() && reply.hasTable()) {
+            setTable(TokenTable.decode(SchemaMessages.readField(reply.getTable())));
         }
-        if (version <= getVersion()) {
+        if (reply.hasTableVersion() && version <= getVersion()) {
             confirmedNanos = Math.max(confirmedNanos, checkNanos);
         }
     }
 
-    void sendChecksIfDue(@Nullable Link[] sequencerLinks, ByteWriter out, long nowNanos) {
+    void sendChecksIfDue(@Nullable Link[] sequencerLinks, long nowNanos) {
         if (table == null || nowNanos < nextCheckNanos) {
             return;
         }
         nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-        MessageType.CHECK_TOKENS.startMessage(out.clear()).writeLong(nowNanos).writeVarint(getVersion());
+        ByteWriter check = SchemaMessages.encodeMessage(CheckTokens.newBuilder()
+                .setCheckNanos(nowNanos)
+                .setTableVersion(getVersion())
+                .build());
         for (Link link : sequencerLinks) {
             if (link != null) {
-                link.send(out);
+                link.send(check);
             }
         }
     }

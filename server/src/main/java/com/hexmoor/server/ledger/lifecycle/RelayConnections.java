@@ -9,9 +9,11 @@ import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.LastCopyNotice;
 import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.SectionWriter;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.FeedReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -206,16 +208,17 @@ public final class RelayConnections {
         reportedProgress = progress;
         var report = new ByteWriter();
         routes.forEach((ledger, zones) -> {
-            createReport.apply(ledger).encodeSection(report.clear(), runtime.getMaxMessageBytes() / 2);
-            HeapAllowance allowance = computeAllowance.apply(ledger);
+            FeedReport body = FeedReport.newBuilder()
+                    .setReport(createReport.apply(ledger).toProto(runtime.getMaxMessageBytes() / 2))
+                    .setAllowance(computeAllowance.apply(ledger).toProto())
+                    .build();
+            SchemaMessages.appendBody(body, report.clear());
             for (Route route : zones) {
                 for (int relay : route.attached) {
-                    RelayConnection connection = getConnection(relay);
-                    connection
+                    getConnection(relay)
                             .output
                             .addSection(FeedProtocol.REPORT, ledger, report.getLength())
                             .writeBytes(report);
-                    allowance.encode(connection.addSection(FeedProtocol.HEAP_ALLOWANCE, ledger));
                 }
             }
         });

@@ -271,10 +271,8 @@ public final class ReplicaHost {
     }
 
     private void sendStatus(Link link, Replica current) {
-        var status = new SiblingStatus(
-                isReady(), getHistoryBytes(), current.createReport(countsTowardMajority()), current.getAccountCount());
-        MessageFragments.sendMessage(
-                link, status.encode(MessageType.POSITION.startMessage().writeVarint(ledger)));
+        var status = new SiblingStatus(isReady(), getHistoryBytes(), current.createReport(countsTowardMajority()));
+        MessageFragments.sendMessage(link, status.encodeMessage(ledger));
     }
 
     private void onSiblingStatus(Link link, SiblingStatus status) {

@@ -59,7 +59,7 @@ public final class MoveAdmission {
     }
 
     public void onSiblingStatus(SiblingStatus status) {
-        accountCount = Math.max(accountCount, status.accountCount());
+        accountCount = Math.max(accountCount, status.report().accountCount());
         if (!isAdmitted && pollCount > 0 && status.isReady()) {
             reserveAccounts();
         }

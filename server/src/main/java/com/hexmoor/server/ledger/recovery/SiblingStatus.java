@@ -3,19 +3,28 @@ package com.hexmoor.server.ledger.recovery;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.ReplicaReport;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.schema.SiblingStatusProto;
 
 /**
  * The body of a POSITION message.
  *
  * @param historyBytes includes the archived part of the history
  */
-public record SiblingStatus(boolean isReady, long historyBytes, ReplicaReport report, long accountCount) {
-    public ByteWriter encode(ByteWriter out) {
-        report.encode(out.writeBoolean(isReady).writeVarint(historyBytes), 0);
-        return out.writeVarint(accountCount);
+public record SiblingStatus(boolean isReady, long historyBytes, ReplicaReport report) {
+    public ByteWriter encodeMessage(int ledger) {
+        return SchemaMessages.encodeMessage(
+                ledger,
+                SiblingStatusProto.newBuilder()
+                        .setIsReady(isReady)
+                        .setHistoryBytes(historyBytes)
+                        .setReport(report.toProto(0))
+                        .build());
     }
 
     public static SiblingStatus decode(ByteReader in) {
-        return new SiblingStatus(in.readBoolean(), in.readVarint(), ReplicaReport.decode(in), in.readVarint());
+        SiblingStatusProto proto = SchemaMessages.parseBody(SiblingStatusProto.parser(), in);
+        return new SiblingStatus(
+                proto.getIsReady(), proto.getHistoryBytes(), ReplicaReport.fromProto(proto.getReport()));
     }
 }

@@ -1,9 +1,8 @@
 package com.hexmoor.server.relay.log;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.chunks.RecordSelection;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -146,8 +145,11 @@ public final class LogSubscription {
         // Once every sequencer has had its turn, none is current, and an old position is better than none.
         boolean acceptsStalePosition =
                 runtime.getNanoTime() - lastHeardNanos >= sequencers.size() * CONNECT_TIMEOUT_NANOS;
-        ByteWriter message = MessageType.SUBSCRIBE_BATCHES.startMessage().writeVarint(afterPosition);
-        opened.send(selection.encode(message).writeBoolean(acceptsStalePosition));
+        opened.send(SchemaMessages.encodeMessage(selection
+                .startRequest()
+                .setAfterPosition(afterPosition)
+                .setAcceptsStalePosition(acceptsStalePosition)
+                .build()));
         return opened;
     }
 

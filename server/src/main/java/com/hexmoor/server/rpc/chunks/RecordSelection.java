@@ -1,10 +1,10 @@
 package com.hexmoor.server.rpc.chunks;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RelayTree;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.schema.SubscribeBatches;
 import java.util.BitSet;
 
 /**
@@ -22,13 +22,15 @@ public record RecordSelection(BitSet omittedLedgers, boolean isRoot) {
                 omittedLedgers, new RelayTree(cluster).getRoot(relay.zone()).index() == relay.index());
     }
 
-    /** Decodes the rest of a message; no bytes mean {@link #ALL}. */
-    public static RecordSelection decode(ByteReader in) {
-        return in.hasRemaining() ? new RecordSelection(BitSet.valueOf(in.readSizedBytes()), in.readBoolean()) : ALL;
+    /** Returns the selection in request. */
+    public static RecordSelection fromRequest(SubscribeBatches request) {
+        return new RecordSelection(SchemaMessages.toLedgerSet(request.getOmittedLedgersList()), request.getIsRoot());
     }
 
-    public ByteWriter encode(ByteWriter out) {
-        return out.writeSizedBytes(omittedLedgers.toByteArray()).writeBoolean(isRoot);
+    public SubscribeBatches.Builder startRequest() {
+        return SubscribeBatches.newBuilder()
+                .addAllOmittedLedgers(omittedLedgers.stream().boxed().toList())
+                .setIsRoot(isRoot);
     }
 
     public boolean includesAll() {

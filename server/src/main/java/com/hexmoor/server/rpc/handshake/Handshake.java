@@ -5,7 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.Layout;
 import org.jspecify.annotations.Nullable;
 
-/** What a node states first on each link, and again after each change of its layout. Later releases may append fields. */
+/** What a node states first on each link, and again after each change of its layout. Every release reads these fields. */
 record Handshake(
         int oldestProtocol,
         int newestProtocol,

@@ -1,5 +1,6 @@
 package com.hexmoor.server.rpc.handshake;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
@@ -10,6 +11,7 @@ import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.ForwardedLink;
 import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.ShadowLink;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
@@ -17,6 +19,11 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.schema.ClockReading;
+import com.hexmoor.server.schema.CurrentLayout;
+import com.hexmoor.server.schema.FetchLayout;
+import com.hexmoor.server.schema.HandshakeDetails;
+import com.hexmoor.server.schema.ShadowEndpoints;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -142,10 +149,10 @@ public final class Membership implements Node {
         state.isKnownToNode = true;
         if (isFromShadow || NodeConfig.isShadow(peer)) {
             state.nodeLink = new ShadowLink(connection, isFromShadow, NodeConfig.isShadow(peer));
-            connection.send(MessageType.ENDPOINTS
-                    .startMessage(new ByteWriter(3))
-                    .writeBoolean(isFromShadow)
-                    .writeBoolean(NodeConfig.isShadow(peer)));
+            connection.send(SchemaMessages.encodeMessage(ShadowEndpoints.newBuilder()
+                    .setIsSenderShadow(isFromShadow)
+                    .setIsReceiverShadow(NodeConfig.isShadow(peer))
+                    .build()));
         }
         return state.nodeLink;
     }
@@ -306,10 +313,12 @@ public final class Membership implements Node {
     }
 
     private void sendHandshake(Link link) {
-        ByteWriter message = handshake
-                .encode(MessageType.HANDSHAKE.startMessage(new ByteWriter(48)))
-                .writeBoolean(isConfirmed);
-        link.send(fixedSettings.encode(message).writeBoolean(hasArchive()));
+        HandshakeDetails details = HandshakeDetails.newBuilder()
+                .setIsLayoutConfirmed(isConfirmed)
+                .setHasArchive(hasArchive())
+                .setFixedSettings(SchemaMessages.toField(fixedSettings.encode(new ByteWriter())))
+                .build();
+        link.send(SchemaMessages.appendBody(details, handshake.encode(MessageType.HANDSHAKE.startMessage())));
     }
 
     private boolean hasArchive() {
@@ -325,17 +334,28 @@ public final class Membership implements Node {
         switch (type) {
             case HANDSHAKE -> onHandshake(link, state, skipType(message));
             case ENDPOINTS -> {
-                boolean isPeerShadow = skipType(message).readBoolean();
-                state.nodeLink = new ShadowLink(link, message.readBoolean(), isPeerShadow);
+                ShadowEndpoints ends = SchemaMessages.parseBody(ShadowEndpoints.parser(), skipType(message));
+                state.nodeLink = new ShadowLink(link, ends.getIsReceiverShadow(), ends.getIsSenderShadow());
             }
             case FETCH_LAYOUT -> {
                 if (isConfirmed) {
-                    MessageFragments.sendMessage(link, layout.encode(MessageType.LAYOUT.startMessage()));
+                    MessageFragments.sendMessage(
+                            link,
+                            SchemaMessages.encodeMessage(CurrentLayout.newBuilder()
+                                    .setLayout(ByteString.copyFrom(layout.toBytes()))
+                                    .build()));
                 }
             }
-            case LAYOUT -> onLayout(link, Layout.decode(skipType(message)));
+            case LAYOUT ->
+                onLayout(
+                        link,
+                        Layout.decode(SchemaMessages.readField(
+                                SchemaMessages.parseBody(CurrentLayout.parser(), skipType(message))
+                                        .getLayout())));
             case FETCH_CLOCK ->
-                link.send(MessageType.CLOCK.startMessage(new ByteWriter(16)).writeLong(runtime.getEpochMillis()));
+                link.send(SchemaMessages.encodeMessage(ClockReading.newBuilder()
+                        .setEpochMillis(runtime.getEpochMillis())
+                        .build()));
             case FRAGMENT -> {
                 ByteReader whole = state.fragments.addFragment(skipType(message));
                 if (whole != null) {
@@ -401,23 +421,24 @@ public final class Membership implements Node {
             refusals.refuseLink(link, conflict);
             return;
         }
-        boolean isPeerConfirmed = message.readBoolean();
-        String difference = FixedSettings.decode(message).findDifference(fixedSettings);
+        HandshakeDetails details = SchemaMessages.parseBody(HandshakeDetails.parser(), message);
+        String difference = FixedSettings.decode(SchemaMessages.readField(details.getFixedSettings()))
+                .findDifference(fixedSettings);
         if (difference != null) {
             refusals.refuseLink(
                     link,
                     "it has " + difference + ", but that setting must be the same on every node and cannot change");
             return;
         }
-        state.peerHasArchive = message.readBoolean();
+        state.peerHasArchive = details.getHasArchive();
         hasArchiveByPeer.put(link.getPeer(), state.peerHasArchive);
         state.peerHandshake = peer;
         hasSeenEarlierLayout |= peer.layoutVersion() < layout.version();
-        if (peer.layoutVersion() == layout.version() && isPeerConfirmed) {
+        if (peer.layoutVersion() == layout.version() && details.getIsLayoutConfirmed()) {
             adoptLayout(layout);
         }
         if (peer.layoutVersion() > layout.version()) {
-            link.send(MessageType.FETCH_LAYOUT.startMessage(new ByteWriter(1)));
+            link.send(SchemaMessages.encodeMessage(FetchLayout.getDefaultInstance()));
         } else {
             refusals.removeRefusal(link.getPeer());
         }

@@ -1,9 +1,9 @@
 package com.hexmoor.server.sequencer.clock;
 
-import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.FetchClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +79,7 @@ final class WitnessClock {
             requestLink = link;
             requestMillis = nowMillis;
             requestGeneration = generation;
-            link.send(MessageType.FETCH_CLOCK.startMessage(new ByteWriter(1)));
+            link.send(SchemaMessages.encodeMessage(FetchClock.getDefaultInstance()));
         }
     }
 

@@ -4,9 +4,11 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.FetchLogSegment;
 import com.hexmoor.server.sequencer.log.DiskSpace;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.sequencer.log.LogWriter;
@@ -95,10 +97,10 @@ final class SegmentRepair {
         Request request = requests.get(attemptCount);
         Link link = links.getLink(request.peer);
         if (link.isOpen()) {
-            link.send(MessageType.FETCH_LOG_SEGMENT
-                    .startMessage()
-                    .writeVarint(request.range.fromIndex())
-                    .writeVarint(request.range.toIndex()));
+            link.send(SchemaMessages.encodeMessage(FetchLogSegment.newBuilder()
+                    .setFromIndex(request.range.fromIndex())
+                    .setLimitIndex(request.range.toIndex())
+                    .build()));
             requestLink = link;
             lastRequest = request;
             nextRequestNanos = nowNanos + REPLY_TIMEOUT_NANOS;
@@ -107,9 +109,9 @@ final class SegmentRepair {
 
     /** Closes link if it cannot send its segment yet, because an empty reply would let the peer report ready without it. */
     void onFetchSegment(Link link, ByteReader message) {
-        Map.Entry<Long, Segment> found = log.getSegments().ceilingEntry(message.readVarint());
-        long limitIndex = message.readVarint();
-        if (found == null || found.getKey() >= limitIndex) {
+        FetchLogSegment request = SchemaMessages.parseBody(FetchLogSegment.parser(), message);
+        Map.Entry<Long, Segment> found = log.getSegments().ceilingEntry(request.getFromIndex());
+        if (found == null || found.getKey() >= request.getLimitIndex()) {
             link.send(encodeReply(List.of()));
             return;
         }

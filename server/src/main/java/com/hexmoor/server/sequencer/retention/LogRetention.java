@@ -5,10 +5,12 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.DurablePositions;
 import com.hexmoor.server.sequencer.log.Segment;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.raft.Raft;
@@ -69,16 +71,17 @@ public final class LogRetention {
         // A node that has no replica yet knows nothing about the log.
         boolean isInformative = !(peer.role().hostsReplicas() && peer.ledgers().isEmpty());
         boolean hasPosition = false;
-        for (int remaining = message.readCount(); remaining > 0; remaining--) {
-            int ledger = message.readVarintAsInt();
-            long position = message.readVarint();
+        for (DurablePositions.Replica replica :
+                SchemaMessages.parseBody(DurablePositions.parser(), message).getReplicasList()) {
+            int ledger = replica.getLedger();
+            long position = replica.getPosition();
             // A restarted replica reports 0 until it has replayed its history.
             isInformative &= position > 0;
             hasPosition |= position > 0;
             ledgers.get(ledger).addReport(link.getPeer(), runtime.getPeerLayoutVersion(link), position);
-        }
-        while (message.hasRemaining()) {
-            ledgers.get(message.readVarintAsInt()).setBackfilling(link.getPeer());
+            if (replica.getIsBackfilling()) {
+                ledgers.get(ledger).setBackfilling(link.getPeer());
+            }
         }
         hasInformativeReport |= isInformative;
         if (isInformative || hasPosition) {

@@ -3,12 +3,13 @@ package com.hexmoor.server.rpc.handshake;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.schema.Ping;
 import com.hexmoor.server.simulation.LogEvent;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -183,7 +184,7 @@ class MembershipTest {
     }
 
     private void sendMessage(int sender, int receiver) {
-        getProcess(sender).connect(receiver).send(new ByteWriter().writeByte(1));
+        getProcess(sender).connect(receiver).send(SchemaMessages.encodeMessage(Ping.getDefaultInstance()));
         cluster.getScheduler().runFor(SECOND);
     }
 }
