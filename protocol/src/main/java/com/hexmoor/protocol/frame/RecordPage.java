@@ -3,8 +3,9 @@ package com.hexmoor.protocol.frame;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
+import java.util.BitSet;
 
 /**
  * Records of the published order, kept encoded so that a page costs no object per record.
@@ -12,7 +13,7 @@ import com.hexmoor.protocol.codec.Outcome;
  * <pre>
  * page:   varint record count, varint byte count, records
  * record: varint position delta, signed varint time delta, varint outcome, [varint original position, if a duplicate],
- *         varint payload length, payload: varint principal, operation
+ *         varint payload length, {@link RecordPayload}
  * </pre>
  */
 public final class RecordPage {
@@ -37,6 +38,19 @@ public final class RecordPage {
         return new Cursor(bytes);
     }
 
+    /** Returns the numbers of the principals that submitted or approved a record. */
+    public BitSet findPrincipals() {
+        var numbers = new BitSet();
+        var operation = new Operation();
+        for (Cursor cursor = openCursor(); cursor.readNext(); ) {
+            numbers.set(cursor.getPrincipal());
+            for (long approver : cursor.decodeApprovers(operation)) {
+                numbers.set(Math.toIntExact(approver));
+            }
+        }
+        return numbers;
+    }
+
     public void encode(ByteWriter out) {
         out.writeVarint(recordCount).writeSizedBytes(bytes);
     }
@@ -52,7 +66,7 @@ public final class RecordPage {
         private long lastPosition;
         private long lastTimeMillis;
 
-        /** Adds a record whose payload is a varint principal and an operation. */
+        /** Adds a record with a {@link RecordPayload}. */
         public void addRecord(
                 long position,
                 long timeMillis,
@@ -143,13 +157,18 @@ public final class RecordPage {
             return originalPosition;
         }
 
+        /** Returns the submitter. */
         public int getPrincipal() {
             return wrapPayload().readVarintAsInt();
         }
 
         public void decodeOperation(Operation into) {
-            wrapPayload().readVarint();
-            OperationCodec.decode(payload, into);
+            RecordPayload.decodeOperation(wrapPayload(), into);
+        }
+
+        /** Decodes the operation too. */
+        public long[] decodeApprovers(Operation into) {
+            return RecordPayload.decodeApprovers(wrapPayload(), into);
         }
 
         private ByteReader wrapPayload() {

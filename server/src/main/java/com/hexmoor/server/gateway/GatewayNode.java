@@ -39,6 +39,7 @@ import com.hexmoor.server.runtime.PeerLinks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The node that clients talk to. It keeps no durable state. This class connects the gateway's parts and routes
@@ -248,7 +249,9 @@ public final class GatewayNode implements Node {
 
         @Override
         public void onOperationsRemoved(long sequenceNumber, BitSet offsets, boolean mayBeSequenced) {
-            tracker.removeRevokedOperations(sequenceNumber, offsets, mayBeSequenced);
+            // The leader sends its token table before a refusal.
+            TokenTable tokens = Objects.requireNonNull(sequencer.getTokenTable());
+            tracker.removeRevokedOperations(sequenceNumber, offsets, tokens, mayBeSequenced);
         }
 
         @Override

@@ -4,7 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.RecordPayload;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.function.IntToLongFunction;
  * <pre>
  * batch:  rules version byte, start cursor, end cursor, varint time, varint chunk count, chunks
  * chunk:  long session, varint sequence number, varint operation count, varint byte count, records
- * record: varint length of the rest, varint principal, operation
+ * record: varint length of the rest, {@link RecordPayload}
  * hashes: byte 0, sized bit set of the batch's ledgers, a long for each
  * </pre>
  *
@@ -87,8 +87,7 @@ public record Batch(LogCursor start, LogCursor end, long timeMillis, List<Chunk>
     /** Decodes the operation of the record at in's offset. */
     public static void decodeRecord(ByteReader in, Operation operation) {
         in.readVarint();
-        in.readVarint();
-        OperationCodec.decode(in, operation);
+        RecordPayload.decodeOperation(in, operation);
     }
 
     public static Batch decode(ByteReader in) {

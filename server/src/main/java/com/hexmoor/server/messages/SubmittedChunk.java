@@ -11,7 +11,7 @@ import java.util.BitSet;
  * @param firstUnplaced the session's lowest sequence number whose placement the gateway has not seen
  * @param ledgers the ledgers that the records name, so that the leader need not read them
  * @param recipients the indexes of the other nodes that were sent a copy
- * @param tokenIds the tokens that submitted the records, which the leader checks and does not log
+ * @param tokenIds the tokens that submitted or approved the records, which the leader checks and does not log
  */
 public record SubmittedChunk(
         long firstUnplaced, BitSet ledgers, BitSet recipients, long[] tokenIds, Batch.Chunk chunk) {

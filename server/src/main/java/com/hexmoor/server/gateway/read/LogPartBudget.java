@@ -1,6 +1,6 @@
 package com.hexmoor.server.gateway.read;
 
-import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.rpc.FairBudget;
 
@@ -14,7 +14,7 @@ final class LogPartBudget {
     /** A part of this size needs no reservation, because the limit on pending queries bounds their sum. */
     private static final int MIN_PART_BYTES = 1 << 10;
     /** An operation with its principal, positions, time and outcome. */
-    private static final int MAX_RECORD_BYTES = OperationCodec.MAX_ENCODED_BYTES + 64;
+    private static final int MAX_RECORD_BYTES = RecordPayload.MAX_BYTES + 54;
 
     /** The limit for each ledger's part of one page. */
     record Reservation(long principal, int maxPartBytes, long reservedBytes) {}

@@ -14,6 +14,8 @@ import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -172,18 +174,15 @@ public final class ScopedQueries {
             return reply;
         }
         TokenTable table = getTokenTable();
-        var names = new ArrayList<String>();
-        for (RecordPage.Cursor cursor = records.page().openCursor(); cursor.readNext(); ) {
-            int principalNumber = cursor.getPrincipal();
-            String name = table.findPrincipalName(principalNumber);
+        BitSet numbers = records.page().findPrincipals();
+        var names = new ArrayList<>(Collections.nCopies(numbers.length(), ""));
+        for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
+            String name = table.findPrincipalName(number);
             if (name == null) {
-                String message = "the gateway's token table does not yet have principal=" + principalNumber;
+                String message = "the gateway's token table does not yet have principal=" + number;
                 return new Reply.Failure(ErrorCode.SEQUENCER_UNAVAILABLE, message);
             }
-            while (names.size() <= principalNumber) {
-                names.add("");
-            }
-            names.set(principalNumber, name);
+            names.set(number, name);
         }
         return new Reply.Records(records.position(), names, records.page());
     }

@@ -3,7 +3,7 @@ package com.hexmoor.server.gateway.retry;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.gateway.retry.RetryLookup.Original;
@@ -114,7 +114,7 @@ public final class RetryLookups {
                 selectedLedgers[0] = Math.max(selectedLedgers[0], operation.participants[index]);
             }
         }
-        OperationCodec.encode(operation, out.clear().writeVarint(principal));
+        RecordPayload.encode(principal, operation, out.clear());
         var lookup = new RetryLookup(out.toByteArray(), usage, Arrays.copyOf(selectedLedgers, ledgerCount));
         countLookup(lookup, 1);
         lookupCount++;

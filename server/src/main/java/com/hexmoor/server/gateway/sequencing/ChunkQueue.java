@@ -15,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -139,30 +138,26 @@ final class ChunkQueue {
     }
 
     /**
-     * Removes the records of revokedIds from the chunk with sequenceNumber, which no leader can sequence as it is, and
+     * Removes the records that revokedIds submitted or approved from the chunk with sequenceNumber, which no leader can sequence as it is, and
      * returns their offsets. The rest keeps its number. The leader has dropped the later chunks, so all are resent.
      */
     BitSet removeRevokedOperations(long sequenceNumber, long[] revokedIds) {
         requeueChunksInFlight();
-        var offsets = new BitSet();
         // An emptied chunk can be skipped only at the head. A later one is refused again when it is resent.
         if (chunksToSend.isEmpty() || chunksToSend.getFirst().chunk.sequenceNumber() != sequenceNumber) {
-            return offsets;
+            return new BitSet();
         }
         PendingChunk refused = chunksToSend.removeFirst();
-        Set<Long> revoked = Arrays.stream(revokedIds).boxed().collect(Collectors.toSet());
+        BitSet offsets =
+                refused.tokens.findOperations(Arrays.stream(revokedIds).boxed().collect(Collectors.toSet()));
         var in = new ByteReader(refused.chunk.bytes());
         var records = new ByteWriter();
-        var tokens = new ChunkTokens();
-        long[] tokenIds = refused.tokens.expandRuns();
-        for (int offset = 0; offset < tokenIds.length; offset++) {
+        ChunkTokens tokens = refused.tokens.copyWithout(offsets);
+        for (int offset = 0; in.hasRemaining(); offset++) {
             int start = in.getOffset();
             in.skip(in.readCount());
-            if (revoked.contains(tokenIds[offset])) {
-                offsets.set(offset);
-            } else {
+            if (!offsets.get(offset)) {
                 records.writeBytes(in.getArray(), start, in.getOffset() - start);
-                tokens.addOperation(tokenIds[offset]);
             }
         }
         unplacedBytes += records.getLength() - refused.chunk.length();

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.admission.AdmissionControl;
 import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.gateway.admission.UnreportedUsage;
@@ -215,17 +216,27 @@ public final class OutcomeTracker {
     }
 
     /** Fails the operations at offsets of an unplaced chunk, which is resent without them. */
-    public void removeRevokedOperations(long sequenceNumber, BitSet offsets, boolean mayBeSequenced) {
+    public void removeRevokedOperations(
+            long sequenceNumber, BitSet offsets, TokenTable tokens, boolean mayBeSequenced) {
         TrackedChunk chunk = unplacedChunks.get(sequenceNumber);
         if (chunk != null) {
-            Reply.Failure failure = mayBeSequenced
-                    ? new Reply.Failure(ErrorCode.TIMEOUT, "the token has been revoked, and the outcome is unknown")
-                    : new Reply.Failure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
-            offsets.stream()
-                    .filter(index -> chunk.getSubmission(index) != null)
-                    .forEach(index -> failEntry(chunk, index, failure));
+            for (int index = offsets.nextSetBit(0); index >= 0; index = offsets.nextSetBit(index + 1)) {
+                Submission submission = chunk.getSubmission(index);
+                if (submission != null) {
+                    boolean isSubmitterRevoked =
+                            !tokens.isValid(submission.connection().getToken().id());
+                    failEntry(chunk, index, describeRevocation(isSubmitterRevoked, mayBeSequenced));
+                }
+            }
             chunk.removeOperations(offsets);
         }
+    }
+
+    private static Reply.Failure describeRevocation(boolean isSubmitterRevoked, boolean mayBeSequenced) {
+        String message = (isSubmitterRevoked ? "the token" : "an approver's token") + " has been revoked";
+        return mayBeSequenced
+                ? new Reply.Failure(ErrorCode.TIMEOUT, message + ", and the outcome is unknown")
+                : new Reply.Failure(isSubmitterRevoked ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN, message);
     }
 
     /** Refuses the operations of the chunks after lastSentSequenceNumber, which the caller has discarded. */

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.SubmitFrame;
@@ -30,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes, validates, authorizes and admits the operations of SUBMIT frames, and packs them into chunks in order. */
 public final class SubmissionHandler {
-    /** A record's length prefix, principal and operation. */
-    private static final int MAX_RECORD_BYTES = 2 + 10 + OperationCodec.MAX_ENCODED_BYTES;
+    /** A record's length prefix and payload. */
+    private static final int MAX_RECORD_BYTES = 2 + RecordPayload.MAX_BYTES;
 
     private static final long OVERLOAD_STATUS_NANOS = 1_000_000_000;
 
@@ -245,7 +246,7 @@ public final class SubmissionHandler {
     private void addRecord(Submission submission, int itemIndex, Token token) {
         chunkTokens.addOperation(token.id());
         int prefixOffset = SubmitFrame.startItem(records);
-        OperationCodec.encode(operation, records.writeVarint(token.principalNumber()));
+        RecordPayload.encode(token.principalNumber(), operation, records);
         SubmitFrame.finishItem(records, prefixOffset);
         openChunk.addOperation(submission, itemIndex, operation);
         if (records.getLength() > fullChunkBytes) {

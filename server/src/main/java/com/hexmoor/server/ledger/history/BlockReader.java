@@ -3,7 +3,7 @@ package com.hexmoor.server.ledger.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.runtime.CorruptDataException;
 
 /** Reads the blocks of segment files for one thread. It reads ahead while its caller asks for consecutive blocks. */
@@ -66,8 +66,9 @@ final class BlockReader {
 
     private boolean namesLedger(int index, int ledger) {
         block.loadRecord(index, record);
-        payload.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
-        for (int remaining = OperationCodec.decodeParticipants(payload, participants); remaining > 0; remaining--) {
+        for (int remaining = RecordPayload.decodeParticipants(record.wrapPayload(payload), participants);
+                remaining > 0;
+                remaining--) {
             if (participants[remaining - 1] == ledger) {
                 return true;
             }

@@ -4,8 +4,8 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.ids.IdRecords.Original;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *  0 short  record length; bit 15 is set in a mark
  *  2 int    outcome
  *  6 96-bit position (52 bits) and time in milliseconds (44 bits)
- * 18        payload: varint principal, operation; in a mark, the cursor's checksum and input hash
+ * 18        a {@link RecordPayload}; in a mark, the cursor's checksum and input hash
  * </pre>
  *
  * <p>In the archive's tails and in a restore's image, an <i>id result</i> follows each record whose id may have been in use.
@@ -30,7 +30,7 @@ public final class HistoryRecord {
 
     public static final int MARK_BYTES = HEADER_BYTES + 2 * Long.BYTES;
 
-    static final int MAX_PAYLOAD_BYTES = 10 + OperationCodec.MAX_ENCODED_BYTES;
+    static final int MAX_PAYLOAD_BYTES = RecordPayload.MAX_BYTES;
 
     private static final int OUTCOME_OFFSET = 2;
     private static final int POSITION_OFFSET = 6;
@@ -77,12 +77,14 @@ public final class HistoryRecord {
                 : Optional.of(new Original(firstPosition, timeMillis, Outcome.UNDECIDED, outcome == Outcome.REPEAT));
     }
 
-    /** Decodes the payload of a record into operation, and returns its principal. */
+    /** Decodes the payload of a record into operation, and returns its submitter. */
     public long decodeOperation(Operation operation) {
-        ByteReader in = new ByteReader().wrap(bytes, payloadOffset, payloadLength);
-        long principal = in.readVarint();
-        OperationCodec.decode(in, operation);
-        return principal;
+        return RecordPayload.decodeOperation(wrapPayload(new ByteReader()), operation);
+    }
+
+    /** Returns reader, which then spans the payload. */
+    public ByteReader wrapPayload(ByteReader reader) {
+        return reader.wrap(bytes, payloadOffset, payloadLength);
     }
 
     /** Returns the cursor of a mark. */

@@ -3,8 +3,8 @@ package com.hexmoor.server.ledger.lifecycle;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdKey;
@@ -48,9 +48,7 @@ final class RetryServer {
         request.items.writeVarint(engine.getCursor().position());
         for (int index = 0; message.hasRemaining(); index++) {
             byte[] payload = message.readSizedBytes();
-            var in = new ByteReader(payload);
-            long principal = in.readVarint();
-            OperationCodec.decode(in, operation);
+            long principal = RecordPayload.decodeOperation(new ByteReader(payload), operation);
             var item = new Item(request, index);
             request.pendingCount++;
             if (operation.opensAccount() && !engine.hasAccount(operation.account)) {

@@ -2,8 +2,8 @@ package com.hexmoor.server.ledger.query;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.ledger.history.HistoryRecord;
@@ -97,8 +97,7 @@ final class LogPartReader {
         long endPosition = toPosition;
         boolean found = scanner.seekPosition(fromPosition);
         for (; found && record.position <= endPosition; found = scanner.next()) {
-            in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
-            OperationCodec.decodeParticipants(in, participants);
+            RecordPayload.decodeParticipants(record.wrapPayload(in), participants);
             if (participants[0] != view.getLedger()) {
                 continue;
             }

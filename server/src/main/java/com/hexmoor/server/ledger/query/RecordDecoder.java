@@ -2,8 +2,8 @@ package com.hexmoor.server.ledger.query;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -32,8 +32,7 @@ final class RecordDecoder {
 
     /** Decodes record into operation, whatever its outcome. */
     Operation decodeOperation(HistoryRecord record) {
-        in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
-        OperationCodec.decode(in, operation);
+        RecordPayload.decodeOperation(record.wrapPayload(in), operation);
         return operation;
     }
 

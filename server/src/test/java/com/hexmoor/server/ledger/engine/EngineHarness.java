@@ -3,8 +3,8 @@ package com.hexmoor.server.ledger.engine;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.engine.plan.HistoryIdRecords;
 import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.history.History;
@@ -70,10 +70,25 @@ public final class EngineHarness {
 
     static SliceInput createSlice(
             long startPosition, List<Operation> operations, long[] committedPositions, Runnable onExecuted) {
+        return createSlice(startPosition, operations, new long[0], committedPositions, onExecuted);
+    }
+
+    void executeApproved(Operation operation, long... approvers) {
+        long startPosition = engine.getCursor().position();
+        engine.executeSlices(
+                List.of(createSlice(startPosition, List.of(operation), approvers, new long[0], () -> {})), true);
+    }
+
+    private static SliceInput createSlice(
+            long startPosition,
+            List<Operation> operations,
+            long[] approvers,
+            long[] committedPositions,
+            Runnable onExecuted) {
         var items = new ByteWriter();
         for (Operation operation : operations) {
-            ByteWriter payload = new ByteWriter().writeVarint(PRINCIPAL);
-            OperationCodec.encode(operation, payload);
+            var payload = new ByteWriter();
+            RecordPayload.encode(PRINCIPAL, approvers, operation, payload);
             items.writeVarint(1).writeSizedBytes(payload.toByteArray());
         }
         var results = new ResultStream();

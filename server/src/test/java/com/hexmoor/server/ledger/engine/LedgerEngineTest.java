@@ -8,7 +8,9 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.Rank;
@@ -116,5 +118,30 @@ class LedgerEngineTest {
         assertThat(harness.accounts.getHash())
                 .isEqualTo(AccountTable.hashValues(1, 0, 0, Operation.STATE_OPEN)
                         + AccountTable.hashValues(2, 100, 0, Operation.STATE_OPEN));
+    }
+
+    @Test
+    void approversAreStoredButAreNotPartOfTheContent() {
+        var harness = new EngineHarness(Map.of());
+        harness.executeSlice(List.of(createOpening(1, 100), createOpening(2, 0)));
+        Operation transfer =
+                new Operation().resetTransfer(0, 3).addLeg(0, 1, -60).addLeg(0, 2, 60);
+
+        harness.executeApproved(transfer, 7, 300, 9, 10);
+        harness.executeApproved(transfer);
+        harness.executeApproved(transfer, 8);
+        harness.executeApproved(transfer.resetTransfer(0, 3).addLeg(0, 1, -6).addLeg(0, 2, 6), 7, 300, 9, 10);
+
+        var record = new HistoryRecord();
+        assertThat(LongStream.rangeClosed(3, 6).map(position -> {
+                    harness.history.read(position, record);
+                    return record.outcome;
+                }))
+                .containsExactly((long) Outcome.COMMITTED, (long) Outcome.REPEAT, (long) Outcome.REPEAT, (long)
+                        Outcome.ID_CONFLICT);
+        harness.history.read(3, record);
+        assertThat(RecordPayload.decodeApprovers(record.wrapPayload(new ByteReader()), transfer))
+                .containsExactly(7, 300, 9, 10);
+        assertThat(harness.accounts.getBalance(2)).isEqualTo(60);
     }
 }

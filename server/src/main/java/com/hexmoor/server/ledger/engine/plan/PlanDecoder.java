@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.engine.plan;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.Rank;
@@ -30,8 +31,7 @@ final class PlanDecoder {
     /** Decodes an operation of any kind. */
     void decodeOperation(int operation) {
         ByteReader reader = plan.wrapPayload(operation, new ByteReader(plan.input.bytes));
-        long principal = reader.readShortVarint();
-        OperationCodec.decode(reader, decoded);
+        long principal = RecordPayload.decodeOperation(reader, decoded);
         plan.setId(operation, IdKeys.getSpace(principal, decoded), decoded.idHigh, IdKeys.getLow(decoded));
         int firstCheck = plan.getCheckStart(operation);
         plan.reserveChecks(firstCheck + Math.max(1, decoded.legCount + decoded.conditionCount));

@@ -2,17 +2,17 @@ package com.hexmoor.server.ledger.engine.plan;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.scheduling.rules.IdKeys;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Compares operations with stored records, for one thread. */
 final class RecordMatcher {
     private final ByteReader reader = new ByteReader();
+    private final ByteReader otherReader = new ByteReader();
     private final Operation decoded = new Operation();
 
     /** Returns record as the original of payload, or null if it claims another key. */
@@ -26,27 +26,14 @@ final class RecordMatcher {
         return new IdRecords.Original(record.position, record.timeMillis, record.outcome, isSame);
     }
 
-    /** The principal is no part of the content, because any admin may repeat an opening. */
+    /** No principal is part of the content: any admin may repeat an opening, and a retry may have other approvers. */
     boolean hasSameContent(HistoryRecord record, byte[] payload, int offset, int length) {
-        return Arrays.equals(
-                payload,
-                findBodyOffset(payload, offset, length),
-                offset + length,
-                record.bytes,
-                findBodyOffset(record.bytes, record.payloadOffset, record.payloadLength),
-                record.payloadOffset + record.payloadLength);
+        return RecordPayload.hasSameContent(
+                record.wrapPayload(reader), otherReader.wrap(payload, offset, length), decoded);
     }
 
     /** Returns the space of the decoded operation. */
     private long decodeRecord(HistoryRecord record) {
-        long principal = reader.wrap(record.bytes, record.payloadOffset, record.payloadLength)
-                .readVarint();
-        OperationCodec.decode(reader, decoded);
-        return IdKeys.getSpace(principal, decoded);
-    }
-
-    private int findBodyOffset(byte[] bytes, int offset, int length) {
-        reader.wrap(bytes, offset, length).readVarint();
-        return reader.getOffset();
+        return IdKeys.getSpace(RecordPayload.decodeOperation(record.wrapPayload(reader), decoded), decoded);
     }
 }

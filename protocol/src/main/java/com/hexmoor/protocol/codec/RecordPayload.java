@@ -1,0 +1,88 @@
+package com.hexmoor.protocol.codec;
+
+import java.util.Arrays;
+
+/**
+ * The part of a record that is the same in a chunk, a slice, a history and a page: an operation and its principals.
+ *
+ * <pre>
+ * payload: varint submitter, operation, [approver count byte, a varint for each approver]
+ * </pre>
+ *
+ * Principals are named by their numbers. The approvers are last, so that a record without any has no bytes for them, and a
+ * reader that needs only the operation can ignore them. Only the operation is the content of an id.
+ */
+public final class RecordPayload {
+    public static final int MAX_APPROVERS = 4;
+
+    private static final int MAX_PRINCIPAL_BYTES = 10;
+
+    /** An upper bound on the size of any payload. */
+    public static final int MAX_BYTES =
+            OperationCodec.MAX_ENCODED_BYTES + 1 + (1 + MAX_APPROVERS) * MAX_PRINCIPAL_BYTES;
+
+    private static final long[] NO_APPROVERS = {};
+
+    private RecordPayload() {}
+
+    public static void encode(long submitter, Operation operation, ByteWriter out) {
+        OperationCodec.encode(operation, out.writeVarint(submitter));
+    }
+
+    public static void encode(long submitter, long[] approvers, Operation operation, ByteWriter out) {
+        if (approvers.length > MAX_APPROVERS) {
+            throw new IllegalArgumentException("approverCount=" + approvers.length + " exceeds " + MAX_APPROVERS);
+        }
+        encode(submitter, operation, out);
+        if (approvers.length > 0) {
+            out.writeByte(approvers.length);
+            for (long approver : approvers) {
+                out.writeVarint(approver);
+            }
+        }
+    }
+
+    /** Decodes the operation of the payload at in's offset, and returns the submitter. */
+    public static long decodeOperation(ByteReader in, Operation operation) {
+        long submitter = in.readShortVarint();
+        OperationCodec.decode(in, operation);
+        return submitter;
+    }
+
+    /** Reads only the ledgers of the payload at in's offset, and returns their count. */
+    public static int decodeParticipants(ByteReader in, int[] participants) {
+        in.readShortVarint();
+        return OperationCodec.decodeParticipants(in, participants);
+    }
+
+    /** Returns the approvers of the payload that in spans. It also decodes the operation, which precedes them. */
+    public static long[] decodeApprovers(ByteReader in, Operation operation) {
+        decodeOperation(in, operation);
+        if (!in.hasRemaining()) {
+            return NO_APPROVERS;
+        }
+        var approvers = new long[OperationFields.checkCount(in.readByte(), MAX_APPROVERS)];
+        Arrays.setAll(approvers, index -> in.readVarint());
+        return approvers;
+    }
+
+    /** Returns whether the payloads that first and second span have equal operations. It may overwrite scratch. */
+    public static boolean hasSameContent(ByteReader first, ByteReader second, Operation scratch) {
+        first.readShortVarint();
+        second.readShortVarint();
+        int start = first.getOffset();
+        int equalBytes = Arrays.mismatch(
+                first.getArray(),
+                start,
+                start + first.getRemaining(),
+                second.getArray(),
+                second.getOffset(),
+                second.getOffset() + second.getRemaining());
+        if (equalBytes < 0) {
+            return true;
+        }
+        // No operation's encoding is a prefix of another's, so the length of one of them suffices.
+        OperationCodec.decode(first, scratch);
+        return equalBytes >= first.getOffset() - start;
+    }
+}
