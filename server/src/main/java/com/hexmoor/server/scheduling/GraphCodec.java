@@ -22,7 +22,8 @@ public final class GraphCodec {
         for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
             out.writeVarint(decision.position).writeSignedVarint(decision.pendingIdRank);
             out.writeBoolean(decision.opensAccount).writeVarint(decision.knownOutcome);
-            out.writeLong(decision.pendingLow).writeLong(decision.pendingHigh).writeInt(decision.failure);
+            // No sibling certifies the other ledgers' passed checks, so a replica that loads this fetches them again.
+            out.writeInt(decision.failure);
             decision.writeOwnReads(ownReads.clear());
             out.writeVarint(ownReads.getLength()).writeBytes(ownReads);
             out.writeVarint(decision.getParticipantCount());
@@ -69,9 +70,7 @@ public final class GraphCodec {
         decision.pendingIdRank = (byte) in.readSignedVarint();
         decision.opensAccount = in.readBoolean();
         decision.knownOutcome = in.readVarintAsInt();
-        decision.pendingLow = in.readLong();
-        decision.pendingHigh = in.readLong();
-        decision.failure = in.readInt();
+        decision.addFailure(in.readInt());
         for (ByteReader ownReads = in.readSection(); ownReads.hasRemaining(); ) {
             decision.addOwnRead(ownReads.readByte(), ownReads.readSignedVarint());
         }

@@ -135,10 +135,22 @@ public class ReadSet {
     /** Returns whether the first check that fails in either set has another verdict in the other. */
     boolean contradictsVerdicts(ReadSet other) {
         int rank = Math.min(getFailedRank(), other.getFailedRank());
+        if (isIdConflictOutcome() || other.isIdConflictOutcome()) {
+            return hasPassedIdChecks() || other.hasPassedIdChecks();
+        }
         return failure != other.failure && !lacksRead(rank) && !other.lacksRead(rank);
     }
 
-    private static long getMaskBelow(int bitIndex) {
+    /** Such an outcome does not say which participant's id check has failed. */
+    private boolean isIdConflictOutcome() {
+        return getFailedRank() < Rank.EXPIRY && (pendingLow | pendingHigh) == 0;
+    }
+
+    private boolean hasPassedIdChecks() {
+        return getFailedRank() >= Rank.EXPIRY && (pendingLow & getMaskBelow(Rank.EXPIRY)) == 0;
+    }
+
+    static long getMaskBelow(int bitIndex) {
         return bitIndex >= Long.SIZE ? -1 : (1L << Math.max(bitIndex, 0)) - 1;
     }
 
@@ -166,6 +178,13 @@ public class ReadSet {
         }
         if (read < 0) {
             failure = Math.min(failure, encodeFailure(rank, read));
+        }
+    }
+
+    /** Adds the read of a failure as {@link #encodeFailure} encodes it, which may be NO_FAILURE. */
+    void addFailure(int added) {
+        if (added != NO_FAILURE) {
+            addRead(added >> Outcome.CODE_BITS, LegRead.encodeFailure(Outcome.getCode(toOutcome(added))));
         }
     }
 

@@ -1,5 +1,6 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.ledger.accounts.AccountTable;
@@ -8,7 +9,11 @@ import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.lifecycle.Replica;
 import com.hexmoor.server.ledger.lifecycle.ReplicaHost;
 import com.hexmoor.server.ledger.shadow.HostingNode;
+import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.LegRead;
+import com.hexmoor.server.scheduling.Rank;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.Objects;
 import java.util.Optional;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +62,16 @@ record ReplicaMemory(Replica replica) {
         table.addToBalance(payerSlot, -amount);
         table.addToBalance(payeeSlot, amount);
         return true;
+    }
+
+    /** Makes the check of a leg of the oldest undecided operation fail for its funds. That operation must exist. */
+    void failOldestUndecided(int legIndex) {
+        DependencyGraph graph = FIELDS.fieldValue("engine.graph", DependencyGraph.class, replica);
+        graph.addOwnRead(
+                Objects.requireNonNull(graph.getOldest()),
+                Rank.FIRST_LEG + legIndex,
+                LegRead.encodeFailure(Outcome.INSUFFICIENT_FUNDS));
+        graph.drain();
     }
 
     /** Makes the index attribute the admin's id to the last executed operation. Returns false if there is none. */

@@ -241,6 +241,15 @@ public final class History {
      * same record, and until the next reservation. Workers may call it concurrently.
      */
     public void read(long position, HistoryRecord into) {
+        readStoredRecord(position, into);
+        into.outcome = tail.unverifiedOutcomes.maskOutcome(position, into.outcome);
+    }
+
+    public UnverifiedOutcomes getUnverifiedOutcomes() {
+        return tail.unverifiedOutcomes;
+    }
+
+    private void readStoredRecord(long position, HistoryRecord into) {
         if (isInMemory(position)) {
             tail.blocks.read(position, into);
             return;

@@ -22,6 +22,7 @@ public final class HistoryScanner {
     private final long decidedPosition;
     private final List<RecordBlock.Encoded> unwrittenBlocks;
     private final LateOutcomes lateOutcomes;
+    private final UnverifiedOutcomes unverifiedOutcomes;
     private final BlockReader reader = new BlockReader();
     private final RecordBlock block = reader.block;
 
@@ -43,6 +44,7 @@ public final class HistoryScanner {
         unwrittenBlocks =
                 maxPosition <= writtenPosition ? List.of() : tail.blocks.encodeUnwrittenBlocks(endMark.position());
         lateOutcomes = tail.lateOutcomes;
+        unverifiedOutcomes = tail.unverifiedOutcomes;
     }
 
     /** Returns the position through which the cursor sees every operation of the ledger. */
@@ -73,7 +75,7 @@ public final class HistoryScanner {
         if (index < 0 || isAtBlockEnd()) {
             return seekPosition(record.position + 1);
         }
-        block.loadRecord(++index, record);
+        loadRecord(index + 1);
         return true;
     }
 
@@ -86,8 +88,7 @@ public final class HistoryScanner {
                 return false;
             }
         }
-        index = block.findIndex(position);
-        block.loadRecord(index, record);
+        loadRecord(block.findIndex(position));
         return true;
     }
 
@@ -119,7 +120,7 @@ public final class HistoryScanner {
         if (originalIndex == originals.getCount() || originals.getPosition(originalIndex) != position) {
             throw new CorruptDataException("the history has no record at originalPosition=" + position);
         }
-        return originals.getOutcome(originalIndex);
+        return unverifiedOutcomes.maskOutcome(position, originals.getOutcome(originalIndex));
     }
 
     /** Returns the position of the last record whose time is at most timeMillis, or 0. It moves the cursor. */
@@ -224,6 +225,12 @@ public final class HistoryScanner {
         for (long position = sealed.lastPosition() + 1; loadBlock(verifier, position); ) {
             position = verifier.block.getLastPosition() + 1;
         }
+    }
+
+    private void loadRecord(int newIndex) {
+        index = newIndex;
+        block.loadRecord(index, record);
+        record.outcome = unverifiedOutcomes.maskOutcome(record.position, record.outcome);
     }
 
     /** A lost catalog entry can be read again from another ledger's footer, which misdirects a search to its neighbor. */

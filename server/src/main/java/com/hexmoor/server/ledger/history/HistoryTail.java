@@ -42,6 +42,7 @@ final class HistoryTail {
     final long segmentBytes;
     final RecentBlocks blocks;
     final HistoryJournal journal;
+    final UnverifiedOutcomes unverifiedOutcomes = new UnverifiedOutcomes();
 
     /** Replaced, never emptied, when segments are rewritten: a scanner may still be reading their earlier files. */
     LateOutcomes lateOutcomes;

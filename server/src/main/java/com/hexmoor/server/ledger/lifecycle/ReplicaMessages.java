@@ -25,7 +25,12 @@ final class ReplicaMessages {
             case RELEASE_DEBITS -> replica.input.onReleaseDebits(message);
             case FIND_ORIGINALS -> replica.retryServer.onFindOriginals(link, message, nowNanos);
             case FETCH_ID_INTERVALS -> replica.retryServer.onFetchIntervals(link);
-            case FETCH_ID_RESULTS -> replica.idRepair.onFetchResults(link, message);
+            case FETCH_ID_RESULTS -> {
+                // The history beyond a replay's cursor may be a copy of another computation's results.
+                if (!replica.isRecovering()) {
+                    replica.idRepair.onFetchResults(link, message);
+                }
+            }
             case ID_RESULTS -> replica.idRepair.onResults(link.getPeer(), message);
             case QUERY -> replica.queries.onQuery(link, message);
             case FETCH_OUTCOME_DIGEST -> replica.digestServer.onFetchDigest(link, message);

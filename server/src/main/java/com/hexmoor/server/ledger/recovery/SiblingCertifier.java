@@ -8,6 +8,7 @@ import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.Decision;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Certifies a state once a sibling has the same hash as this engine, at that cursor or a later one. Execution is deterministic,
  * and a hash covers all earlier outcomes, so a replay from the certified state reaches a state on which two copies agree.
+ * The state also has the verdicts of its undecided operations, which no replay computes again. The sibling must therefore
+ * have the same verdicts for those that are still undecided.
  */
 public final class SiblingCertifier implements Certifier {
     private static final long MIN_POLL_INTERVAL_NANOS = 100_000_000;
@@ -28,6 +31,10 @@ public final class SiblingCertifier implements Certifier {
     /** Also identifies the requests. */
     private long startNanos;
 
+    /** The cursor of the state to certify. */
+    private long statePosition;
+
+    private long verdictHash;
     private long earlierCaptureCount;
     private long nextPollNanos;
 
@@ -43,6 +50,8 @@ public final class SiblingCertifier implements Certifier {
         this.onCertified = onCertified;
         startNanos = runtime.getNanoTime();
         nextPollNanos = startNanos;
+        statePosition = engine.getCursor().position();
+        verdictHash = hashVerdicts(statePosition);
         earlierCaptureCount = engine.getCommonHashes().getCaptureCount();
     }
 
@@ -59,7 +68,9 @@ public final class SiblingCertifier implements Certifier {
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos
                     + Math.clamp((nowNanos - startNanos) / 2, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
+            updateVerdictHash();
             ByteWriter request = startMessage(MessageType.COMPARE_STATE, startNanos);
+            request.writeVarint(statePosition).writeLong(verdictHash);
             request.writeLong(engine.getCursor().inputHash()).writeLong(engine.computeDecidedHash());
             engine.getCommonHashes().streamHashesSince(earlierCaptureCount).forEach(request::writeLong);
             siblings.sendToAll(siblings.listReplicas(ledger), request);
@@ -70,6 +81,8 @@ public final class SiblingCertifier implements Certifier {
     /** Handles COMPARE_STATE, after its ledger. The hashes at the cursors certify a ledger that has no further input. */
     public void onCompareState(Link link, ByteReader request) {
         long requestId = request.readVarint();
+        long requestedPosition = request.readVarint();
+        long requestedVerdictHash = request.readLong();
         boolean hasSameInput = request.readLong() == engine.getCursor().inputHash();
         long cursorHash = request.readLong();
         Set<Long> commonHashes =
@@ -78,7 +91,8 @@ public final class SiblingCertifier implements Certifier {
         while (request.hasRemaining()) {
             isMatch |= commonHashes.contains(request.readLong());
         }
-        if (isMatch || (hasSameInput && cursorHash == engine.computeDecidedHash())) {
+        if ((isMatch || (hasSameInput && cursorHash == engine.computeDecidedHash()))
+                && requestedVerdictHash == hashVerdicts(requestedPosition)) {
             link.send(startMessage(MessageType.STATE_MATCH, requestId));
         }
     }
@@ -90,6 +104,27 @@ public final class SiblingCertifier implements Certifier {
             onCertified = null;
             callback.run();
         }
+    }
+
+    /** An operation that has been decided leaves verdictHash, so only the state hashes that have its outcome may match. */
+    private void updateVerdictHash() {
+        long previousHash = verdictHash;
+        verdictHash = hashVerdicts(statePosition);
+        if (verdictHash != previousHash) {
+            earlierCaptureCount =
+                    Math.max(earlierCaptureCount, engine.getCommonHashes().countUnfollowedCaptures());
+        }
+    }
+
+    /** Returns the hash of the verdicts of the undecided operations through lastPosition. */
+    private long hashVerdicts(long lastPosition) {
+        long hash = 0;
+        for (Decision decision = engine.getOldestUndecided();
+                decision != null && decision.position <= lastPosition;
+                decision = engine.getNextUndecided(decision)) {
+            hash += decision.hashVerdicts();
+        }
+        return hash;
     }
 
     private ByteWriter startMessage(MessageType type, long requestId) {

@@ -6,6 +6,7 @@ import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.engine.state.OutcomeHash;
 import com.hexmoor.server.ledger.engine.state.StateHashes;
 import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.history.UnverifiedOutcomes;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
@@ -15,7 +16,7 @@ import java.util.Arrays;
 public final class OutcomeRecorder implements DependencyGraph.Listener {
     public final OutcomeHash outcomeHash;
     public final StateHashes stateHashes = new StateHashes();
-    public final UnverifiedOutcomes unverifiedOutcomes = new UnverifiedOutcomes();
+    public final UnverifiedOutcomes unverifiedOutcomes;
     /** The outcomes, reads and chains that are not yet published. */
     public final ResultStream results = new ResultStream();
 
@@ -32,6 +33,7 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     public OutcomeRecorder(int ledger, History history, Accounts accounts, OutcomeHash outcomeHash) {
         this.ledger = ledger;
         this.history = history;
+        unverifiedOutcomes = history.getUnverifiedOutcomes();
         this.accounts = accounts;
         this.outcomeHash = outcomeHash;
     }

@@ -90,6 +90,11 @@ public final class StateHashes {
         return captureCount;
     }
 
+    /** Returns a number of the first captures that includes each one that no longer follows its undecided operations. */
+    public long countUnfollowedCaptures() {
+        return Math.max(0, captureCount - MAX_FOLLOWING_COUNT);
+    }
+
     /** Returns the recent hashes that were captured since {@link #getCaptureCount} was earlierCount. */
     public LongStream streamHashesSince(long earlierCount) {
         return recentCaptures.reversed().stream()
