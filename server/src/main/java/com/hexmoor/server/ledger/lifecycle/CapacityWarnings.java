@@ -116,4 +116,19 @@ public final class CapacityWarnings {
             warnings.add(text + ": " + String.join(", ", codes));
         }
     }
+
+    static LedgerFigures collectFigures(String code, Replica replica, long nowNanos) {
+        var ids = replica.idIndex.getStatistics();
+        return new LedgerFigures(
+                code,
+                replica.archiver == null ? 0 : replica.archiver.getLagNanos(),
+                replica.archiver == null ? 0 : replica.archiver.getConfirmationWaitNanos(),
+                ids.unarchivedFileCount(),
+                replica.maintenance.getDamagedObjectCount()
+                        + ids.damagedCount()
+                        + replica.queries.getDamagedObjectCount(),
+                replica.idIndex.getCheckDelayNanos(nowNanos),
+                ids.checkCount(),
+                replica.engine.getDecidedCount());
+    }
 }

@@ -20,7 +20,6 @@ import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReplicaReport;
-import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -30,9 +29,6 @@ import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one ledger's replica running on this node, and rebuilds it from its siblings if it fails a check. */
@@ -58,7 +54,7 @@ public final class ReplicaHost {
 
     private final OutcomeConflicts conflicts;
     private final MoveAdmission admission;
-    private final ConservationCheck conservation = new ConservationCheck();
+    private final ReplicaLoader loader;
     private final ReopenBackoff backoff = new ReopenBackoff();
     /** Null during the backoff, while its checkpoint loads, and after its deletion. */
     private @Nullable Replica replica;
@@ -71,7 +67,6 @@ public final class ReplicaHost {
     private boolean hasUnverifiedOutcomes;
 
     private long nextRecomputeNanos;
-    private boolean isDeleted;
     private boolean wasReady;
 
     /** Stays set, so that readiness does not fail briefly when a copied segment is sealed later. */
@@ -88,6 +83,7 @@ public final class ReplicaHost {
         code = runtime.getCluster().ledgers().get(ledger);
         feed = new FeedClient(ledger, services.memory().getShare(ledger).getMaxInboxBytes());
         directory = new ReplicaDirectory(runtime.getDisk(), code);
+        loader = new ReplicaLoader(runtime, ledger, directory, services);
         cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
         watchdog = new RebuildWatchdog(runtime, ledger);
 
@@ -139,14 +135,11 @@ public final class ReplicaHost {
     /** Ends this node's copy of the ledger for good. */
     public void deleteReplica() {
         snapshots.cancel("the ledger has moved");
-        isDeleted = true;
         runtime.removeMetrics("ledger", code);
         if (replica != null) {
             closeReplica();
         }
-        // The queue orders the deletion after a load in progress.
-        directory.startGeneration();
-        getLoadQueue().execute(directory.takeDeletionTask(), () -> {});
+        loader.deleteFiles();
     }
 
     public void onFeedSection(RelayConnection relay, int kind, ByteReader body, long nowNanos) {
@@ -197,7 +190,9 @@ public final class ReplicaHost {
             }
             long deadline = current.doWork(nowNanos, diskFull);
             feed.publish(current);
-            // An empty log makes any replica durable, but no relay feeds one that is ahead of the log.
+            // The cleanup of earlier generations waits until this replica serves. Being durable is not enough: every
+            // replica is
+            // durable against an empty log, whereas no relay feeds one that is ahead of the log.
             cleanup.doWork(nowNanos, isServing(), diskLow);
 
             if (!admission.pollAdmission(nowNanos, current.getExecutedPosition())) {
@@ -333,21 +328,7 @@ public final class ReplicaHost {
 
     /** Returns null while no replica is open. */
     public CapacityWarnings.@Nullable LedgerFigures collectFigures() {
-        if (replica == null) {
-            return null;
-        }
-        var ids = replica.idIndex.getStatistics();
-        return new CapacityWarnings.LedgerFigures(
-                code,
-                replica.archiver == null ? 0 : replica.archiver.getLagNanos(),
-                replica.archiver == null ? 0 : replica.archiver.getConfirmationWaitNanos(),
-                ids.unarchivedFileCount(),
-                replica.maintenance.getDamagedObjectCount()
-                        + ids.damagedCount()
-                        + replica.queries.getDamagedObjectCount(),
-                replica.idIndex.getCheckDelayNanos(runtime.getNanoTime()),
-                ids.checkCount(),
-                replica.engine.getDecidedCount());
+        return replica == null ? null : CapacityWarnings.collectFigures(code, replica, runtime.getNanoTime());
     }
 
     public void addProblems(List<String> problems, long nowNanos) {
@@ -370,62 +351,25 @@ public final class ReplicaHost {
         return Objects.requireNonNull(replica);
     }
 
-    private BackgroundQueue getLoadQueue() {
-        return services.loadQueues().get(ledger % services.loadQueues().size());
-    }
-
-    /** Runs load in the background, and passes its result to open. onCorrupt handles a failure of either. */
-    private void loadReplica(
-            Supplier<LoadedCheckpoint> load,
-            Function<LoadedCheckpoint, Replica> open,
-            Consumer<CorruptDataException> onCorrupt) {
-        getLoadQueue()
-                .<Supplier<LoadedCheckpoint>>compute(
-                        () -> {
-                            try {
-                                LoadedCheckpoint loaded = load.get();
-                                return () -> loaded;
-                            } catch (CorruptDataException cause) {
-                                return () -> {
-                                    throw cause;
-                                };
-                            }
-                        },
-                        result -> {
-                            try {
-                                if (!isDeleted) {
-                                    replica = open.apply(result.get());
-                                    hasUnverifiedOutcomes = directory.hasUnverifiedOutcomes();
-
-                                    runtime.log(
-                                            Level.INFO,
-                                            "replica_opened",
-                                            "ledger",
-                                            code,
-                                            "position",
-                                            replica.getExecutedPosition());
-                                }
-                            } catch (CorruptDataException cause) {
-                                onCorrupt.accept(cause);
-                            }
-                        });
+    private void onOpened(Replica opened) {
+        replica = opened;
+        hasUnverifiedOutcomes = directory.hasUnverifiedOutcomes();
+        runtime.log(Level.INFO, "replica_opened", "ledger", code, "position", opened.getExecutedPosition());
     }
 
     /** The node calls this once, when the heap for the replica is free. */
     public void openReplica() {
-        Generation current = directory.getCurrentGeneration();
-        loadReplica(() -> LoadedCheckpoint.load(runtime, current, false), this::createReplica, this::startRebuild);
+        loader.openCurrentGeneration(this::onOpened, this::startRebuild);
     }
 
     /** Abandons a rebuild that has no source, unless the earlier files fail the checks of a start. */
     private void reopenGeneration(Generation earlier) {
         closeReplica();
-        loadReplica(
-                () -> LoadedCheckpoint.load(runtime, earlier, false),
-                loaded -> {
-                    Replica reopened = directory.adoptGeneration(earlier, () -> createReplica(loaded));
+        loader.openEarlierGeneration(
+                earlier,
+                reopened -> {
                     runtime.log(Level.WARNING, "rebuild_abandoned", "ledger", code, "generation", earlier.number());
-                    return reopened;
+                    onOpened(reopened);
                 },
                 cause -> {
                     runtime.log(
@@ -458,22 +402,18 @@ public final class ReplicaHost {
                         next.getDirectory(ReplicaPart.HISTORY),
                         next.getDirectory(ReplicaPart.IDS));
         closeReplica();
-        loadReplica(
-                () -> {
-                    prepareBackfill.run();
-                    return LoadedCheckpoint.load(runtime, next, true);
+        loader.openSnapshot(
+                next,
+                prepareBackfill,
+                copy -> {
+                    if (snapshots.isFromSibling()) {
+                        copy.maintenance.markSnapshotCopied();
+                    }
                 },
-                loaded -> {
-                    Replica installed = directory.adoptGeneration(next, () -> {
-                        Replica copy = createReplica(loaded);
-                        if (snapshots.isFromSibling()) {
-                            copy.maintenance.markSnapshotCopied();
-                        }
-                        return copy;
-                    });
+                installed -> {
                     snapshotCount++;
                     runtime.log(Level.INFO, "snapshot_installed", "ledger", code);
-                    return installed;
+                    onOpened(installed);
                 },
                 cause -> {
                     snapshots.rejectCopy(String.valueOf(cause.getMessage()));
@@ -514,9 +454,5 @@ public final class ReplicaHost {
     private void reportRebuild(String cause) {
         runtime.log(Level.ERROR, "replica_rebuilding", "ledger", code, "cause", cause);
         rebuildCount++;
-    }
-
-    private Replica createReplica(LoadedCheckpoint loaded) {
-        return new Replica(runtime, ledger, directory, services, loaded, conservation);
     }
 }

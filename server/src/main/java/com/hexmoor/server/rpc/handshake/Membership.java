@@ -13,7 +13,6 @@ import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.ShadowLink;
-import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
@@ -25,7 +24,6 @@ import com.hexmoor.server.schema.FetchLayout;
 import com.hexmoor.server.schema.HandshakeDetails;
 import com.hexmoor.server.schema.ShadowEndpoints;
 import java.lang.System.Logger.Level;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,68 +35,26 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wraps a node's logic, and holds its current layout. Layouts spread along the links that exist anyway: a node that gets
- * a handshake with a newer version holds that link's messages until it has fetched the layout. Only the sequencers
- * introduce a version, after they have committed it. A cluster.toml can be edited, so a node spreads the layout of its
- * file only once the log or a peer has confirmed it.
+ * Wraps a node's logic, and exchanges handshakes and layouts with its peers. Layouts spread along the links that exist anyway: a
+ * node that gets a handshake with a newer version defers that link's messages until it has fetched the layout. Only the
+ * sequencers introduce a version, after they have committed it, and only a confirmed layout spreads.
  */
 public final class Membership implements Node {
 
     /** How long the open links of a removed node still carry its messages, so that it can finish its requests. */
     private static final long DRAIN_NANOS = 10_000_000_000L;
 
-    private static final long MAX_DEFERRED_BYTES = 16 << 20;
-
-    /** A message to forward is dropped if the link to its target has more unsent. */
-    private static final long MAX_FORWARDING_QUEUE_BYTES = 1 << 20;
-
-    private static final class LinkState {
-        final MessageFragments fragments = new MessageFragments();
-        final ArrayDeque<ByteReader> deferredMessages = new ArrayDeque<>(0);
-        long deferredBytes;
-        boolean peerHasArchive;
-
-        @Nullable
-        Handshake peerHandshake;
-
-        long expiryNanos = Long.MAX_VALUE;
-
-        /** The node learns of an accepted link only by its first message. */
-        boolean isKnownToNode;
-
-        /** The link as the node's logic sees it. */
-        Link nodeLink;
-
-        LinkState(Link connection) {
-            nodeLink = connection;
-        }
-
-        long getPeerLayoutVersion() {
-            return peerHandshake == null ? 0 : peerHandshake.layoutVersion();
-        }
-    }
-
     private final NodeRuntime runtime;
-    private ClusterConfig fileConfig;
+    private final NodeLayout current;
     private final FixedSettings fixedSettings;
-    private final int selfIndex;
-    private final LayoutStore store;
     private final Consumer<ClusterConfig> onChanged;
     private final Map<Link, LinkState> links = new LinkedHashMap<>();
     private final LinkRefusals refusals;
     private final Map<Integer, Boolean> hasArchiveByPeer = new ConcurrentHashMap<>();
-    private @Nullable BackgroundQueue storeQueue;
     private @Nullable Node node;
-
-    private Layout layout;
-
-    /** Whether layout is the initial one, or is known to be committed. Only such a layout is stored. */
-    private boolean isConfirmed;
 
     private boolean hasSeenEarlierLayout;
     private boolean isReleaseDue;
-    private Handshake handshake;
-    private volatile ClusterConfig cluster;
 
     /**
      * Loads the stored layout from disk, which replaces that of fileConfig.
@@ -113,25 +69,18 @@ public final class Membership implements Node {
             Consumer<ClusterConfig> onChanged) {
         this.runtime = runtime;
         refusals = new LinkRefusals(runtime);
-        this.fileConfig = fileConfig;
         fixedSettings = FixedSettings.of(fileConfig.settings());
         this.onChanged = onChanged;
-        store = new LayoutStore(disk);
-        Layout stored = store.loadLayout();
-        layout = stored != null ? stored : fileConfig.layout();
-        isConfirmed = stored != null || layout.version() == 0;
-        handshake = Handshake.createFor(layout);
-        cluster = fileConfig.withLayout(layout.withAddressesOf(fileConfig.layout()));
-        selfIndex = layout.getNode(selfId).index();
+        current = new NodeLayout(runtime, disk, fileConfig, selfId);
     }
 
     /** Thread-safe, like {@link #getSelf}. */
     public ClusterConfig getCluster() {
-        return cluster;
+        return current.getCluster();
     }
 
     public NodeConfig getSelf() {
-        return cluster.nodes().get(selfIndex);
+        return current.getSelf();
     }
 
     public void setNode(Node newNode) {
@@ -162,38 +111,27 @@ public final class Membership implements Node {
      * must agree with one that starts now.
      */
     public void updateAddresses(Layout fileLayout) {
-        fileConfig = fileConfig.withLayout(fileLayout);
-        ClusterConfig previous = cluster;
-        Layout updated = layout.withAddressesOf(fileLayout);
-        if (!updated.equals(previous.layout())) {
-            cluster = fileConfig.withLayout(updated);
+        ClusterConfig previous = getCluster();
+        if (current.updateAddresses(fileLayout)) {
             runtime.log(Level.INFO, "addresses_changed");
-            onChanged.accept(cluster);
+            onChanged.accept(getCluster());
             getNode().onClusterChanged(previous);
         }
     }
 
     /** See {@link NodeRuntime#adoptLayout}. */
     public void adoptLayout(Layout next) {
-        if (next.version() < layout.version() || (next.version() == layout.version() && isConfirmed)) {
+        if (!current.adoptLayout(next)) {
             return;
         }
-        if (!next.isExtensionOf(layout)) {
-            throw new IllegalStateException("the sequencers' log contradicts this node: "
-                    + handshake.describeDifference(Handshake.createFor(next)));
-        }
-        saveLayout(next);
-        layout = next;
-        isConfirmed = true;
         isReleaseDue = true;
-        handshake = Handshake.createFor(next);
-        cluster = fileConfig.withLayout(next.withAddressesOf(fileConfig.layout()));
         runtime.log(Level.INFO, "layout_changed", "version", next.version());
-        onChanged.accept(cluster);
+        onChanged.accept(getCluster());
         new LinkedHashMap<>(links).forEach((link, state) -> {
             sendHandshake(link);
             // A peer's edited file can have the version that the sequencers have now given to another layout.
-            String conflict = state.peerHandshake == null ? null : handshake.findConflict(state.peerHandshake);
+            String conflict =
+                    state.peerHandshake == null ? null : current.getHandshake().findConflict(state.peerHandshake);
             if (conflict != null) {
                 refusals.refuseLink(link, conflict);
             }
@@ -241,7 +179,7 @@ public final class Membership implements Node {
         }
         var problems = new ArrayList<String>();
         if (isDisputed) {
-            problems.add("its cluster.toml has layout_version=" + layout.version()
+            problems.add("its cluster.toml has layout_version=" + current.getVersion()
                     + ", which no peer knows to be committed; if the file was edited, undo the edit");
         }
         problems.addAll(refusalProblems);
@@ -288,25 +226,12 @@ public final class Membership implements Node {
 
     /** See {@link NodeRuntime#isLayoutDisputed}. */
     public boolean isLayoutDisputed() {
-        return !isConfirmed && hasSeenEarlierLayout;
-    }
-
-    /** A node that restarted with an older layout could delete a replica that it has gained since, so that case blocks. */
-    private void saveLayout(Layout next) {
-        if (next.isRemoved(selfIndex)
-                || !next.nodes().get(selfIndex).ledgers().equals(getSelf().ledgers())) {
-            store.saveLayout(next);
-            return;
-        }
-        if (storeQueue == null) {
-            storeQueue = runtime.createBackgroundQueue("layout");
-        }
-        storeQueue.execute(() -> store.saveLayout(next), () -> {});
+        return !current.isConfirmed() && hasSeenEarlierLayout;
     }
 
     private LinkState addLink(Link link) {
         var state = new LinkState(link);
-        state.expiryNanos = layout.isRemoved(link.getPeer()) ? 0 : Long.MAX_VALUE;
+        state.expiryNanos = current.getLayout().isRemoved(link.getPeer()) ? 0 : Long.MAX_VALUE;
         links.put(link, state);
         sendHandshake(link);
         return state;
@@ -314,15 +239,16 @@ public final class Membership implements Node {
 
     private void sendHandshake(Link link) {
         HandshakeDetails details = HandshakeDetails.newBuilder()
-                .setIsLayoutConfirmed(isConfirmed)
+                .setIsLayoutConfirmed(current.isConfirmed())
                 .setHasArchive(hasArchive())
                 .setFixedSettings(SchemaMessages.toField(fixedSettings.encode(new ByteWriter())))
                 .build();
-        link.send(SchemaMessages.appendBody(details, handshake.encode(MessageType.HANDSHAKE.startMessage())));
+        link.send(SchemaMessages.appendBody(
+                details, current.getHandshake().encode(MessageType.HANDSHAKE.startMessage())));
     }
 
     private boolean hasArchive() {
-        return !fileConfig.settings().get(SettingKeys.ARCHIVE_URL).isEmpty();
+        return !getCluster().settings().get(SettingKeys.ARCHIVE_URL).isEmpty();
     }
 
     private void routeMessage(Link link, LinkState state, ByteReader message) {
@@ -338,11 +264,12 @@ public final class Membership implements Node {
                 state.nodeLink = new ShadowLink(link, ends.getIsReceiverShadow(), ends.getIsSenderShadow());
             }
             case FETCH_LAYOUT -> {
-                if (isConfirmed) {
+                if (current.isConfirmed()) {
                     MessageFragments.sendMessage(
                             link,
                             SchemaMessages.encodeMessage(CurrentLayout.newBuilder()
-                                    .setLayout(ByteString.copyFrom(layout.toBytes()))
+                                    .setLayout(ByteString.copyFrom(
+                                            current.getLayout().toBytes()))
                                     .build()));
                 }
             }
@@ -367,14 +294,8 @@ public final class Membership implements Node {
     }
 
     private void onNodeMessage(Link link, LinkState state, ByteReader message) {
-        if (state.getPeerLayoutVersion() <= layout.version() && state.deferredMessages.isEmpty()) {
+        if (!state.deferIfAhead(message, current.getVersion())) {
             deliverMessage(state, message);
-            return;
-        }
-        state.deferredMessages.add(message);
-        state.deferredBytes += message.getRemaining();
-        if (state.deferredBytes > MAX_DEFERRED_BYTES) {
-            link.close();
         }
     }
 
@@ -405,18 +326,12 @@ public final class Membership implements Node {
                 .map(state -> state.nodeLink)
                 .filter(link -> link.getPeer() == target && link.isOpen())
                 .reduce((_, newer) -> newer)
-                .filter(link -> link.getQueuedBytes() <= MAX_FORWARDING_QUEUE_BYTES)
-                .ifPresent(link -> MessageFragments.sendMessage(
-                        link,
-                        MessageType.FORWARDED
-                                .startMessage(new ByteWriter(message.getRemaining() + 8))
-                                .writeVarint(source)
-                                .writeBytes(message.getArray(), message.getOffset(), message.getRemaining())));
+                .ifPresent(link -> ForwardedLink.forwardMessage(link, source, message));
     }
 
     private void onHandshake(Link link, LinkState state, ByteReader message) {
         Handshake peer = Handshake.decode(message);
-        String conflict = handshake.findConflict(peer);
+        String conflict = current.getHandshake().findConflict(peer);
         if (conflict != null) {
             refusals.refuseLink(link, conflict);
             return;
@@ -433,11 +348,11 @@ public final class Membership implements Node {
         state.peerHasArchive = details.getHasArchive();
         hasArchiveByPeer.put(link.getPeer(), state.peerHasArchive);
         state.peerHandshake = peer;
-        hasSeenEarlierLayout |= peer.layoutVersion() < layout.version();
-        if (peer.layoutVersion() == layout.version() && details.getIsLayoutConfirmed()) {
-            adoptLayout(layout);
+        hasSeenEarlierLayout |= peer.layoutVersion() < current.getVersion();
+        if (peer.layoutVersion() == current.getVersion() && details.getIsLayoutConfirmed()) {
+            adoptLayout(current.getLayout());
         }
-        if (peer.layoutVersion() > layout.version()) {
+        if (peer.layoutVersion() > current.getVersion()) {
             link.send(SchemaMessages.encodeMessage(FetchLayout.getDefaultInstance()));
         } else {
             refusals.removeRefusal(link.getPeer());
@@ -445,12 +360,12 @@ public final class Membership implements Node {
     }
 
     private void onLayout(Link source, Layout next) {
-        if (next.version() > layout.version()) {
-            if (!next.isExtensionOf(layout)) {
-                refusals.refuseLink(source, handshake.describeDifference(Handshake.createFor(next)));
+        if (next.version() > current.getVersion()) {
+            if (!next.isExtensionOf(current.getLayout())) {
+                refusals.refuseLink(source, current.getHandshake().describeDifference(Handshake.createFor(next)));
                 return;
             }
-            ClusterConfig previous = cluster;
+            ClusterConfig previous = getCluster();
             adoptLayout(next);
             getNode().onClusterChanged(previous);
         }
@@ -461,11 +376,8 @@ public final class Membership implements Node {
         isReleaseDue = false;
         // The node may open links while it handles a message.
         new LinkedHashMap<>(links).forEach((link, state) -> {
-            while (state.getPeerLayoutVersion() <= layout.version()
-                    && !state.deferredMessages.isEmpty()
-                    && link.isOpen()) {
-                state.deferredBytes -= state.deferredMessages.getFirst().getRemaining();
-                deliverMessage(state, state.deferredMessages.removeFirst());
+            for (ByteReader message; (message = state.pollDeferredMessage(current.getVersion())) != null; ) {
+                deliverMessage(state, message);
             }
         });
     }
