@@ -25,7 +25,7 @@ public record Backup(Manifest manifest, List<Archive> stores, List<String> damag
         if (head == null || manifest == null) {
             throw new IllegalArgumentException("the archive has no intact manifest in " + ManifestStore.DIRECTORY);
         }
-        // The copy may have ended after the last manifest.
+        // The origin is refreshed from the store, because the copy may have ended after the last manifest.
         RestoreOrigin origin = RestoreOrigins.refreshOrigin(manifest.getOrigin(), store);
         Stream<Archive> inheritedStores =
                 RestoreOrigins.listSourceUrls(origin).stream().map(openStore);

@@ -52,7 +52,8 @@ final class TreeTruncation {
         tree.streamEntries(EntryKind.SNAPSHOT)
                 .filter(entry -> !entry.equals(snapshot))
                 .forEach(builder::remove);
-        // The replicas seal the later id files again, as they execute the records.
+        // The id files after the snapshot are removed, because the replicas seal the later id files again, as they
+        // execute the records.
         tree.streamEntries(EntryKind.ID_FILE, snapshot == null ? 0 : readSealedIdPosition(snapshot) + 1)
                 .forEach(builder::remove);
         tree.streamEntries(EntryKind.CHECKPOINT, position + 1).forEach(builder::remove);

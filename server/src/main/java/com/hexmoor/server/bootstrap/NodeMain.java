@@ -69,7 +69,8 @@ public final class NodeMain {
             Map<String, String> overrides,
             Consumer<NodeRuntime> migration)
             throws IOException, InterruptedException {
-        // By default the JVM remembers a replaced machine's old address for 30 s.
+        // The DNS cache is limited to 1 s, because by default the JVM remembers a replaced machine's old address for 30
+        // s.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
         NETTY_LOGGER.setLevel(java.util.logging.Level.SEVERE);
@@ -87,7 +88,7 @@ public final class NodeMain {
             process = new NodeProcess(
                     files, cluster, cluster.getNode(nodeId), dataDirectory, log, failure -> halt(log, failure));
         } catch (RemovedNodeException removal) {
-            // A supervisor would restart the node after any other exit code.
+            // A removed node exits with 0, because a supervisor would restart the node after any other exit code.
             log.log(Level.INFO, "node_removed");
             log.close();
             System.exit(0);

@@ -30,7 +30,7 @@ final class NodeWarmUp {
             SequencerWarmUp.runFailovers();
         }
         LayoutWarmUp.runChanges();
-        // A local cluster's start is short of cores.
+        // A node on the loopback address skips this warm-up, because a local cluster's start is short of cores.
         if (!self.isLoopback() && traffic.getState() == Thread.State.NEW) {
             Thread.ofPlatform().name("warm-up").daemon().start(() -> runTrafficIfUnused(process));
         }

@@ -187,7 +187,8 @@ final class ScratchRuntime implements NodeRuntime {
 
         @Override
         public void send(byte[] bytes, int offset, int length) {
-            // The group has no membership layer to answer it, and all of its clocks are equal.
+            // FETCH_CLOCK is dropped, because the group has no membership layer to answer it, and all of its clocks are
+            // equal.
             if (peer != Link.CLIENT && bytes[offset] == MessageType.FETCH_CLOCK.getNumber()) {
                 return;
             }

@@ -50,7 +50,7 @@ final class ScratchTraffic {
         var recorder = new InputRecorder(group.createRuntime(recordedIndex));
         group.getNodes().put(recordedIndex, recorder);
         for (NodeConfig node : cluster.nodes()) {
-            // Two zones are a majority of each ledger.
+            // The scratch cluster omits the third zone's other nodes, because two zones are a majority of each ledger.
             if (node.role() == Role.SEQUENCER || node.zone() < 2) {
                 group.getNodes()
                         .computeIfAbsent(node.index(), index -> NodeFactory.createNode(group.createRuntime(index)));

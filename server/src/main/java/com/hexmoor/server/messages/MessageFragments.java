@@ -15,7 +15,8 @@ public final class MessageFragments {
     /** Sends message whole if it fits, and otherwise in fragments, which the receiver's runtime reassembles. */
     public static void sendMessage(Link link, ByteWriter message) {
         int maxBytes = Math.min(link.getMaxMessageBytes(), MAX_FRAGMENT_BYTES);
-        // A forwarded link fragments the message together with its envelope.
+        // A forwarded link gets the message whole, because a forwarded link fragments the message together with its
+        // envelope.
         if (message.getLength() <= maxBytes || link instanceof ForwardedLink) {
             link.send(message);
             return;

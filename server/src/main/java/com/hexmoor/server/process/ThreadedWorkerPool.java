@@ -57,7 +57,7 @@ public final class ThreadedWorkerPool implements WorkerPool {
         wakeChildren(0, taskCount);
         job.runTasks(0);
         parkUntil(() -> job.remainingCount.get() == 0);
-        // The task may retain a replica that is about to close.
+        // The task is cleared, because the task may retain a replica that is about to close.
         job.task = _ -> {};
         switch (job.failure.get()) {
             case null -> {}

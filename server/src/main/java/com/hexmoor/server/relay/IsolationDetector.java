@@ -24,7 +24,7 @@ final class IsolationDetector {
 
     /** Returns whether the root is isolated. It must be called at least once in each heartbeat interval. */
     boolean updateIsolation(boolean followsLog, long nowNanos) {
-        // After this relay's own pause, the heartbeats may still be unread.
+        // A pause restarts the timeout, because after this relay's own pause, the heartbeats may still be unread.
         boolean wasPaused = nowNanos - lastUpdateNanos > FeedProtocol.getHeartbeatIntervalNanos(runtime.getCluster());
         lastUpdateNanos = nowNanos;
         if (wasPaused || !followsLog) {

@@ -86,7 +86,8 @@ public final class LedgerPeers {
     LedgerPeer getOrAddNode(Link link) {
         LedgerPeer node = nodes.get(link);
         if (node == null) {
-            // A node has one link at a time, and its earlier one must not count as a second replica.
+            // The node's earlier links are removed, because a node has one link at a time, and its earlier one must not
+            // count as a second replica.
             List.copyOf(nodes.keySet()).stream()
                     .filter(earlier -> earlier.getPeer() == link.getPeer())
                     .forEach(this::removeNode);

@@ -178,7 +178,8 @@ public final class RelayNode implements Node {
                     server = new FeedServer(context, batch.start());
                 }
             }
-            // A new subscription may overlap the one that it replaces.
+            // Batches that were already received are skipped, because a new subscription may overlap the one that it
+            // replaces.
             if (batch.end().position() > server.getReceivedCursor().position()) {
                 if (!batch.start().equals(server.getReceivedCursor())) {
                     skipToNewest("a batch does not continue the relay's position");

@@ -179,7 +179,8 @@ public abstract class ReplicaCall {
     private void detectFailedLinks(long nowNanos) {
         for (Attempt attempt : List.copyOf(pendingAttempts)) {
             int peer = attempt.route.peer();
-            // The link to a relay stays open when the peer behind it fails.
+            // A forwarded attempt also ends when its peer is not live, because the link to a relay stays open when the
+            // peer behind it fails.
             boolean isClosed = !attempt.link.isOpen() || (attempt.route.isForwarded() && !client.isLive(ledger, peer));
             if (isClosed || (attempt.isSilent(nowNanos) && isSilenceUnexpected(attempt))) {
                 unreachablePeers.add(peer);

@@ -95,7 +95,7 @@ public final class GraphCodec {
         LegLists.Visitor encodeLeg = (index, rank, amount) -> {
             out.writeVarint(log.getPosition(index)).writeSignedVarint(0);
             out.writeSignedVarint(amount).writeByte(rank).writeByte(Entry.SETTLED);
-            // No release reads the interval of a settled check.
+            // Zeros stand for the interval, because no release reads the interval of a settled check.
             out.writeSignedVarint(0).writeSignedVarint(0).writeBoolean(false);
         };
         sums.streamTags(false).forEach(tag -> {

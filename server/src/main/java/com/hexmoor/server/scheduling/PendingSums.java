@@ -84,7 +84,7 @@ public final class PendingSums extends Padded {
     public int resolveTag(int storedTag, long account) {
         int offset = storedTag * STRIDE & (records.length - 1);
         long difference = records[offset + ACCOUNT] ^ ~account;
-        // A branch would be unpredictable.
+        // The result is masked and not tested, because a branch would be unpredictable.
         return offset / STRIDE & ~(int) ((difference | -difference) >> 63);
     }
 

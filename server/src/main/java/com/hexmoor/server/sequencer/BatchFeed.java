@@ -120,7 +120,8 @@ final class BatchFeed {
         if (nowNanos >= subscription.nextHeartbeatNanos) {
             subscription.nextHeartbeatNanos = nowNanos + HEARTBEAT_INTERVAL_NANOS;
             boolean isReadHung = subscription.isReading && nowNanos - readStartNanos > READ_TIMEOUT_NANOS;
-            // Silence tells the relay to move to a sequencer that is current and can read its log.
+            // Only a current sequencer with a readable log sends the heartbeat, because silence tells the relay to move
+            // to a sequencer that is current and can read its log.
             if (raft.isCurrent() && !subscription.isEnded && !isReadHung) {
                 subscription.link.send(startMessage());
             }

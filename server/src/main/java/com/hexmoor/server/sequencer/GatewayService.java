@@ -229,14 +229,15 @@ final class GatewayService {
             if (gateway.link.getQueuedBytes() > MAX_QUEUED_BYTES) {
                 continue;
             }
-            // Until then the table could lack a revocation that an earlier leader committed.
+            // Token replies wait for a commit in this term, because until then the table could lack a revocation that
+            // an earlier leader committed.
             if (raft.hasCommittedInTerm()) {
                 sendTokenReplies(gateway);
             }
             if (answersReads) {
                 sendReadPosition(gateway);
             } else {
-                // The answer to the last request covers the earlier ones.
+                // Only the last read request is kept, because the answer to the last request covers the earlier ones.
                 while (gateway.reads.size() > 1) {
                     gateway.reads.removeFirst();
                 }
@@ -331,7 +332,8 @@ final class GatewayService {
     }
 
     private void sendLeaderState(Gateway gateway) {
-        // The gateway must know this term's branch before it sends a chunk, although it may not be committed yet.
+        // A leader sends its proposer's state, because the gateway must know this term's branch before it sends a
+        // chunk, although it may not be committed yet.
         SequencerState state = proposer == null ? committedState : proposer.getState();
         LeaderState message = LeaderState.newBuilder()
                 .setTerm(raft.getTerm())

@@ -164,7 +164,8 @@ public final class SequencerNode implements Node {
             return Long.MAX_VALUE;
         }
 
-        // The first leader of a restored cluster needs its tokens.
+        // Raft with an empty log starts only once the initial state is loaded, because the first leader of a restored
+        // cluster needs its tokens.
         if (log.getLastIndex() > 0 || catalog.loadInitialState() != null) {
             raft.updateState();
         }
@@ -179,7 +180,8 @@ public final class SequencerNode implements Node {
         }
         long deadlineNanos = proposer == null ? Long.MAX_VALUE : appendBatches(proposer, nowNanos);
         if (proposer != null && raft.hasCommittedInTerm() && !raft.isTransferring()) {
-            // A new token or layout version would hide the loss of an archived one.
+            // Tokens and moves wait while the log may be lost, because a new token or layout version would hide the
+            // loss of an archived one.
             if (!mayLogBeLost()) {
                 proposer.applyAdminTokenHash();
                 retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
@@ -366,7 +368,8 @@ public final class SequencerNode implements Node {
             nextTransferNanos = nowNanos + TRANSFER_RETRY_NANOS;
             raft.transferLeadership();
         }
-        // Each gateway bounds its own chunks in flight, but their sum could exceed the heap.
+        // The leader also bounds the bytes of all gateways' chunks, because each gateway bounds its own chunks in
+        // flight, but their sum could exceed the heap.
         boolean hasMemory = currentProposer.getPendingBytes() + gateways.getDeferredBytes() < maxUnwrittenBytes;
         gateways.setRefusedLedgers(retention.getRefusedLedgers(), retention.isIndexReserveExhausted());
         gateways.setAdmitting(hasSpace

@@ -423,7 +423,8 @@ public final class AdmissionControl {
         long maxUnansweredBytes = window.getCostInFlight() * LedgerAdmission.MAX_HEAP_BYTES_PER_COST;
         for (int index = 0; index < operation.participantCount; index++) {
             LedgerAdmission gate = gates[operation.participants[index]];
-            // Before the first report, an unknown allowance may be an exhausted one.
+            // An operation also lacks an allowance until a report arrives, because before the first report, an unknown
+            // allowance may be an exhausted one.
             if (lastAppliedReportNanos == 0
                     || !allowancePools.hasAllowance(operation.participants[index], maxUnansweredBytes)) {
                 return isSequencerSlow ? sequencerBacklogged : gate.backlogged;

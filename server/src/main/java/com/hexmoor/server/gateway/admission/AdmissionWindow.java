@@ -64,7 +64,8 @@ public final class AdmissionWindow {
         burstCost = 2.0 * settings.minOperationsInFlight();
         initialCost = Math.max(burstCost / 8, Math.clamp(burstCost, 1, MIN_INITIAL_COST));
         minCost = initialCost;
-        // A window that changes faster than the reports arrive oscillates.
+        // The smoothing spans two report intervals, because a window that changes faster than the reports arrive
+        // oscillates.
         smoothingMillis = 2 * FeedProtocol.getReportIntervalNanos(runtime.getCluster()) / 1e6;
         runtime.registerMetric(
                 "hexmoor_gateway_cost_in_flight",
@@ -162,7 +163,8 @@ public final class AdmissionWindow {
     /** Updates the means, expires charges and returns their cost. maxBacklogMillis is the longest backlog of any ledger. */
     long advanceTime(long nowNanos, long elapsedNanos, int maxBacklogMillis) {
         double elapsedMillis = elapsedNanos / 1e6;
-        // Idle time says nothing about the cluster, and would restart the window's growth at each burst.
+        // An idle interval gets no weight, because idle time says nothing about the cluster, and would restart the
+        // window's growth at each burst.
         double weight = hadCostInFlight || completedCost > 0 ? elapsedMillis / (smoothingMillis + elapsedMillis) : 0;
         hadCostInFlight = costInFlight > 0;
         meanCostInFlight += weight * (costInFlight - meanCostInFlight);

@@ -62,7 +62,7 @@ public final class Timers {
 
     public void runExpired(long nowNanos) {
         while (getNextDeadline() <= nowNanos) {
-            // An action may add a timer to this bucket.
+            // The loop uses an index, because an action may add a timer to this bucket.
             List<Timer> timers = buckets.firstEntry().getValue().timers;
             for (int index = 0; index < timers.size(); index++) {
                 Runnable action = timers.get(index).action;

@@ -125,7 +125,8 @@ public final class ClientConnections {
                 if (connection.readPermits[PermitKind.QUERIES.getIndex()] == 0) {
                     endRevokedConnection(connection);
                 } else {
-                    // The pending request may be this very revocation, whose reply follows the table.
+                    // The connection ends after a delay, because the pending request may be this very revocation, whose
+                    // reply follows the table.
                     timers.scheduleAt(
                             runtime.getNanoTime() + REVOCATION_REPLY_NANOS, () -> endRevokedConnection(connection));
                 }

@@ -135,7 +135,7 @@ public record ApiRequest(
     Instant findTime(String name) {
         String text = findString(name);
         try {
-            // An offset's unescaped plus sign arrives as a space.
+            // A space is read as a plus sign, because an offset's unescaped plus sign arrives as a space.
             return text == null
                     ? null
                     : OffsetDateTime.parse(text.replace(' ', '+')).toInstant();

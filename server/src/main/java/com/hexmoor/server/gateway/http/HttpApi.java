@@ -54,7 +54,8 @@ public final class HttpApi implements HttpRoutes {
         exchange.setPrincipal(client.getPrincipal());
         HttpMethod method = exchange.getRequest().method();
         String uri = exchange.getRequest().uri();
-        // Netty would silently drop the parameters beyond its default count; the URI's length is limited anyway.
+        // The parameter limit is lifted, because Netty would silently drop the parameters beyond its default count; the
+        // URI's length is limited anyway.
         var target = QueryStringDecoder.builder().maxParams(Integer.MAX_VALUE).build(uri);
         List<String> path;
         Map<String, List<String>> query;

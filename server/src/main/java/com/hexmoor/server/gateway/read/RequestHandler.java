@@ -118,7 +118,8 @@ public final class RequestHandler {
     /** Takes the request's permits and returns null, or returns why it is refused. */
     private @Nullable RefusalCause admitRequest(
             ClientConnection connection, Request request, PermitKind kind, int permitCount) {
-        // Continuous reads would otherwise keep a stopping gateway from ever draining.
+        // A stopping gateway refuses reads, because continuous reads would otherwise keep a stopping gateway from ever
+        // draining.
         RefusalCause cause = admission.getShutdownRefusal();
         if (cause == null && request instanceof Request.ReadBalances read && permits.exceedsOverloadShare(connection)) {
             cause = admission.findBackloggedLedger(read.accounts());

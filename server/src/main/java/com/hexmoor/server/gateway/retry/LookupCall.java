@@ -205,7 +205,8 @@ final class LookupCall extends ReplicaCall {
         } else if (needsArchive || isCovered(lookup)) {
             owner.markUnreadable(lookup, needsArchive);
         } else {
-            // Unreachable replicas are no reason to refuse what the relays may still deliver to them.
+            // The operation is admitted on this ledger, because unreachable replicas are no reason to refuse what the
+            // relays may still deliver to them.
             owner.admitOnLedger(lookup, ledgerBit);
         }
     }

@@ -94,7 +94,8 @@ public final class OutcomeTracker {
         }
         chunk.firstPosition = firstPosition;
         chunk.timeMillis = timeMillis;
-        // A fetch after the deadline would find no entry left, and every retry could miss the relays in the same way.
+        // The first fetch is due by half of the remaining time, because a fetch after the deadline would find no entry
+        // left, and every retry could miss the relays in the same way.
         long nowNanos = runtime.getNanoTime();
         long halfRemainingNanos = Math.max(0, chunk.earliestDeadlineNanos - nowNanos) / 2;
         chunk.firstFetchNanos = nowNanos + Math.min(settings.outcomeFetchNanos(), halfRemainingNanos);

@@ -138,7 +138,7 @@ public final class SubmissionQueues {
     }
 
     private void serveConnections(long nowNanos) {
-        // Outcomes have lowered the costs in flight since the last call.
+        // The owners are reordered, because outcomes have lowered the costs in flight since the last call.
         readyConnections.reorderOwners();
         for (int handledCount = 0; handledCount < MAX_OPERATIONS_PER_CALL; ) {
             FairQueue.Entry<PrincipalUsage, ClientConnection> entry = readyConnections.startNextTask();
@@ -146,7 +146,7 @@ public final class SubmissionQueues {
                 return;
             }
             ClientConnection connection = entry.getTask();
-            // The memory limit may have emptied the queue before its turn.
+            // The queue is tested again, because the memory limit may have emptied the queue before its turn.
             int turnCount = connection.queuedFrames.isEmpty()
                     ? 0
                     : serveFrame(connection, mayWait(connection, nowNanos), nowNanos);
@@ -173,7 +173,7 @@ public final class SubmissionQueues {
             handler.refuseDiscardedItems(connection, frame);
         } else if (isQueueLong(connection)
                 && getBacklogClockNanos(connection) - frame.arrivalBacklogNanos > 2 * settings.overloadGraceNanos()) {
-            // Even refusing operations one by one does not keep up.
+            // The rest of the frame is refused at once, because even refusing operations one by one does not keep up.
             handler.refuseItems(connection, frame, gatewayBacklogged);
         } else if (handler.handleItems(connection, frame, TURN_OPERATIONS, mayWait, nowNanos)) {
             connection.getUsage().overloadEndNanos = nowNanos + settings.overloadGraceNanos();

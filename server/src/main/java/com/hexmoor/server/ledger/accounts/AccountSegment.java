@@ -135,7 +135,8 @@ final class AccountSegment {
     AccountSegment copyAccounts(long mask, long value, int newDepth, boolean isMixed, int slotCount) {
         var target = new AccountSegment(placement, newDepth, isMixed, slotCount);
         for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
-            // A damaged key would move its record out of the account's probe sequence.
+            // The record is verified before it is copied, because a damaged key would move its record out of the
+            // account's probe sequence.
             verifyRecord(records, offset);
             if (isSelected(records[offset], mask, value)) {
                 target.add(

@@ -75,7 +75,8 @@ final class ColdChecks {
     void add(ColdCheck check) {
         ColdCheck leader = leaders.findCheck(check.key);
         if (leader != null && leader.isSlow && check.lookup != null) {
-            // Clients repeat their lookups, which would accumulate during an outage.
+            // The lookup fails without waiting, because clients repeat their lookups, which would accumulate during an
+            // outage.
             check.lookup.onArchiveNeeded(true);
             check.hasFailed = true;
         } else if (leader != null) {
@@ -238,7 +239,7 @@ final class ColdChecks {
         } else {
             check.newer.older = check.older;
         }
-        // A finished check in the old generation would keep all later ones alive.
+        // The links are cleared, because a finished check in the old generation would keep all later ones alive.
         check.older = null;
         check.newer = null;
     }

@@ -124,7 +124,7 @@ public final class InputRunner {
             throw workerFailure;
         }
         if (idIndex.deliverChecks(engine.getIdCheckListener()) > 0) {
-            // Their outcomes narrow the bounds that the next input sees.
+            // The engine drains its results first, because their outcomes narrow the bounds that the next input sees.
             engine.doWork(nowNanos);
         }
         long deadline = Math.min(executeInput(nowNanos, diskFull), engine.doWork(nowNanos));

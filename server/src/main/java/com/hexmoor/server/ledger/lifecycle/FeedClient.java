@@ -140,7 +140,8 @@ final class FeedClient {
         Inbox.Admission admission = replica.inbox.addSlice(slice, true);
         if (admission == Inbox.Admission.HASH_MISMATCH) {
             replica.catchUp.reportMismatch(relay.link.getPeer());
-            // Meanwhile the replica fetches those records from a sibling or the log.
+            // The next subscription is delayed, because meanwhile the replica fetches those records from a sibling or
+            // the log.
             nextSubscribeNanos = nowNanos + RESUBSCRIBE_INTERVAL_NANOS;
         }
         if (admission != Inbox.Admission.ADDED || replica.inbox.getByteCount() > maxInboxBytes) {

@@ -120,7 +120,8 @@ public final class RelayConnections {
 
     /** Reconnects and changes relays, and returns the time at which to call again at the latest. */
     public long doWork(long nowNanos) {
-        // After this node's own pause, the relays' messages may still be unread.
+        // The silence of every relay is measured from now, because after this node's own pause, the relays' messages
+        // may still be unread.
         if (nowNanos - lastWorkNanos > settlingNanos) {
             connections.values().forEach(relay -> relay.silentSinceNanos = nowNanos);
         }

@@ -123,7 +123,8 @@ public final class Replica implements ReplicaView {
                 memory.getTotalBytes(),
                 objects);
         history.requireLedger(ledger);
-        // An open file would keep its disk space after the rebuild has deleted it.
+        // The files are closed if this fails, because an open file would keep its disk space after the rebuild has
+        // deleted it.
         try {
             idIndex = new IdIndex(
                     runtime,

@@ -253,7 +253,8 @@ public final class ReplicaHost {
                 case SNAPSHOT_MANIFEST -> snapshots.onManifest(link, message, current.catchUp, getHistoryBytes());
                 case SNAPSHOT_RANGE -> snapshots.onRange(link, message);
                 case PROBE_WAITS -> {
-                    // A replica that is catching up does not know what waits.
+                    // Only a replica that has caught up answers a probe, because a replica that is catching up does not
+                    // know what waits.
                     if (feed.isCaughtUp(getExecutedPosition())) {
                         current.input.onProbeWaits(link, message, nowNanos);
                     }
@@ -440,7 +441,8 @@ public final class ReplicaHost {
 
     private void startRebuild(CorruptDataException cause) {
         reportRebuild(String.valueOf(cause.getMessage()));
-        // The next snapshot could have the same wrong record or outcome.
+        // The rebuild prefers execution to a snapshot, because the next snapshot could have the same wrong record or
+        // outcome.
         if (hasUnverifiedOutcomes) {
             snapshots.setPrefersExecution(true);
         }

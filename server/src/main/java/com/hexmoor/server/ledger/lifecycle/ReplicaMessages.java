@@ -26,7 +26,8 @@ final class ReplicaMessages {
             case FIND_ORIGINALS -> replica.retryServer.onFindOriginals(link, message, nowNanos);
             case FETCH_ID_INTERVALS -> replica.retryServer.onFetchIntervals(link);
             case FETCH_ID_RESULTS -> {
-                // The history beyond a replay's cursor may be a copy of another computation's results.
+                // A replica answers only after its replay, because the history beyond a replay's cursor may be a copy
+                // of another computation's results.
                 if (!replica.isRecovering()) {
                     replica.idRepair.onFetchResults(link, message);
                 }

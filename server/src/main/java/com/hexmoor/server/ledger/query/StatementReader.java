@@ -171,7 +171,7 @@ final class StatementReader {
             }
             return postings;
         } catch (UncheckedIOException diskFailure) {
-            // A failure to read the segment recurs in the scan.
+            // The failure is ignored here, because a failure to read the segment recurs in the scan.
             return null;
         }
     }

@@ -91,7 +91,8 @@ public final class CatchUp {
         windowBytes = (int)
                 Math.min(maxWindowBytes, Math.max(4096, Math.min(memoryBytes / 32.0, maxWindowBytes * relativeLoad)));
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
-        // A sequencer serves one slice at a time, and every replica may need the log at once.
+        // Each zone starts with its own sequencer, because a sequencer serves one slice at a time, and every replica
+        // may need the log at once.
         sequencerIndex = runtime.getSelf().zone() % sequencers.size();
     }
 
@@ -199,7 +200,8 @@ public final class CatchUp {
         if (admission == Inbox.Admission.HASH_MISMATCH) {
             positions.rejectHistory(link.getPeer(), getPosition(), toActiveNanos(nowNanos) + MISMATCH_EXCLUSION_NANOS);
         }
-        // A reply after the timeout often means that this node is the busy one.
+        // The sibling is no longer excluded, because a reply after the timeout often means that this node is the busy
+        // one.
         positions.setExcludedUntil(link.getPeer(), 0);
         if (!advanced) {
             positions.setPosition(link.getPeer(), 0);

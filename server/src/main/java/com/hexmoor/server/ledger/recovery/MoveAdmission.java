@@ -39,7 +39,7 @@ public final class MoveAdmission {
     public boolean pollAdmission(long nowNanos, long executedPosition) {
         memory.markLoaded();
         if (!runtime.getCluster().layout().isMoveTarget(runtime.getSelf().index(), ledger)) {
-            // A node that starts with an old layout can still become a target.
+            // The admission is reset, because a node that starts with an old layout can still become a target.
             isAdmitted = false;
             accountCount = UNKNOWN;
             pollCount = 0;

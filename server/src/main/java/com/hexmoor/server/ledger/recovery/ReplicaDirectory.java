@@ -53,7 +53,7 @@ public final class ReplicaDirectory {
         if (!hasCurrentMarker) {
             startGeneration();
         } else {
-            // A crash may have preceded the marker's sync.
+            // The directory is synced again, because a crash may have preceded the marker's sync.
             disk.syncDirectory(root);
             hasEarlierGeneration = !listGenerationsBefore(generation).isEmpty();
             clearNextGeneration();

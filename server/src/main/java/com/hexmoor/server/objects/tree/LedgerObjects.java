@@ -109,7 +109,7 @@ public final class LedgerObjects {
     private boolean isLost(ObjectRef ref, List<ObjectSource> sources) {
         requireVerifiedStore();
         Reconciler.Result result = new Reconciler(store, sources).reconcileObject(ref);
-        // A mount can have replaced the store meanwhile.
+        // The store is verified again, because a mount can have replaced the store meanwhile.
         requireVerifiedStore();
         return result == Reconciler.Result.LOST;
     }

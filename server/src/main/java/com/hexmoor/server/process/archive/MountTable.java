@@ -22,7 +22,8 @@ record MountTable(Path rootDirectory) {
     Path findBareMountPoint(Path path, Path clusterDirectory) throws IOException {
         List<Path> mounted = readMountPoints("proc/self/mounts");
         for (Path declared : mounted.isEmpty() ? List.<Path>of() : listDeclaredMountPoints()) {
-            // Resolving a mounted path could block on an unrelated network volume.
+            // Only an unmounted path is resolved, because resolving a mounted path could block on an unrelated network
+            // volume.
             Path mountPoint = mounted.contains(declared) ? declared : resolveLinks(declared);
             if (!mounted.contains(mountPoint)
                     && resolveLinks(path).startsWith(mountPoint)

@@ -69,7 +69,8 @@ final class S3Archive implements Archive {
 
     @Override
     public void read(String key, long objectOffset, byte[] target, int offset, int length) {
-        // An empty range cannot be expressed, and a store answers an invalid one with the whole object.
+        // A read of 0 bytes only checks that the object exists, because an empty range cannot be expressed, and a store
+        // answers an invalid one with the whole object.
         if (length == 0 ? getSize(key) == ABSENT : !readRange(key, objectOffset, target, offset, length)) {
             throw new ArchiveException(Kind.MISSING, key, null);
         }
@@ -212,7 +213,8 @@ final class S3Archive implements Archive {
         } catch (ArchiveException | CorruptDataException failureOfContent) {
             throw failureOfContent;
         } catch (RuntimeException | IOException e) {
-            // The client's credential providers throw IllegalStateException and IllegalArgumentException.
+            // These count as an unavailable store, because the client's credential providers throw
+            // IllegalStateException and IllegalArgumentException.
             throw new ArchiveException(Kind.UNAVAILABLE, key, e);
         }
     }

@@ -45,7 +45,8 @@ final class S3Clients {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .region(selectRegion(bucket))
                 .endpointOverride(bucket.endpoint())
-                // Other stores than Amazon's rarely have a DNS name for each bucket.
+                // A custom endpoint gets path-style requests, because other stores than Amazon's rarely have a DNS name
+                // for each bucket.
                 .forcePathStyle(hasCustomEndpoint)
                 .build();
     }

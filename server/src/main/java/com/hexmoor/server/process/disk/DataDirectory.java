@@ -289,7 +289,8 @@ public final class DataDirectory implements Disk, AutoCloseable {
             Files.createDirectories(directory);
             forceDirectory(parent);
         } else if (!durableDirectories.contains(directory) && Files.isWritable(parent) && Files.isReadable(parent)) {
-            // An earlier process may have been killed between its mkdir and the parent's fsync.
+            // The parent is synced even if the directory exists, because an earlier process may have been killed
+            // between its mkdir and the parent's fsync.
             forceDirectory(parent);
         }
         durableDirectories.add(directory);

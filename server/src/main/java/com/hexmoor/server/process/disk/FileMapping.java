@@ -45,7 +45,8 @@ final class FileMapping {
         try {
             return copyBytes(mapped, fileOffset, target, length);
         } catch (InternalError unreadablePage) {
-            // The system call reports the I/O error, or succeeds if it was transient.
+            // The mapping is abandoned for a plain read, because the system call reports the I/O error, or succeeds if
+            // it was transient.
             segment = MemorySegment.NULL;
             return false;
         }

@@ -105,7 +105,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(2048, 8192, MAX_READ_BYTES).maxMessagesPerRead(1));
-        // HttpServerCodec would hide its decoder's buffer, and reset a connection with many pipelined requests.
+        // The request decoder is added by itself, because HttpServerCodec would hide its decoder's buffer, and reset a
+        // connection with many pipelined requests.
         RemainderCompactor.addDecoder(
                 channel.pipeline(),
                 new HttpRequestDecoder(new HttpDecoderConfig()
@@ -331,7 +332,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         state = State.WRITING;
         idleTicks = 0;
-        // A client that was not told to continue may or may not send its body.
+        // The connection closes if 100 Continue is outstanding, because a client that was not told to continue may or
+        // may not send its body.
         boolean keepAlive =
                 HttpUtil.isKeepAlive(request) && !isDraining && !awaitsContinue && !(isInputEnded && input.isEmpty());
         HttpUtil.setContentLength(response, response.content().readableBytes());
@@ -342,7 +344,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.writeAndFlush(response).addListener(write -> {
             answered.releaseMemory();
             if (hasPrincipal && answered.isAnonymous()) {
-                // Requests without a valid token would otherwise keep a principal's slot after a revocation.
+                // The connection becomes anonymous, because requests without a valid token would otherwise keep a
+                // principal's slot after a revocation.
                 ConnectionTable.setOwner(channel, ConnectionTable.ANONYMOUS);
             }
             hasPrincipal = !answered.isAnonymous();

@@ -41,7 +41,7 @@ final class HttpInput {
     HttpObject remove() {
         HttpObject message = messages.remove();
         if (messages.isEmpty()) {
-            // An ArrayDeque never shrinks.
+            // An empty queue is replaced, because an ArrayDeque never shrinks.
             clear();
         }
         return message;
@@ -70,7 +70,8 @@ final class HttpInput {
     }
 
     private long measureMessages(boolean isBodyReserved) {
-        // Content is a slice, which retains the whole buffer that it was read into.
+        // Each underlying buffer counts once, in full, because content is a slice, which retains the whole buffer that
+        // it was read into.
         Set<ByteBuf> buffers = Collections.newSetFromMap(new IdentityHashMap<>(1));
         boolean countsContent = !isBodyReserved;
         long byteCount = 0;

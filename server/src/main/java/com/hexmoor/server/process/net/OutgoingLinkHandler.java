@@ -29,7 +29,8 @@ final class OutgoingLinkHandler extends LinkHandler {
         start();
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setRecvByteBufAllocator(Sockets.createReceiveAllocator());
-        // A new attempt follows a healed partition sooner than TCP's exponential retransmission would.
+        // The connect timeout is short, because a new attempt follows a healed partition sooner than TCP's exponential
+        // retransmission would.
         channel.config().setConnectTimeoutMillis(1500);
         channel.pipeline().addLast(TlsContexts.createHandler(tls, channel), this);
         eventLoop.register(channel);

@@ -206,7 +206,8 @@ public final class Transport {
                             reportRefused(replaced, "port " + port + " is at its connection limit");
                             replaced.close();
                         }
-                        // The native engine keeps an incomplete record in its own buffer.
+                        // Only the JDK's engine needs the compactor, because the native engine keeps an incomplete
+                        // record in its own buffer.
                         if (context instanceof JdkSslContext) {
                             RemainderCompactor.addDecoder(
                                     channel.pipeline(), TlsContexts.createHandler(context, channel));

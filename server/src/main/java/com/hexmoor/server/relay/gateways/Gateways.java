@@ -34,7 +34,8 @@ public final class Gateways {
         GatewayPeer replaced = byNode[link.getPeer()];
         if (replaced != null) {
             remove(replaced.link);
-            // A delayed subscription may replace a newer one, whose gateway then has to subscribe again.
+            // The replaced link is closed, because a delayed subscription may replace a newer one, whose gateway then
+            // has to subscribe again.
             replaced.link.close();
         }
         var gateway = new GatewayPeer(link, session);

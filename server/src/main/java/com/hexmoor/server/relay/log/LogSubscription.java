@@ -142,7 +142,8 @@ public final class LogSubscription {
         RecordSelection selection =
                 RecordSelection.createForRelay(runtime.getCluster(), runtime.getSelf(), requiredLedgers);
         omittedLedgers.or(selection.omittedLedgers());
-        // Once every sequencer has had its turn, none is current, and an old position is better than none.
+        // The subscription then accepts a stale position, because once every sequencer has had its turn, none is
+        // current, and an old position is better than none.
         boolean acceptsStalePosition =
                 runtime.getNanoTime() - lastHeardNanos >= sequencers.size() * CONNECT_TIMEOUT_NANOS;
         opened.send(SchemaMessages.encodeMessage(selection

@@ -43,7 +43,8 @@ public final class ChunkCopier {
     public ChunkCopier(NodeRuntime runtime, PeerLinks links) {
         this.runtime = runtime;
         this.links = links;
-        // Below this size, the extra packets cost more than the bytes that they save.
+        // Smaller chunks are not copied, because below this size, the extra packets cost more than the bytes that they
+        // save.
         minChunkBytes = runtime.getCluster().settings().get(SettingKeys.CHUNK_COPY_MIN_BYTES);
     }
 

@@ -40,12 +40,12 @@ public final class LayoutStore {
         for (long version : listVersions().reversed()) {
             try (DiskFile file = disk.open(getPath(version))) {
                 Layout layout = decodeFile(file, version);
-                // The previous process may have stopped before its fsync.
+                // The file is synced before use, because the previous process may have stopped before its fsync.
                 file.sync();
                 disk.syncDirectory(DIRECTORY);
                 return layout;
             } catch (CorruptDataException e) {
-                // Any peer supplies the layout again.
+                // A damaged layout file is deleted, because any peer supplies the layout again.
                 disk.delete(getPath(version));
             }
         }

@@ -129,7 +129,8 @@ public final class Membership implements Node {
         onChanged.accept(getCluster());
         new LinkedHashMap<>(links).forEach((link, state) -> {
             sendHandshake(link);
-            // A peer's edited file can have the version that the sequencers have now given to another layout.
+            // Each link is checked against the new layout, because a peer's edited file can have the version that the
+            // sequencers have now given to another layout.
             String conflict =
                     state.peerHandshake == null ? null : current.getHandshake().findConflict(state.peerHandshake);
             if (conflict != null) {
@@ -374,7 +375,7 @@ public final class Membership implements Node {
 
     private void deliverDeferredMessages() {
         isReleaseDue = false;
-        // The node may open links while it handles a message.
+        // The loop runs over a copy, because the node may open links while it handles a message.
         new LinkedHashMap<>(links).forEach((link, state) -> {
             for (ByteReader message; (message = state.pollDeferredMessage(current.getVersion())) != null; ) {
                 deliverMessage(state, message);

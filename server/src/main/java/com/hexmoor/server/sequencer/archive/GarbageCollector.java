@@ -78,7 +78,8 @@ final class GarbageCollector {
                 .filter(LedgerRoot::hasRoot)
                 .forEach(root -> searches.add(() -> TreeGarbage.findGarbage(
                         store, LedgerTree.load(ObjectRef.fromProto(root.getRoot()), reader::readAll))));
-        // The sequencers of a restored cluster start from the first manifest.
+        // The first manifest is never collected, because the sequencers of a restored cluster start from the first
+        // manifest.
         searches.add(() -> ManifestStore.listNumbers(store).stream()
                 .filter(number -> number > Manifests.FIRST_NUMBER && number <= head.getNumber() - KEPT_MANIFEST_COUNT)
                 .map(ManifestStore::formatKey)
@@ -87,7 +88,7 @@ final class GarbageCollector {
         for (Supplier<List<String>> search : searches) {
             try {
                 List<String> keys = search.get();
-                // A mount can put another store at the same path.
+                // The head is read again before the deletion, because a mount can put another store at the same path.
                 if (!keys.isEmpty() && head.equals(ManifestStore.readManifest(store, head.getNumber()))) {
                     keys.forEach(store::delete);
                 }

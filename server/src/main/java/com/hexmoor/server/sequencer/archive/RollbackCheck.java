@@ -65,7 +65,8 @@ final class RollbackCheck {
                 .map(NodeConfig::index)
                 .filter(index -> index != runtime.getSelf().index())
                 .toList();
-        // A log with just the ledgers' creations is not the disk that the operator has vouched for.
+        // The override does not apply to a new log, because a log with just the ledgers' creations is not the disk that
+        // the operator has vouched for.
         boolean isOverridden = !isLogNew()
                 && runtime.getCluster()
                         .settings()

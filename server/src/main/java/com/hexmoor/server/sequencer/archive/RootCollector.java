@@ -48,7 +48,8 @@ final class RootCollector {
                         .map(ReportRoots.Ledger::getLedger)
                         .toList());
         if (NodeConfig.isShadow(link.getPeer())) {
-            // A shadow needs the roots to read the archive, but is no second zone.
+            // A shadow gets the roots, and its report is ignored, because a shadow needs the roots to read the archive,
+            // but is no second zone.
             sendRoots(link, ledgersByLink.getOrDefault(link, List.of()));
             return;
         }

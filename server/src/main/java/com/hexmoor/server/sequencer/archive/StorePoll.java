@@ -75,7 +75,7 @@ record StorePoll(
         if (isWritable && !ManifestStore.hasManifest(store, committed.getNumber())) {
             StoreId.readOrCreate(store, nonce);
             ManifestStore.publish(store, committed);
-            // A fence may have taken the number.
+            // The head is searched again, because a fence may have taken the number.
             head = findHead(store);
             isWritable = isInLineage(head);
         }

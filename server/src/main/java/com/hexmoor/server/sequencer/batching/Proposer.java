@@ -96,13 +96,15 @@ public final class Proposer {
         this.log = log;
         term = raft.getTerm();
         maxBatchBytes = runtime.getCluster().settings().get(SettingKeys.BATCH_MAX_BYTES);
-        // A sequencer sends each batch to every relay of its zone.
+        // The default interval grows with the number of relays, because a sequencer sends each batch to every relay of
+        // its zone.
         long relaysPerZone = runtime.getCluster().findNodes(Role.RELAY).size() / ClusterConfig.ZONE_COUNT;
         long defaultIntervalMicros = Math.max(1000, 200 * relaysPerZone);
         batchIntervalNanos =
                 runtime.getCluster().settings().getLong(SettingKeys.BATCH_INTERVAL_MICROS, defaultIntervalMicros)
                         * 1000;
-        // Every start state and every gateway holds the table, and each change sends all of it.
+        // The token table is bounded, because every start state and every gateway holds the table, and each change
+        // sends all of it.
         maxTokenTableBytes = Math.clamp(runtime.getMemoryBytes() / 128, 256 << 10, 2 << 20);
         state = committedState.createCopy();
         for (long index = raft.getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
@@ -263,7 +265,8 @@ public final class Proposer {
      */
     public long appendBatches(long nowNanos) {
         if (raft.isTimeDisputed()) {
-            // Admission has stopped too, and the gateways resend these chunks when it resumes.
+            // The pending chunks are dropped, because admission has stopped too, and the gateways resend these chunks
+            // when it resumes.
             pendingChunks.clear();
             lastPendingNumbers.clear();
             pendingBytes = 0;
@@ -329,7 +332,7 @@ public final class Proposer {
                     "the time is in the future; the sequencers' clock shows " + Instant.ofEpochMilli(clockMillis);
             return new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
         }
-        // Readers must not fill an idle log.
+        // Entries that only advance the time are rate-limited, because readers must not fill an idle log.
         boolean isTooSoon = timeEntryPosition == state.getPosition()
                 && clockMillis < state.getTimeMillis() + MAX_CUTOFF_WAIT_MILLIS;
         if (clockMillis <= cutoffMillis || isTooSoon) {
@@ -344,7 +347,8 @@ public final class Proposer {
     }
 
     private void appendCommand(int entryType, byte[] payload) {
-        // The pending chunks were checked against the tokens before this command.
+        // The confirmed chunks are appended before the command, because the pending chunks were checked against the
+        // tokens before this command.
         appendConfirmedChunks();
         appendEntry(
                 entryType,
@@ -410,7 +414,7 @@ public final class Proposer {
                 && !hasRoom(segment, buffer.getLength())) {
             endSegment();
         } else if (segment != null && !segment.isSealed() && !LedgerHashes.isPresent(segment.readStartState())) {
-            // A batch in a segment of an earlier format version would not be hashed.
+            // The segment ends here, because a batch in a segment of an earlier format version would not be hashed.
             endSegment();
         }
         appendEntry(SequencerState.BATCH_ENTRY, end.position(), buffer);
@@ -418,7 +422,7 @@ public final class Proposer {
 
     private void appendEntry(int type, long position, ByteWriter buffer) {
         Segment segment = log.findLastSegment();
-        // Commands and no-ops can fill a segment too, while no batch arrives.
+        // A full segment ends here too, because commands and no-ops can fill a segment too, while no batch arrives.
         if (segment != null && !segment.isSealed() && !hasRoom(segment, 0)) {
             endSegment();
         }

@@ -256,11 +256,13 @@ public final class GroupClock {
         boolean isOwnClockOutvoted =
                 isOwnClockWrong && !peerClocks[0].isSilent(nowMillis) && !peerClocks[1].isSilent(nowMillis);
         for (WitnessClock clock : witnesses.getClocks()) {
-            // Old bounds are extrapolated with this node's clock, and would multiply its vote against both peers.
+            // A silent peer's bounds expire while this clock is outvoted, because old bounds are extrapolated with this
+            // node's clock, and would multiply its vote against both peers.
             boolean isExpired = isOwnClockOutvoted && clock.getSilenceMillis(nowMillis) > SAMPLE_LIFETIME_MILLIS;
             long lowerOffset = isExpired ? UNKNOWN_OFFSET : clock.getLowerOffset(nowMillis);
             long upperOffset = isExpired ? NO_UPPER_OFFSET : clock.getUpperOffset(nowMillis);
-            // A witness that agrees with no sequencer is no evidence against the median.
+            // Such a witness counts as agreeing with the group, because a witness that agrees with no sequencer is no
+            // evidence against the median.
             boolean agrees = isNearAnySequencer(lowerOffset, upperOffset);
             lowerBounds[clockCount] = agrees ? lowerOffset : groupOffset;
             upperBounds[clockCount++] = agrees ? upperOffset : groupOffset;

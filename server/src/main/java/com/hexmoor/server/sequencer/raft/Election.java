@@ -70,7 +70,7 @@ final class Election {
 
     /** Starts a pre-vote if the timer has expired, and returns the next deadline. */
     long checkTimer(long nowNanos) {
-        // Time spent saving the term is not the peers' silence.
+        // The election timer restarts, because time spent saving the term is not the peers' silence.
         if (!state.isTermDurable() || !restartRule.isTermConfirmed()) {
             deadlineNanos = state.timeout.drawDeadline();
         } else if (nowNanos >= deadlineNanos) {
@@ -117,7 +117,8 @@ final class Election {
     private boolean decidePreVote(int candidate, int logOrder) {
         long nowNanos = state.runtime.getNanoTime();
         if (logOrder < 0) {
-            // The candidate cannot get this vote, but would give its own.
+            // This node starts its own election at once, because the candidate cannot get this vote, but would give its
+            // own.
             deadlineNanos = phase == Phase.VOTE ? deadlineNanos : nowNanos;
             return false;
         }

@@ -37,7 +37,7 @@ public final class LostDiskRule {
             createMarker(EMPTIED_PATH);
         }
         isEmptied = disk.exists(EMPTIED_PATH);
-        // A consent from before this start may be for another loss.
+        // The markers of an earlier run are deleted, because a consent from before this start may be for another loss.
         deleteMarkers(AWAITING_PATH, ACCEPTED_PATH);
     }
 

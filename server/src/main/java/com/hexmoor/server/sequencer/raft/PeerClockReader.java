@@ -91,7 +91,7 @@ public final class PeerClockReader implements PeerClock {
         state.clock.addUpperBound(peer, epochMillis, request.sendNanos);
         long nowMillis = state.runtime.getNanoTime() / 1_000_000;
         if (!offsetMonitor.intersectBounds(epochMillis, request.sendNanos / 1_000_000, nowMillis)) {
-            // The other clocks decide which of the two has moved.
+            // The witnesses are asked at once, because the other clocks decide which of the two has moved.
             generation = state.clock.expediteWitnessRequests();
         }
         if (request.generation == generation && request.epochMillis != GroupClock.UNKNOWN_TIME) {

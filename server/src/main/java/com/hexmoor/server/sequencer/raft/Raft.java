@@ -234,7 +234,7 @@ public final class Raft {
             startElection();
         }
         if (election.claimVictory()) {
-            // The votes prove that this log has every committed entry.
+            // The winner counts as caught up, because the votes prove that this log has every committed entry.
             restartRule.onCaughtUp();
             lostDiskRule.markCurrent();
             leader = new Leader(state, readQueue);
@@ -273,7 +273,7 @@ public final class Raft {
                 lostDiskRule.markCurrent();
             }
         }
-        // An election should not have to wait for a handshake.
+        // The links to all peers are kept open, because an election should not have to wait for a handshake.
         state.peers.forEach(state.links::getLink);
         return Math.min(
                 Math.min(clockDeadlineNanos, election.checkTimer(nowNanos)),

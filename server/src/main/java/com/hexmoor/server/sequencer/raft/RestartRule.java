@@ -22,7 +22,8 @@ final class RestartRule {
 
     RestartRule(RaftState state) {
         this.state = state;
-        // An empty log is certainly not the disk that the operator has vouched for.
+        // The override does not apply to an empty log, because an empty log is certainly not the disk that the operator
+        // has vouched for.
         isOverridden = state.log.getLastIndex() > 0
                 && state.runtime.getCluster().settings().getTrustedSequencers().contains(state.getNodeId(state.self));
         isTrusted = isOverridden;

@@ -68,14 +68,15 @@ public final class LogRetention {
     public void onDurablePositions(Link link, ByteReader message) {
         updateLayout();
         NodeConfig peer = runtime.getCluster().nodes().get(link.getPeer());
-        // A node that has no replica yet knows nothing about the log.
+        // The report of a node without replicas does not count, because a node that has no replica yet knows nothing
+        // about the log.
         boolean isInformative = !(peer.role().hostsReplicas() && peer.ledgers().isEmpty());
         boolean hasPosition = false;
         for (DurablePositions.Replica replica :
                 SchemaMessages.parseBody(DurablePositions.parser(), message).getReplicasList()) {
             int ledger = replica.getLedger();
             long position = replica.getPosition();
-            // A restarted replica reports 0 until it has replayed its history.
+            // Position 0 does not count, because a restarted replica reports 0 until it has replayed its history.
             isInformative &= position > 0;
             hasPosition |= position > 0;
             ledgers.get(ledger).addReport(link.getPeer(), runtime.getPeerLayoutVersion(link), position);

@@ -23,7 +23,8 @@ public record CommittedBatches(Raft raft, SegmentLog log, SequencerState committ
 
     @Override
     public void readBatchAfter(long position, Consumer<Optional<Batch>> onRead) {
-        // A segment's first entry is found only if the segments before it are dropped.
+        // The search continues after a gap, because a segment's first entry is found only if the segments before it are
+        // dropped.
         Segment afterGap = log.getSegments().get(log.findIndexAfter(position));
         if (position >= getEndPosition()) {
             onRead.accept(Optional.empty());

@@ -46,7 +46,7 @@ public final class AccountCaptures {
             return Long.MAX_VALUE;
         }
         if (nowNanos >= nextStepNanos) {
-            // A completion callback may start another capture.
+            // The list is copied, because a completion callback may start another capture.
             List.copyOf(captures).stream().filter(AccountCapture::advance).forEach(captures::remove);
             List.copyOf(decidedCaptures).stream()
                     .filter(DecidedCapture::advanceScan)
