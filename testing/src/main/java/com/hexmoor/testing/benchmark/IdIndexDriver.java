@@ -36,6 +36,8 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
         this.runtime = runtime;
         this.isOrdered = isOrdered;
         index = new IdIndex(runtime, 0, DIRECTORY, manifest, memoryBytes, this);
+        // The inverse of the function by which submit derives an id from its hash.
+        index.setKeyHasher((_, high, low) -> isOrdered ? low << 2 | (high & 3) : high);
     }
 
     private static long hashId(long firstPosition) {

@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transfer's reference in the first sealed segment of one USD replica is altered, and its block gets a valid checksum. */
 class AlteredSegmentTest {
@@ -162,23 +164,6 @@ class AlteredSegmentTest {
     }
 
     @Test
-    void copyOfAnAlteredSegmentIsRepairedBeforeItIsReady() {
-        DamageCluster cluster = startCluster(1, Map.of());
-        SimulatedMachine altered = cluster.replicas.getFirst();
-        SimulatedMachine copy = cluster.replicas.get(1);
-        List<SimulatedMachine> correct = cluster.replicas.subList(2, 4);
-        byte[] expected = readSegment(altered);
-        copyAlteredSegment(cluster, altered, copy, correct);
-        correct.forEach(machine -> machine.start(NodeFactory::createNode));
-        correct.forEach(cluster::waitUntilReady);
-        cluster.restartMachine(copy, SimulatedDisk::losePower);
-        cluster.waitUntilReady(copy);
-        assertThat(readSegment(copy)).as(PROMISE).isEqualTo(expected);
-        cluster.runFor(5);
-        requireCorrectRecord(cluster, altered);
-    }
-
-    @Test
     void recordsOfAnAlteredSegmentAreFetchedFromAnotherSibling() {
         DamageCluster cluster = startCluster(0, Map.of("snapshot_min_lag_bytes", "1000000000"));
         SimulatedMachine copy = cluster.replicas.get(1);
@@ -200,45 +185,64 @@ class AlteredSegmentTest {
     }
 
     /** The alteration changes no balance, so the state hashes are equal. */
-    @Test
-    void snapshotOfAnAlteredSegmentDoesNotOutvoteTheCorrectOne() {
-        DamageCluster cluster = startCluster(0, Map.of("history_fetch_bytes", "1000"));
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void snapshotOfAnAlteredSegmentIsRefused(int standbyNodeCount) {
+        DamageCluster cluster = startCluster(standbyNodeCount, Map.of("history_fetch_bytes", "1000"));
         SimulatedMachine altered = cluster.replicas.getFirst();
         SimulatedMachine copy = cluster.replicas.get(1);
-        SimulatedMachine correct = cluster.replicas.getLast();
-        byte[] expected = readSegment(correct);
-        copyAlteredSegment(cluster, altered, copy, List.of(correct));
-        assertThat(cluster.findEvents(copy, "snapshot_installed")).hasSize(1);
-        correct.start(NodeFactory::createNode);
-        cluster.runFor(30);
-        cluster.restartMachine(copy, SimulatedDisk::losePower);
-        cluster.runFor(30);
-        assertThat(readSegment(correct)).isEqualTo(expected);
-        assertThat(copy.getStatus().ready()).as("no other disk may be replaced").isFalse();
-        assertThat(correct.getStatus().problems()).anyMatch(problem -> problem.contains(FILE_NAME));
+        List<SimulatedMachine> correct = cluster.replicas.subList(2, cluster.replicas.size());
+        byte[] expected = readSegment(altered);
+        cluster.restartMachine(altered, AlteredSegmentTest::alterSegment);
+        cluster.waitUntilReady(altered);
+        correct.forEach(SimulatedMachine::crash);
+        cluster.restartWithEmptyDisk(copy);
+        cluster.runFor(20);
 
-        // An operator ends the tie.
-        List<SimulatedMachine> wrong = List.of(altered, copy);
-        wrong.forEach(SimulatedMachine::crash);
-        wrong.forEach(machine -> machine.getDisk().loseFile(findSegmentPath(machine.getDisk())));
-        wrong.forEach(machine -> machine.start(NodeFactory::createNode));
-        cluster.runFor(40);
-        for (SimulatedMachine machine : cluster.replicas) {
-            assertThat(readSegment(machine)).as(PROMISE).isEqualTo(expected);
-            assertThat(machine.getStatus().problems()).isEmpty();
-        }
+        assertThat(cluster.findEvents(copy, "snapshot_abandoned")).isNotEmpty();
+        assertThat(cluster.findEvents(copy, "snapshot_installed")).isEmpty();
+        assertThat(copy.getStatus().ready()).as("no other disk may be replaced").isFalse();
+
+        correct.forEach(machine -> machine.start(NodeFactory::createNode));
+        cluster.waitUntilReady(copy);
+
+        assertThat(readSegment(copy)).as(PROMISE).isEqualTo(expected);
+        assertThat(correct)
+                .allSatisfy(machine -> assertThat(readSegment(machine)).isEqualTo(expected));
         cluster.auditCluster();
     }
 
-    private static void copyAlteredSegment(
-            DamageCluster cluster, SimulatedMachine altered, SimulatedMachine copy, List<SimulatedMachine> stopped) {
-        cluster.restartMachine(altered, AlteredSegmentTest::alterSegment);
-        cluster.waitUntilReady(altered);
-        stopped.forEach(SimulatedMachine::crash);
-        cluster.restartWithEmptyDisk(copy);
-        cluster.waitUntilReady(copy);
+    @Test
+    void lostSegmentIsNotRepairedFromAnAlteredOne() {
+        DamageCluster cluster = startCluster(0, Map.of());
+        SimulatedMachine repaired = cluster.replicas.get(1);
+        SimulatedMachine correct = cluster.replicas.getLast();
+        byte[] expected = readSegment(correct);
+        cluster.restartMachine(cluster.replicas.getFirst(), AlteredSegmentTest::alterSegment);
+        correct.crash();
+        cluster.restartMachine(repaired, disk -> disk.loseFile(findSegmentPath(disk)));
         cluster.runFor(5);
-        assertThat(readSegment(copy)).isEqualTo(readSegment(altered));
+        cluster.started
+                .workload
+                .getAdmin()
+                .sendRequest(
+                        new Request.LookupTransfer(
+                                Request.LATEST,
+                                0,
+                                TRANSFER.id().high(),
+                                TRANSFER.id().low(),
+                                ""),
+                        _ -> {});
+        cluster.runFor(10);
+
+        assertThat(repaired.getRunningProcess().sumMetric("hexmoor_replica_damaged_segments"))
+                .isEqualTo(1);
+        assertThat(cluster.findEvents(repaired, "segment_repaired")).isEmpty();
+
+        correct.start(NodeFactory::createNode);
+        cluster.runFor(10);
+
+        assertThat(readSegment(repaired)).as(PROMISE).isEqualTo(expected);
     }
 
     private static byte[] readSegment(SimulatedMachine machine) {

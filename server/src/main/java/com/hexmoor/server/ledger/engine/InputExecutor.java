@@ -21,6 +21,7 @@ import java.util.function.ToIntFunction;
 /** Takes slices and history records through the pipeline, splits them at boundaries, and advances the cursor. */
 final class InputExecutor {
     final Boundaries boundaries = new Boundaries();
+    final UnhashedInput unhashed;
 
     private final NodeRuntime runtime;
     private final History history;
@@ -53,6 +54,7 @@ final class InputExecutor {
         this.runner = runner;
         this.pipeline = pipeline;
         Settings settings = runtime.getCluster().settings();
+        unhashed = new UnhashedInput(settings.get(SettingKeys.RESTORED_POSITION));
         parallelThreshold = LedgerEngine.getParallelThreshold(settings);
         // Timing both ways saves CPU where workers gain nothing, so turn it on for hosts with no idle cores. It is off
         // because it kept saturated replicas from their workers; see journal/worker-threads.md.
@@ -183,6 +185,7 @@ final class InputExecutor {
     /** Moves the cursor to end; executed must be empty. */
     private void finishInput(PlanInput executed, LogCursor end) {
         splitInputBefore(executed, end.position() + 1);
+        unhashed.finishInput(cursor, end);
         cursor = end;
         if (executed.inHistory) {
             markedPosition = end.position();
@@ -213,6 +216,7 @@ final class InputExecutor {
         @Override
         public void afterPlans() {
             if (stepInput.count > 0) {
+                unhashed.addOperations(cursor, stepInput);
                 lastOperationPosition = stepInput.positions[stepInput.count - 1];
                 stepInput.count = 0;
             }

@@ -22,9 +22,11 @@ import com.hexmoor.server.ledger.engine.state.StateHashes;
 import com.hexmoor.server.ledger.engine.state.WaitPredictor;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.ledger.ids.IdCheckListener;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdKey;
+import com.hexmoor.server.messages.InputHash;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.ResultStream;
@@ -75,6 +77,7 @@ public final class LedgerEngine {
     private final int ledger;
     private final History history;
     private final IdKeys idKeys;
+    private final IdIndex idIndex;
 
     private final InputExecutor inputs;
     private final CommonPositions commonPositions;
@@ -91,6 +94,7 @@ public final class LedgerEngine {
         this.accounts = accounts;
         commonPositions = new CommonPositions(ledger);
         this.history = history;
+        this.idIndex = idIndex;
         idKeys = new IdKeys(idIndex.getHasher());
         int hashRangeBits = settings.get(SettingKeys.HASH_RANGE_BITS);
         long hashRangePositions = 1L << hashRangeBits;
@@ -101,7 +105,7 @@ public final class LedgerEngine {
         stalledAccounts = new StalledAccounts(graph);
         predictor = new WaitPredictor(ledger, accounts, stalledAccounts);
         strictPredictor = new WaitPredictor(ledger, accounts, null);
-        applier = new ResultApplier(graph, recorder, history);
+        applier = new ResultApplier(graph, recorder);
 
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
@@ -235,7 +239,17 @@ public final class LedgerEngine {
     }
 
     public long getStateHash() {
-        return accounts.getHash() + recorder.outcomeHash.getTotal();
+        return accounts.getHash() + recorder.outcomeHash.getTotal() + getInputTerm();
+    }
+
+    /** Returns the {@link RecordDigest} that the history must have through the cursor. It covers only the input of undecided operations. */
+    public long getHistoryDigest() {
+        return inputs.unhashed.getTotalHash(getCursor()) + recorder.outcomeHash.getTotal();
+    }
+
+    /** Returns the position of the last record if the sequencers' hash covers none of them, and no restore has either. Otherwise 0. */
+    public long getLastUnhashedPosition() {
+        return getCursor().inputHash() == InputHash.INITIAL ? inputs.unhashed.getLastPosition() : 0;
     }
 
     public IdKey createIdKey(long principal, long idHigh, long idLow) {
@@ -286,7 +300,7 @@ public final class LedgerEngine {
     public void announceRecord(long position, long timeMillis) {
         if (commonPositions.advanceTo(timeMillis, graph)) {
             inputs.boundaries.addSingleListener(
-                    position - 1, () -> recorder.stateHashes.captureHash(accounts, graph, recorder.outcomeHash));
+                    position - 1, () -> recorder.stateHashes.captureHash(computeDecidedHash(), graph));
         }
     }
 
@@ -297,7 +311,7 @@ public final class LedgerEngine {
 
     /** Returns the hash that {@link StateHashes} describes, at the cursor. */
     public long computeDecidedHash() {
-        return StateHashes.computeHash(accounts, graph, recorder.outcomeHash);
+        return StateHashes.computeHash(accounts, graph, recorder.outcomeHash, getInputTerm());
     }
 
     /** Applies other replicas' reads and outcomes. */
@@ -409,7 +423,8 @@ public final class LedgerEngine {
         out.writeSizedBytes(accounts.getIssued().toByteArray());
         recorder.outcomeHash.encode(out);
         GraphCodec.encode(graph, out);
-        out.writeLong(computeDecidedHash());
+        inputs.unhashed.encode(getCursor(), out);
+        out.writeLong(computeCheckpointHash());
     }
 
     /** Returns the positions of the undecided operations in the output of {@link #encodeState}. Any thread may call it. */
@@ -434,7 +449,8 @@ public final class LedgerEngine {
         accounts.restoreIssued(new BigInteger(in.readSizedBytes()));
         recorder.outcomeHash.decode(in);
         GraphCodec.decode(in, graph, account -> accounts.restoreQueue(account));
-        if (in.readLong() != computeDecidedHash()) {
+        inputs.unhashed.decode(getCursor(), in);
+        if (in.readLong() != computeCheckpointHash()) {
             throw new CorruptDataException(
                     "the checkpoint at position=" + getCursor().position() + " does not have its certified state hash");
         }
@@ -450,13 +466,23 @@ public final class LedgerEngine {
         graph.drain();
     }
 
+    private long getInputTerm() {
+        return idIndex.getStateHash() + inputs.unhashed.getSum();
+    }
+
+    /** A restore moves terms from the cursor's hash to the unhashed input, which must not change the result. */
+    private long computeCheckpointHash() {
+        return computeDecidedHash() - inputs.unhashed.getSum() + inputs.unhashed.getTotalHash(getCursor());
+    }
+
     /** Skips the range that ends at lastPosition if the previous hash is still incomplete. */
     private void hashAccounts(long lastPosition) {
         if (!isHashingAccounts) {
             isHashingAccounts = true;
+            long idHash = idIndex.getStateHash();
             AccountHash.capture(accounts, graph, value -> {
                 isHashingAccounts = false;
-                accountHash = new ReplicaReport.Hash(lastPosition + 1, ReplicaReport.Scope.ACCOUNTS, value);
+                accountHash = new ReplicaReport.Hash(lastPosition + 1, ReplicaReport.Scope.ACCOUNTS, value + idHash);
             });
         }
     }

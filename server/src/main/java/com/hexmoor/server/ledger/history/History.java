@@ -15,8 +15,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class History {
     private static final int PAGES_IN_MEMORY = 64;
+    /** A stalled ledger seals nothing, so its checkpoints would read ever more. */
+    private static final long MAX_DIGEST_SCAN_BYTES = 128 << 20;
 
     final HistoryTasks tasks = new HistoryTasks();
     final SegmentStore store;
@@ -36,6 +40,7 @@ public final class History {
 
     private final SegmentSealer sealer;
     private final BackgroundQueue readQueue;
+    private final BackgroundQueue digestQueue;
 
     /** Separate, because a sibling whose fetch waits behind many lookups turns to the log, and then needs lookups too. */
     private final BackgroundQueue outcomeQueue;
@@ -81,6 +86,7 @@ public final class History {
         }
         sealer = new SegmentSealer(store, tail, tasks, runtime.createBackgroundQueue("history-seal"));
         readQueue = runtime.createBackgroundQueue("history-read");
+        digestQueue = runtime.createBackgroundQueue("history-digest");
         outcomeQueue = runtime.createBackgroundQueue("history-outcomes");
         archiveQueue = runtime.createBackgroundQueue("history-archived");
         deletable = store.deleted;
@@ -362,6 +368,23 @@ public final class History {
         scanThrough(endPosition, selectQueue(afterPosition + 1, readQueue), reader, onRead, onUnavailable);
     }
 
+    /**
+     * Computes the {@link RecordDigest} of the records through the last mark in the background. It covers only the input of those that
+     * isUndecided accepts, which all follow decidedPosition. The result is empty if that would be slow, or a segment is unavailable.
+     */
+    public void computeDigest(long decidedPosition, LongPredicate isUndecided, Consumer<OptionalLong> onComputed) {
+        if (getSealedPosition() > decidedPosition
+                || getByteCount() - store.sealed.byteCount() > Math.max(MAX_DIGEST_SCAN_BYTES, 2 * tail.segmentBytes)) {
+            onComputed.accept(OptionalLong.empty());
+        } else {
+            scan(
+                    digestQueue,
+                    scanner -> OptionalLong.of(scanner.computeDigest(isUndecided)),
+                    onComputed,
+                    _ -> onComputed.accept(OptionalLong.empty()));
+        }
+    }
+
     /** Runs onDurable once the records through the last mark, and the outcomes that are set so far, are durable. */
     public void sync(Runnable onDurable) {
         tail.sync(onDurable);
@@ -392,8 +415,10 @@ public final class History {
     public static void verifySnapshotFile(DiskFile file, String path, boolean isCanonical) {
         if (isCanonical) {
             Segment.verifyCopy(file, path).requireDecided(path);
-        } else if (!path.endsWith(SegmentCatalog.FILE_NAME) && !path.endsWith(HistoryFormat.MARKS_SUFFIX)) {
-            // Readers tolerate damage in those two kinds of file.
+        } else if (!path.endsWith(SegmentCatalog.FILE_NAME)
+                && !path.endsWith(SegmentDigests.FILE_NAME)
+                && !path.endsWith(HistoryFormat.MARKS_SUFFIX)) {
+            // Readers check the entries of those files, whose ends may be incomplete.
             HistoryFormat.verifyBlocks(file, path);
         }
     }

@@ -76,13 +76,18 @@ final class HistoryScrubber {
         schedule.finishStep(step.byteCount, nextPosition == 0);
     }
 
-    /** Verifies about STEP_BYTES of the records in [fromPosition, throughPosition]. */
+    /** Verifies the sealed segment with fromPosition, or else about STEP_BYTES of the records from there through throughPosition. */
     private static Step verifyRecords(
             HistoryScanner scanner, long fromPosition, long throughPosition, long decidedPosition) {
         HistoryRecord record = scanner.record;
         long byteCount = 0;
         // Opening the segment again also verifies its index and footer.
         scanner.store.evictSegment(scanner.store.findSegment(fromPosition));
+        if (fromPosition <= scanner.getSealedPosition()) {
+            SegmentRange range = scanner.findSealedSegment(fromPosition);
+            scanner.store.verifyDigest(range.number());
+            return new Step(range.lastPosition() + 1, scanner.getSegmentBytes());
+        }
         boolean hasRecord = scanner.seekPosition(fromPosition);
         for (; hasRecord && record.position <= throughPosition; hasRecord = scanner.next()) {
             if (record.outcome == Outcome.UNDECIDED && record.position <= decidedPosition) {

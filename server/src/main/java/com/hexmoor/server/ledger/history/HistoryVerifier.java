@@ -1,24 +1,24 @@
 package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.files.FileOwner;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that the files of a history that is not open belong together, and to a checkpoint. It changes no file, and reads
- * records only from the last block and the unsealed segments that were written undecided. Methods block, and throw {@link
+ * Checks that the files of a history that is not open belong together, and to a checkpoint. It changes no file.
+ * Methods block, and throw {@link
  * CorruptDataException}.
  */
 public final class HistoryVerifier {
-    private static final int READ_BYTES = 256 << 10;
 
     private final String directory;
+    private final FileOwner owner;
     private final Function<String, @Nullable DiskFile> openFile;
     private final long checkpointPosition;
     private final JournalState journal;
@@ -28,6 +28,7 @@ public final class HistoryVerifier {
     public HistoryVerifier(
             String directory, FileOwner owner, Function<String, @Nullable DiskFile> openFile, long checkpointPosition) {
         this.directory = directory;
+        this.owner = owner;
         this.openFile = openFile;
         this.checkpointPosition = checkpointPosition;
         try (DiskFile file = openFile.apply(HistoryJournal.FILE_NAME)) {
@@ -36,37 +37,72 @@ public final class HistoryVerifier {
         omitted = SnapshotBase.readFiles(owner, this::openIfPresent).omitted();
     }
 
-    /** Checks the footers of the sealed segments that are not deleted, which takes time in proportion to their number. */
-    public void verifySealedSegments() {
-        SegmentPrefix deleted = journal.deleted.selectLonger(omitted);
-        long afterPosition = deleted.lastPosition();
-        for (long number = deleted.segmentCount(); number < journal.sealed.segmentCount(); number++) {
-            try (SharedFile shared = openSegmentFile(number)) {
-                SegmentFooter footer = SegmentFooter.read(shared.file, shared.path, number);
-                footer.requireDecided(shared.path);
-                requireStart(number, footer.range().afterPosition(), afterPosition);
-                afterPosition = footer.range().lastPosition();
-            }
-        }
-        SegmentPrefix sealed = journal.sealed.selectLonger(omitted);
-        requireStart(sealed.segmentCount(), sealed.lastPosition(), afterPosition);
+    /**
+     * Checks the unsealed segments, and that each record through the checkpoint has an outcome unless isUndecidedInCheckpoint accepts its
+     * position. Nothing would decide any other record again. It reads only the last block, and the segments that were written undecided.
+     */
+    public void verifyUnsealedRecords(LongPredicate isUndecidedInCheckpoint) {
+        readPrefixDigest(getSealed().segmentCount());
+        visitUnsealedBlocks(false, block -> verifyOutcomes(block, isUndecidedInCheckpoint));
     }
 
     /**
-     * Checks that the later segments are present, and that each record through the checkpoint has an outcome unless
-     * isUndecidedInCheckpoint accepts its position. Nothing would decide any other record again.
+     * Reads every segment that is not deleted, and checks that the records through the checkpoint have its {@link RecordDigest}. That
+     * covers only the input of those that isUndecidedInCheckpoint accepts, which all follow decidedPosition.
      */
-    public void verifyUnsealedRecords(LongPredicate isUndecidedInCheckpoint) {
-        SegmentPrefix sealed = journal.sealed.selectLonger(omitted);
-        long afterPosition = sealed.lastPosition();
-        for (long number = sealed.segmentCount(); number < journal.activeNumber; number++) {
+    public void verifyAllRecords(LongPredicate isUndecidedInCheckpoint, long decidedPosition, long checkpointDigest) {
+        SegmentPrefix deleted = journal.deleted.selectLonger(omitted);
+        var digest = new long[] {readPrefixDigest(deleted.segmentCount())};
+        var record = new HistoryRecord();
+        Consumer<RecordBlock> addBlock = block -> {
+            verifyOutcomes(block, isUndecidedInCheckpoint);
+            for (int index = 0; index < block.getCount() && block.getPosition(index) <= checkpointPosition; index++) {
+                block.loadRecord(index, record);
+                digest[0] += RecordDigest.hashRecord(record, !isUndecidedInCheckpoint.test(record.position));
+            }
+        };
+        long afterPosition = deleted.lastPosition();
+        for (long number = deleted.segmentCount(); number < journal.sealed.segmentCount(); number++) {
+            SharedFile shared = openSegmentFile(number);
+            try (Segment segment = Segment.open(shared.file, shared.path, number)) {
+                SegmentFooter footer = segment.readFooter();
+                footer.requireDecided(shared.path);
+                requireStart(number, segment.afterPosition(), afterPosition);
+                afterPosition = footer.range().lastPosition();
+                long segmentDigest = segment.computeDigest();
+                requireDigest(
+                        "segment=" + number, segmentDigest, readPrefixDigest(number + 1) - readPrefixDigest(number));
+                if (afterPosition <= decidedPosition) {
+                    digest[0] += segmentDigest;
+                } else {
+                    segment.visitBlocks(0, addBlock);
+                }
+            }
+        }
+        requireStart(getSealed().segmentCount(), getSealed().lastPosition(), afterPosition);
+        visitUnsealedBlocks(true, addBlock);
+        requireDigest("checkpointPosition=" + checkpointPosition, digest[0], checkpointDigest);
+    }
+
+    private SegmentPrefix getSealed() {
+        return journal.sealed.selectLonger(omitted);
+    }
+
+    /** Without visitsDecided, it skips most blocks that were written with all outcomes. */
+    private void visitUnsealedBlocks(boolean visitsDecided, Consumer<RecordBlock> visitor) {
+        Consumer<RecordBlock> visitWritten = block -> {
+            journal.lateOutcomes.applyTo(block);
+            visitor.accept(block);
+        };
+        long afterPosition = getSealed().lastPosition();
+        for (long number = getSealed().segmentCount(); number < journal.activeNumber; number++) {
             SharedFile shared = openSegmentFile(number);
             try (Segment segment = Segment.open(shared.file, shared.path, number)) {
                 SegmentFooter footer = segment.readFooter();
                 requireStart(number, segment.afterPosition(), afterPosition);
                 afterPosition = footer.range().lastPosition();
-                if (!footer.isDecided()) {
-                    verifySegment(segment, 0, isUndecidedInCheckpoint);
+                if (visitsDecided || !footer.isDecided()) {
+                    segment.visitBlocks(0, visitWritten);
                 }
             }
         }
@@ -75,26 +111,26 @@ public final class HistoryVerifier {
         if (blockCount > 0) {
             SharedFile shared = openSegmentFile(journal.activeNumber);
             try (var active = new Segment(journal.activeNumber, afterPosition, shared, journal.activeIndex)) {
-                verifySegment(active, journal.isActiveDecided ? blockCount - 1 : 0, isUndecidedInCheckpoint);
+                active.visitBlocks(journal.isActiveDecided && !visitsDecided ? blockCount - 1 : 0, visitWritten);
             }
         }
         var block = new RecordBlock(0);
-        for (byte[] buffered : journal.getBufferedBlocks()) {
-            block.decode(new ByteReader(buffered));
-            verifyOutcomes(block, isUndecidedInCheckpoint);
+        for (byte[] encoded : journal.getBufferedBlocks()) {
+            block.decode(new ByteReader(encoded));
+            visitor.accept(block);
         }
     }
 
-    private void verifySegment(Segment segment, int firstBlock, LongPredicate isUndecidedInCheckpoint) {
-        var buffer = new ByteWriter();
-        var block = new RecordBlock(0);
-        for (int nextBlock = firstBlock; nextBlock < segment.index().getBlockCount(); ) {
-            nextBlock = segment.readBlocks(nextBlock, READ_BYTES, buffer);
-            for (var in = new ByteReader().wrap(buffer.getArray(), 0, buffer.getLength()); in.hasRemaining(); ) {
-                Segment.decodeBlock(in, block);
-                journal.lateOutcomes.applyTo(block);
-                verifyOutcomes(block, isUndecidedInCheckpoint);
-            }
+    private long readPrefixDigest(long segmentCount) {
+        try (SharedFile digests = openIfPresent(SegmentDigests.FILE_NAME)) {
+            return SegmentDigests.readPrefixDigest(digests, owner, segmentCount);
+        }
+    }
+
+    private void requireDigest(String subject, long digest, long expectedDigest) {
+        if (digest != expectedDigest) {
+            throw new CorruptDataException("history directory=%s has digest=%x for %s, expected=%x"
+                    .formatted(directory, digest, subject, expectedDigest));
         }
     }
 

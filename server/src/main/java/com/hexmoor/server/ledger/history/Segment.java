@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import java.util.function.Consumer;
 
 /** A reference to a segment's file, with the index that matches it. Its records follow afterPosition. */
 record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex index) implements AutoCloseable {
@@ -16,6 +17,12 @@ record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex 
         try (var shared = new SharedFile(file, path)) {
             return readIndex(shared, SegmentFooter.read(file, path, number)).retain();
         }
+    }
+
+    /** Like {@link #computeDigest()} for a copy of a full segment, which stays open. */
+    static long computeDigest(DiskFile file, String path) {
+        return readIndex(new SharedFile(file, path), SegmentFooter.read(file, path))
+                .computeDigest();
     }
 
     /** Like {@link #verifyBlocks} for a copy of a full segment, which stays open. */
@@ -38,6 +45,32 @@ record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex 
 
     SegmentFooter readFooter() {
         return SegmentFooter.read(shared.file, shared.path, number);
+    }
+
+    /** Reads a decided segment, and returns its {@link RecordDigest}. */
+    long computeDigest() {
+        var sum = new long[1];
+        var record = new HistoryRecord();
+        visitBlocks(0, block -> {
+            for (int recordIndex = 0; recordIndex < block.getCount(); recordIndex++) {
+                block.loadRecord(recordIndex, record);
+                sum[0] += RecordDigest.hashRecord(record, true);
+            }
+        });
+        return sum[0];
+    }
+
+    /** Reads the blocks from firstBlock on. Each is valid during its visit. */
+    void visitBlocks(int firstBlock, Consumer<RecordBlock> visitor) {
+        var buffer = new ByteWriter();
+        var block = new RecordBlock(0);
+        for (int nextBlock = firstBlock; nextBlock < index.getBlockCount(); ) {
+            nextBlock = readBlocks(nextBlock, VERIFY_READ_BYTES, buffer);
+            for (var in = new ByteReader().wrap(buffer.getArray(), 0, buffer.getLength()); in.hasRemaining(); ) {
+                decodeBlock(in, block);
+                visitor.accept(block);
+            }
+        }
     }
 
     /** Reads the whole file of a full segment, and throws {@link CorruptDataException} if it is damaged. */

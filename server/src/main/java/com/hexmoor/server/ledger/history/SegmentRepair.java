@@ -68,7 +68,7 @@ final class SegmentRepair {
             return false;
         }
         if (!footer.isDecided()
-                || contradictsTree(store, footer.range().number(), copy)
+                || !hasExpectedContent(store, footer.range().number(), copy)
                 || !isExpected.test(footer.range())) {
             return false;
         }
@@ -78,14 +78,18 @@ final class SegmentRepair {
         return true;
     }
 
-    /** A sibling's copy needs no archive, so a tree whose nodes are unavailable contradicts nothing. */
-    private static boolean contradictsTree(SegmentStore store, long number, SharedFile copy) {
+    /** Compares copy with the committed tree, or else with the digest of the segment that this replica has sealed. */
+    private static boolean hasExpectedContent(SegmentStore store, long number, SharedFile copy) {
         try {
             ObjectRef ref = store.findObject(number, HistoryFormat.SEGMENT_SUFFIX);
-            return ref != null && !ObjectRef.compute(ref.key(), copy.file).equals(ref);
+            if (ref != null) {
+                return ObjectRef.compute(ref.key(), copy.file).equals(ref);
+            }
         } catch (ArchiveException unavailable) {
-            return false;
+            // A sibling's copy needs no archive.
         }
+        return number < store.sealed.segmentCount()
+                && Segment.computeDigest(copy.file, copy.path) == store.digests.readSegmentDigest(number);
     }
 
     private void startAttempt(long number) {

@@ -91,18 +91,25 @@ final class SegmentSealer {
     private Result sealSegments(long fullCount, long decidedPosition, LateOutcomes outcomes) {
         SegmentPrefix sealed = store.sealed;
         long endNumber = Math.min(fullCount, sealed.segmentCount() + MAX_SEGMENTS_PER_TASK);
+        var digests = new ArrayList<Long>();
+        long nextBlockedPosition = 0;
         for (long number = sealed.segmentCount(); number < endNumber; number++) {
             SegmentRange range = store.catalog.readRange(number);
             if (range.lastPosition() > decidedPosition) {
-                return new Result(sealed, range.lastPosition());
+                nextBlockedPosition = range.lastPosition();
+                break;
             }
             if (!storeOutcomes(number, outcomes).isDecided()) {
                 throw new CorruptDataException(
                         "history segment=" + number + " lacks an outcome at decidedPosition=" + decidedPosition);
             }
+            digests.add(store.readSegment(number, Segment::computeDigest));
             sealed = store.readSegment(number, sealed::addSegment);
         }
-        return new Result(sealed, 0);
+        if (!digests.isEmpty()) {
+            store.digests.appendSegments(sealed.segmentCount() - digests.size(), digests);
+        }
+        return new Result(sealed, nextBlockedPosition);
     }
 
     /** Rewrites a full segment with outcomes unless it is already decided, and returns its new footer. */

@@ -47,6 +47,7 @@ final class SegmentStore {
 
     final HistoryDirectory directory;
     final SegmentCatalog catalog;
+    final SegmentDigests digests;
     final @Nullable LedgerObjects archive;
 
     /** The keys that a backfill has found lost, until the node thread reports them. */
@@ -101,6 +102,7 @@ final class SegmentStore {
                         archive.getStore(), archivePageBytes, ARCHIVE_CACHE_PAGES * pageBytes / archivePageBytes);
         maxCachedCount = Math.max(4, pageBytes >> 12);
         catalog = new SegmentCatalog(directory, this::readRange);
+        digests = new SegmentDigests(directory);
     }
 
     /** Returns the current tree's entry for an archived segment. It blocks, and throws ArchiveException. */
@@ -220,6 +222,20 @@ final class SegmentStore {
         }
     }
 
+    /** Reads a sealed segment whole, and treats it as damaged unless it has the digest with which it was sealed. */
+    void verifyDigest(long number) {
+        long expectedDigest = digests.readSegmentDigest(number);
+        // A cached handle may be of a file that has been replaced.
+        evictSegment(number);
+        readSegment(number, segment -> {
+            if (segment.computeDigest() != expectedDigest) {
+                throw new CorruptDataException(
+                        "file " + segment.shared().path + " has other records than when it was sealed");
+            }
+            return true;
+        });
+    }
+
     /** Returns the exception for a reader of the damaged segment, and schedules its repair if it is sealed. */
     RuntimeException classifyDamage(long number, CorruptDataException damage) {
         if (number >= sealed.segmentCount()) {
@@ -293,6 +309,7 @@ final class SegmentStore {
         files.add(
                 new SnapshotFile(SnapshotBase.BASE_FILE_NAME, base, HistoryFormat.writeBlock(base, 0, encoded), false));
         files.add(openOptionalFile(SegmentCatalog.FILE_NAME));
+        files.add(openOptionalFile(SegmentDigests.FILE_NAME));
         for (long number = omitted.segmentCount(); number < fullCount; number++) {
             files.add(openFullSegment(number, number < durableCount));
             files.add(openOptionalFile(HistoryFormat.getFileName(number, HistoryFormat.MARKS_SUFFIX)));

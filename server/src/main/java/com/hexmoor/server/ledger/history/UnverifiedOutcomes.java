@@ -34,11 +34,16 @@ public final class UnverifiedOutcomes {
 
     /** Returns UNDECIDED if storedOutcome, that of the record at position, is unverified, and otherwise storedOutcome. */
     int maskOutcome(long position, int storedOutcome) {
-        return isEmpty || !containsPosition(position) ? storedOutcome : Outcome.UNDECIDED;
+        return containsPosition(position) ? Outcome.UNDECIDED : storedOutcome;
     }
 
-    private synchronized boolean containsPosition(long position) {
-        return outcomesByPosition.containsKey(position);
+    public boolean containsPosition(long position) {
+        if (isEmpty) {
+            return false;
+        }
+        synchronized (this) {
+            return outcomesByPosition.containsKey(position);
+        }
     }
 
     private synchronized boolean removeOutcome(long position, int outcome) {

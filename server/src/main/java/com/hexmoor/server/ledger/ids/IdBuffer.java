@@ -55,8 +55,8 @@ final class IdBuffer implements IdSource {
     private final int shardShift;
     private final int shardCapacity;
     private long entryCount;
-    /** The sum of {@link #hashClaim} as each claim was added. */
-    private long claimChecksum;
+    /** The sum of {@link IdKey#hashClaim} as each claim was added. */
+    private long claimHash;
 
     private long minPosition = Long.MAX_VALUE;
     private long maxPosition;
@@ -85,7 +85,7 @@ final class IdBuffer implements IdSource {
         claims[CLAIM_LONGS * index + 2] = high;
         claims[CLAIM_LONGS * index + 3] = low;
         claims[CLAIM_LONGS * index + 4] = hash >>> IdSource.KEY_SHIFT;
-        claimChecksum += hashClaim(claims, index);
+        claimHash += IdKey.hashClaim(space, high, low, position);
         minPosition = Math.min(minPosition, position);
         maxPosition = Math.max(maxPosition, position);
         entryCount++;
@@ -121,6 +121,10 @@ final class IdBuffer implements IdSource {
         return entryCount;
     }
 
+    long getClaimHash() {
+        return claimHash;
+    }
+
     /** Returns the lowest position, or Long.MAX_VALUE. */
     long getFirstPosition() {
         return minPosition;
@@ -131,9 +135,8 @@ final class IdBuffer implements IdSource {
         return maxPosition;
     }
 
-    /** Visits the claims of a frozen buffer, and prepares {@link #selectPositions}. Throws {@link CorruptDataException} if one has changed. */
+    /** Visits the claims of a frozen buffer, and prepares {@link #selectPositions}. */
     void visitClaims(ClaimVisitor visitor) {
-        verifyClaims();
         for (Shard shard : shards) {
             long[] bounds = new long[2 * Math.ceilDiv(shard.count, CHUNK_ENTRY_COUNT)];
             Arrays.setAll(bounds, index -> index % 2 == 0 ? Long.MAX_VALUE : 0);
@@ -188,31 +191,38 @@ final class IdBuffer implements IdSource {
             Arrays.fill(shard.bucketHeads, 0);
         }
         entryCount = 0;
-        claimChecksum = 0;
+        claimHash = 0;
         minPosition = Long.MAX_VALUE;
         maxPosition = 0;
     }
 
-    /** A changed claim would enter a run with valid checksums, and from there every copy of this replica's checkpoint. */
-    private void verifyClaims() {
-        long checksum = 0;
+    /**
+     * Derives each entry of a frozen buffer from its id again, and returns their {@link IdEntries#sumHashes}. This ties the files to
+     * the claim hash, which replicas compare. Throws {@link CorruptDataException} if a claim has changed or has a wrong key.
+     */
+    long verifyClaims(IdHasher hasher) {
+        long actualClaimHash = 0;
+        long entryHash = 0;
+        long differingBits = 0;
         for (Shard shard : shards) {
-            for (int index = 0; index < shard.count; index++) {
-                checksum += hashClaim(shard.claims, index);
+            long[] claims = shard.claims;
+            for (int offset = 0; offset < CLAIM_LONGS * shard.count; offset += CLAIM_LONGS) {
+                long value = claims[offset];
+                long space = claims[offset + 1];
+                long high = claims[offset + 2];
+                long low = claims[offset + 3];
+                long key = hasher.hashLongs(space, high, low) >>> KEY_SHIFT;
+                differingBits |= (key ^ claims[offset + 4])
+                        | ((value & TAG_MASK) ^ IdKey.getTag(IdKey.getDomain(space, high, low)));
+                actualClaimHash += IdKey.hashClaim(space, high, low, value >>> TAG_BITS);
+                entryHash += IdEntries.hashEntry(key, value);
             }
         }
-        if (checksum != claimChecksum) {
+        if (differingBits != 0 || actualClaimHash != claimHash) {
             throw new CorruptDataException(
                     "the ids of positions %d to %d fail their checksum in memory".formatted(minPosition, maxPosition));
         }
-    }
-
-    private static long hashClaim(long[] claims, int index) {
-        long hash = 0;
-        for (int field = 0; field < CLAIM_LONGS; field++) {
-            hash = 31 * hash + claims[CLAIM_LONGS * index + field];
-        }
-        return hash;
+        return entryHash;
     }
 
     private Shard getShard(long hash) {

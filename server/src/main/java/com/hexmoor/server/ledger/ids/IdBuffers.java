@@ -17,6 +17,9 @@ final class IdBuffers {
     private @Nullable IdBuffer spare;
     private boolean isFlushing;
     private long frozenPosition;
+    /** The claim hashes of the buffers that were frozen since opening. */
+    private long frozenClaimHash;
+
     private @Nullable Runnable onAwaitedFlushed;
     private int awaitedCount;
 
@@ -62,6 +65,11 @@ final class IdBuffers {
     /** Returns the highest position that has claimed an id since opening. */
     long getLatestPosition() {
         return Math.max(frozenPosition, active.getLatestPosition());
+    }
+
+    /** Returns the sum of {@link IdKey#hashClaim} over the claims since opening. */
+    long getClaimHash() {
+        return frozenClaimHash + active.getClaimHash();
     }
 
     boolean isActiveFull() {
@@ -112,6 +120,7 @@ final class IdBuffers {
 
     private void freezeActive() {
         frozenPosition = getLatestPosition();
+        frozenClaimHash += active.getClaimHash();
         frozen.add(active);
         // Buffers grow only if they fill, so a quiet ledger's claims touch few cache lines.
         int nextCapacity = (int) Math.min(capacity, active.capacity * (isActiveFull() ? 4L : 1));

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.ids;
 
+import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 
@@ -44,6 +45,19 @@ final class IdEntries {
             target += isRetained.test(values[index]) ? 1 : 0;
         }
         count = target;
+    }
+
+    /** Returns the sum of a hash of the key and position of each entry from startIndex on. Files without tags give the same. */
+    long sumHashes(int startIndex) {
+        long sum = 0;
+        for (int index = startIndex; index < count; index++) {
+            sum += hashEntry(keys[index], values[index]);
+        }
+        return sum;
+    }
+
+    static long hashEntry(long key, long value) {
+        return IdKeys.mix(key + (value >>> IdSource.TAG_BITS) * 0x9E37_79B9_7F4A_7C15L);
     }
 
     /** Returns scratch space of at least byteCount for encoded pages. */

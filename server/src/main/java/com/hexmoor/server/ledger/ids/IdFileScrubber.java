@@ -3,13 +3,19 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.server.files.StorageQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Verifies one sealed file that is only local in each step. Its damage is corruption, because no other copy exists. */
+/** In each step, verifies one sealed file that is only local, and a part of a run. Damage is corruption, because no other copy exists. */
 final class IdFileScrubber {
     private static final long STEP_INTERVAL_NANOS = 30_000_000_000L;
 
+    private static final int STEP_PAGE_COUNT = 32 << 10;
+
     private final IdDirectory directory;
+    private final IdTiers tiers;
     private final SealedFiles sealedFiles;
     private final StorageQueue queue;
     /** The next step takes the first files that end after it. */
@@ -18,8 +24,18 @@ final class IdFileScrubber {
     private long nextStepNanos;
     private boolean isRunning;
 
+    /** The runs that the present pass has yet to read. */
+    private final ArrayDeque<IdRun> pendingRuns = new ArrayDeque<>();
+    /** Of the first pending run, once a step has started it. */
+    private @Nullable IdRunVerifier runVerifier;
+
+    private boolean isReadingRun;
+    private boolean isExpedited;
+
     /** It starts at a random position, so that frequent restarts leave no file unread. */
-    IdFileScrubber(NodeRuntime runtime, IdDirectory directory, SealedFiles sealedFiles, long sealedPosition) {
+    IdFileScrubber(
+            NodeRuntime runtime, IdDirectory directory, SealedFiles sealedFiles, IdTiers tiers, long sealedPosition) {
+        this.tiers = tiers;
         this.directory = directory;
         this.sealedFiles = sealedFiles;
         queue = new StorageQueue(runtime, "id-scrub");
@@ -29,6 +45,9 @@ final class IdFileScrubber {
 
     long doWork(long nowNanos) {
         queue.throwIfCorrupt();
+        if (!isReadingRun && (isExpedited || nowNanos >= nextStepNanos)) {
+            startRunStep();
+        }
         if (nowNanos >= nextStepNanos) {
             nextStepNanos = nowNanos + STEP_INTERVAL_NANOS;
             List<SealedName> names = sealedFiles.listNextUnarchivedFiles(position);
@@ -41,8 +60,55 @@ final class IdFileScrubber {
         return nextStepNanos;
     }
 
+    /** Reads every run without pauses, once. */
+    void expediteRuns() {
+        isExpedited = true;
+        listRuns().stream().filter(run -> !pendingRuns.contains(run)).forEach(pendingRuns::add);
+    }
+
+    boolean isExpedited() {
+        return isExpedited;
+    }
+
     void close() {
         queue.close();
+    }
+
+    private List<IdRun> listRuns() {
+        return Stream.concat(tiers.getFilteredRuns().stream(), tiers.getColdRuns().stream())
+                .toList();
+    }
+
+    private void startRunStep() {
+        List<IdRun> liveRuns = listRuns();
+        if (pendingRuns.isEmpty() && !isExpedited) {
+            pendingRuns.addAll(liveRuns);
+        }
+        // The merge that has replaced a run has also read it.
+        while (!pendingRuns.isEmpty() && !liveRuns.contains(pendingRuns.element())) {
+            finishRun();
+        }
+        IdRun run = pendingRuns.peek();
+        if (run == null) {
+            isExpedited = false;
+            return;
+        }
+        IdRunVerifier verifier = runVerifier == null ? new IdRunVerifier(run.file(), run.layout()) : runVerifier;
+        runVerifier = verifier;
+        isReadingRun = true;
+        run.file().retain();
+        queue.execute(() -> verifier.verifyPages(STEP_PAGE_COUNT), () -> {
+            isReadingRun = false;
+            if (verifier.isComplete()) {
+                finishRun();
+            }
+        });
+        queue.releaseAfterTasks(run.file()::release);
+    }
+
+    private void finishRun() {
+        pendingRuns.remove();
+        runVerifier = null;
     }
 
     private void verifyFile(SealedName name) {

@@ -81,6 +81,8 @@ public final class IdIndex {
     private final ArchivedIntervals archivedIntervals;
     private final IdFileScrubber scrubber;
     private IdView view;
+    /** The state hash without the claims since opening. */
+    private long baseStateHash;
 
     /** The parts of the checkpoint in progress that have not completed. */
     private int checkpointPartCount;
@@ -153,11 +155,11 @@ public final class IdIndex {
             throw exception;
         }
         view = new IdView(tiers, partitions);
-        scrubber = new IdFileScrubber(runtime, directory, sealedFiles, partitions.getSealedPosition());
+        scrubber = new IdFileScrubber(runtime, directory, sealedFiles, tiers, partitions.getSealedPosition());
     }
 
     /**
-     * Reads the files of a snapshot, and throws {@link CorruptDataException} unless they are all that manifest needs.
+     * Reads the files of a snapshot, and throws {@link CorruptDataException} unless they have exactly the ids of manifest.
      *
      * @param openFile returns a handle that this method closes, or null if the snapshot lacks the name
      */
@@ -176,6 +178,25 @@ public final class IdIndex {
         return directory.hasher;
     }
 
+    /**
+     * Returns an order-independent hash of the claims, and of the calls of {@link #claim} that have claimed nothing. A cold check moves
+     * a term from the second set to the first, so correct replicas have equal values after the same operations.
+     */
+    public long getStateHash() {
+        return baseStateHash + buffers.getClaimHash();
+    }
+
+    /** Makes the scrub read every run now. Damage is thrown from {@link #doWork}. */
+    public void verifyRuns() {
+        scrubber.expediteRuns();
+        needsMaintenance = true;
+    }
+
+    /** Replaces the function with which flushes check {@link IdKey#hash}, for a caller that does not use {@link #getHasher}. */
+    public void setKeyHasher(IdHasher hasher) {
+        partitions.keyHasher = hasher;
+    }
+
     /** Loads the memory that claiming the first count hashes needs, and overwrites them. The caller must consume the result. */
     public long prefetchAll(long[] hashes, int count) {
         return buffers.getActive().prefetchAll(hashes, count) + filter.prefetchAll(hashes, count);
@@ -190,12 +211,15 @@ public final class IdIndex {
         if (result == FRESH) {
             buffers.getActive().add(hash, space, high, low, position);
             newClaimCount++;
+        } else {
+            baseStateHash += IdKey.hashClaim(space, high, low, position);
         }
         return result;
     }
 
-    /** Claims a key that is known to be unused. */
+    /** Claims a key that {@link #claim} has left open at position, and that is known to be unused. */
     public void claimFresh(IdKey key, long position) {
+        baseStateHash -= IdKey.hashClaim(key.space(), key.high(), key.low(), position);
         filter.add(key.hash());
         buffers.getActive().add(key.hash(), key.space(), key.high(), key.low(), position);
         newClaimCount++;
@@ -282,13 +306,16 @@ public final class IdIndex {
         }
         var manifest = new ByteWriter().writeVarint(IdManifest.VERSION);
         directory.hasher.encode(manifest);
+        manifest.writeLong(getStateHash());
         checks.startAdded(runtime.getNanoTime());
         checks.encode(manifest);
         checkpointPartCount = 2;
         needsMaintenance = true;
         Runnable onPartCompleted = () -> {
             if (--checkpointPartCount == 0) {
-                onDurable.accept(manifest.toByteArray());
+                byte[] encoded = manifest.toByteArray();
+                directory.queue.execute(
+                        () -> new IdManifest(encoded).verifyEntryHashes(), () -> onDurable.accept(encoded));
             }
         };
         buffers.flushAll(() -> {
@@ -426,6 +453,7 @@ public final class IdIndex {
     }
 
     private void restoreManifest(IdManifest manifest) {
+        baseStateHash = manifest.stateHash;
         manifest.checks.forEach(checks::add);
         tiers.openRuns(manifest);
         sealedFiles.restoreProgress(manifest.progress);
@@ -480,7 +508,8 @@ public final class IdIndex {
                 || partitions.isSealing()
                 || tiers.isEvicting()
                 || !jobs.isIdle()
-                || sealedFiles.isRoundRunning();
+                || sealedFiles.isRoundRunning()
+                || scrubber.isExpedited();
         return Math.min(deadlineNanos, sealedFiles.getNextRoundNanos());
     }
 

@@ -19,7 +19,7 @@ final class IdLayout {
     static final long TAGGED_POSITION_LIMIT = 1L << (57 - IdSource.TAG_BITS);
 
     /** Decoding and encoding access whole longs, up to this many bytes past a page. */
-    private static final int PADDING_BYTES = Long.BYTES;
+    static final int PADDING_BYTES = Long.BYTES;
 
     private static final int FINGERPRINT_OFFSET = ChecksummedBlock.HEADER_BYTES;
     private static final int FIRST_KEY_OFFSET = FINGERPRINT_OFFSET + Integer.BYTES;
@@ -43,6 +43,9 @@ final class IdLayout {
 
     /** Includes the pages that only hold overflow. It is final once the file is written. */
     long pageCount;
+
+    /** {@link IdEntries#sumHashes} of the entries that the writer was given. It is final once the file is written. */
+    long entryHash;
 
     final boolean hasTags;
     /** Distinguishes this file's pages from those of another. */
@@ -81,12 +84,13 @@ final class IdLayout {
         long lastPosition = in.readVarint();
         var layout = new IdLayout(entryCount, firstPosition, lastPosition, in.readBoolean(), in.readInt());
         layout.pageCount = in.readVarint();
+        layout.entryHash = in.readLong();
         return layout;
     }
 
     void encode(ByteWriter out) {
         out.writeVarint(entryCount).writeVarint(firstPosition).writeVarint(lastPosition);
-        out.writeBoolean(hasTags).writeInt(fileId).writeVarint(pageCount);
+        out.writeBoolean(hasTags).writeInt(fileId).writeVarint(pageCount).writeLong(entryHash);
     }
 
     /** Checks that file has this layout's size and first page. */
@@ -203,6 +207,13 @@ final class IdLayout {
             }
         }
         return readCount;
+    }
+
+    /** Appends all entries of the page at start in bytes to into, and returns its lower bound of the keys on later pages. */
+    long decodeWholePage(byte[] bytes, int start, String name, long page, IdEntries into) {
+        long nextKey = verifyPage(bytes, start, name, page, fingerprint);
+        decodePage(bytes, start, getStartKey(page + 1), 0, Long.MAX_VALUE, into);
+        return nextKey;
     }
 
     private static long readNextKey(PageReader reader, String name, long page, int fingerprint) {

@@ -20,6 +20,9 @@ final class IdManifest {
     record Run(String name, IdLayout layout) {}
 
     final SipHash hasher;
+    /** See {@link IdIndex#getStateHash}. */
+    final long stateHash;
+
     final List<ColdCheck> checks;
     /** By partition number. */
     final SortedMap<Long, List<Run>> openRuns = new TreeMap<>();
@@ -29,6 +32,8 @@ final class IdManifest {
     final SealedFiles.Progress progress;
     final long partitionPositions;
     final long sealedPosition;
+    final long flushedEntryHash;
+    final long orderedEntryHash;
     final IdIntervals sealedIntervals;
     final List<String> openSummaryNames;
     final IdIntervals localIntervals;
@@ -43,6 +48,7 @@ final class IdManifest {
                     "id manifest has format version=%d, expected=%d".formatted(version, VERSION));
         }
         hasher = SipHash.decode(in);
+        stateHash = in.readLong();
         checks = ColdChecks.decode(in);
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             openRuns.put(in.readVarint(), decodeRuns(in));
@@ -52,10 +58,22 @@ final class IdManifest {
         progress = new SealedFiles.Progress(in.readVarint(), decodeList(in, SealedName::decode));
         partitionPositions = in.readVarint();
         sealedPosition = in.readVarint();
+        flushedEntryHash = in.readLong();
+        orderedEntryHash = in.readLong();
         sealedIntervals = IdIntervals.decode(in);
         openSummaryNames = decodeList(in, ByteReader::readString);
         localIntervals = IdIntervals.decode(in);
         histograms = in;
+    }
+
+    /** Throws {@link CorruptDataException} unless the files were written from exactly the claims. It reads no file. */
+    void verifyEntryHashes() {
+        long entryHash = orderedEntryHash
+                + streamRuns().mapToLong(run -> run.layout().entryHash).sum();
+        if (entryHash != flushedEntryHash) {
+            throw new CorruptDataException(
+                    "the id files have entryHash=%x, but their claims have %x".formatted(entryHash, flushedEntryHash));
+        }
     }
 
     /**
@@ -65,7 +83,13 @@ final class IdManifest {
      * @param readsAllPages if false, runs and partitions are checked only by their size and first page
      */
     void verifyFiles(Function<String, @Nullable IdFile> openFile, boolean readsAllPages) {
+        verifyEntryHashes();
         new Verification(openFile, readsAllPages).verifyFiles();
+    }
+
+    private Stream<Run> streamRuns() {
+        return Stream.concat(openRuns.values().stream(), Stream.of(hotRuns, coldRuns))
+                .flatMap(List::stream);
     }
 
     private static List<Run> decodeRuns(ByteReader in) {
@@ -92,9 +116,7 @@ final class IdManifest {
         }
 
         void verifyFiles() {
-            Stream.concat(openRuns.values().stream(), Stream.of(hotRuns, coldRuns))
-                    .flatMap(List::stream)
-                    .forEach(run -> verifyPages(run.name(), run.layout()));
+            streamRuns().forEach(run -> verifyPages(run.name(), run.layout()));
             List<IdSummary.Child> roots = new ArrayList<>();
             openSummaryNames.reversed().forEach(name -> roots.addAll(readChildren(name)));
             checkRoots(roots);
@@ -137,7 +159,10 @@ final class IdManifest {
                 if (layout != null) {
                     layout.checkFile(file);
                 }
-                if (readsAllPages) {
+                if (readsAllPages && layout != null) {
+                    IdRunVerifier.verifyEntries(file, layout);
+                    IdFileVerifier.checkHash(name, file, layout.getByteCount());
+                } else if (readsAllPages) {
                     IdFileVerifier.verifyFile(file.handle, name);
                 } else if (layout == null) {
                     IdLayout.checkLastPage(file, IdLayout.readFingerprint(file));

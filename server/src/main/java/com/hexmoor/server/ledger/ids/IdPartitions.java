@@ -43,6 +43,13 @@ final class IdPartitions {
 
     private @Nullable Seal seal;
 
+    /** Computes the keys of flushed ids again. Tests replace it, to use colliding keys. */
+    IdHasher keyHasher;
+    /** The entry hash of every flushed claim, computed from its id. */
+    private long flushedEntryHash;
+    /** The entry hash of the sealed partitions, without the entries that runs have too. */
+    private long orderedEntryHash;
+
     IdPartitions(
             int ledger,
             IdDirectory directory,
@@ -55,6 +62,7 @@ final class IdPartitions {
         this.tiers = tiers;
         this.onFileSealed = onFileSealed;
         partitionFileId = (int) directory.hasher.hashLong(ledger);
+        keyHasher = directory.hasher::hashLongs;
         intervalLimit = limits.intervalCount();
         partitionPositions = limits.partitionPositions();
     }
@@ -72,6 +80,8 @@ final class IdPartitions {
                 manifest.sealedIntervals,
                 manifest.openSummaryNames.stream().map(directory::openLiveFile).toList());
         localIntervals = manifest.localIntervals;
+        flushedEntryHash = manifest.flushedEntryHash;
+        orderedEntryHash = manifest.orderedEntryHash;
         ByteReader in = manifest.histograms;
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             histograms.put(in.readVarint(), PartitionHistogram.decode(in, intervalLimit, directory.hasher));
@@ -88,6 +98,7 @@ final class IdPartitions {
     /** Appends the current state to out in the background. No flush may be in progress. */
     void encode(ByteWriter out, Runnable onEncoded) {
         out.writeVarint(partitionPositions).writeVarint(sealedPosition);
+        out.writeLong(flushedEntryHash).writeLong(orderedEntryHash);
         IdCatalog current = catalog;
         int[] coldTags = tiers.hotDomains.coldTags.stream().toArray();
         directory.queue.execute(
@@ -207,6 +218,7 @@ final class IdPartitions {
         private final Runnable onFlushed;
         private final TreeMap<Long, Part> parts = new TreeMap<>();
         private @Nullable Part lastPart;
+        private long entryHash;
 
         Flush(IdBuffer buffer, long latePosition, Runnable onFlushed) {
             this.buffer = buffer;
@@ -215,6 +227,7 @@ final class IdPartitions {
         }
 
         void countClaims() {
+            entryHash = buffer.verifyClaims(keyHasher);
             buffer.visitClaims(this);
             Part late = parts.get(LATE);
             if (late != null) {
@@ -261,6 +274,7 @@ final class IdPartitions {
             }
             parts.remove(number);
             if (parts.isEmpty()) {
+                flushedEntryHash += entryHash;
                 onFlushed.run();
             }
         }
@@ -321,12 +335,15 @@ final class IdPartitions {
                     createLayout(IdRunList.countEntries(runs), false, partitionFileId),
                     runs,
                     run -> directory.queue.execute(() -> addToCatalog(run), () -> {
+                        orderedEntryHash += run.layout().entryHash - IdRunList.sumEntryHashes(unorderedRuns);
                         directory.removeLiveFile(run.file());
                         finish(unorderedRuns);
                     }));
         }
 
+        /** The name identifies verified entries, so a copy with that name needs no comparison with a sibling's. */
         private void addToCatalog(IdRun run) {
+            IdRunVerifier.verifyEntries(run.file(), run.layout());
             var name = SealedName.create(run.layout().firstPosition, lastPosition, run.file(), SealedName.PARTITION);
             directory.renameFile(run.file().name, name.text());
             createdFiles.add(directory.openFile(name.text()));

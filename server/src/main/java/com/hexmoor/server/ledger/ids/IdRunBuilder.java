@@ -57,6 +57,7 @@ final class IdRunBuilder {
             for (IdSource source : sources) {
                 source.readRange(fromKey, toKey, entries);
             }
+            layout.entryHash += entries.sumHashes(overflow.count);
             entries.sort(overflow.count, fromKey, toKey);
         }
         int index = 0;

@@ -13,6 +13,10 @@ final class IdRunList {
         return runs.stream().mapToLong(run -> run.layout().entryCount).sum();
     }
 
+    static long sumEntryHashes(List<IdRun> runs) {
+        return runs.stream().mapToLong(run -> run.layout().entryHash).sum();
+    }
+
     static long countBytes(List<IdRun> runs) {
         return runs.stream().mapToLong(run -> run.layout().getByteCount()).sum();
     }

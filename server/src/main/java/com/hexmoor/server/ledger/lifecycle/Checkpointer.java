@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.lifecycle;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.accounts.AccountTable;
@@ -16,12 +17,13 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a replica's checkpoints while it executes. A checkpoint is the accounts and the undecided operations at one
  * cursor, and is committed only after the history and the id index are durable through that cursor, and a
- * {@link Certifier} has confirmed its state.
+ * {@link Certifier} has confirmed its state. The history must have that state's digest.
  */
 public final class Checkpointer {
     /** A restart executes the operations since the checkpoint, so this many shorten the interval. */
@@ -150,6 +152,10 @@ public final class Checkpointer {
         private final long decidedPosition = engine.getDecidedPosition();
         private final long startNanos = runtime.getNanoTime();
         private final long historyPosition;
+        private final long historyDigest;
+        /** What the files have; null until they are read, and empty if they are not. */
+        private @Nullable OptionalLong storedDigest;
+
         private final ByteWriter engineState = new ByteWriter();
         private byte @Nullable [] idManifest;
         private boolean historyDurable;
@@ -164,6 +170,11 @@ public final class Checkpointer {
             engine.markCursor();
             historyPosition = history.getEndPosition();
             engine.encodeState(engineState);
+            historyDigest = engine.getHistoryDigest();
+            history.computeDigest(
+                    decidedPosition,
+                    LedgerEngine.decodeUndecidedPositions(new ByteReader(engineState.toByteArray()))::contains,
+                    digest -> storedDigest = digest);
             boolean full = store.needsFullCheckpoint();
             CheckpointStore.Writer started = store.startCheckpoint(full, engine.getAccountCount());
             writer = started;
@@ -189,10 +200,19 @@ public final class Checkpointer {
                 }
                 return nextStepNanos;
             }
-            if (historyDurable && idManifest != null && certified && !committing) {
+            if (historyDurable && idManifest != null && storedDigest != null && certified && !committing) {
+                if (storedDigest.orElse(historyDigest) != historyDigest) {
+                    throw new CorruptDataException(
+                            "the history through position=" + historyPosition + " differs from the certified state");
+                }
                 committing = true;
                 writer.commit(
-                        new CheckpointMetadata(historyPosition, decidedPosition, idManifest, engineState.toByteArray())
+                        new CheckpointMetadata(
+                                        historyPosition,
+                                        decidedPosition,
+                                        historyDigest,
+                                        idManifest,
+                                        engineState.toByteArray())
                                 .encode(),
                         () -> {
                             idIndex.confirmCheckpoint();

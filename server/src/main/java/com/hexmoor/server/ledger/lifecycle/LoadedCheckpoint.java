@@ -7,8 +7,11 @@ import com.hexmoor.server.ledger.history.HistoryVerifier;
 import com.hexmoor.server.ledger.recovery.Generation;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.snapshot.CheckpointMetadata;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 record LoadedCheckpoint(
         CheckpointStore store, Accounts accounts, @Nullable CheckpointMetadata metadata) {
     /**
-     * Throws {@link com.hexmoor.server.runtime.CorruptDataException} if the files fail their checks, or the history does
-     * not match them. isCopy also checks the sealed segments, which a start must not spend time on.
+     * Throws {@link CorruptDataException} if the files fail their checks, or the history does
+     * not match them. isCopy also reads every record and id, which a start must not spend time on.
      */
     static LoadedCheckpoint load(NodeRuntime runtime, Generation generation, boolean isCopy) {
 
@@ -31,19 +34,28 @@ record LoadedCheckpoint(
         accounts.markCheckpointed();
         var loaded =
                 new LoadedCheckpoint(store, accounts, metadata == null ? null : CheckpointMetadata.decode(metadata));
-        loaded.verifyHistory(runtime.getDisk(), generation.getDirectory(ReplicaPart.HISTORY), isCopy);
+        loaded.verifyFiles(runtime.getDisk(), generation, isCopy);
         return loaded;
     }
 
-    private void verifyHistory(Disk disk, String directory, boolean isCopy) {
+    private void verifyFiles(Disk disk, Generation generation, boolean isCopy) {
+        String directory = generation.getDirectory(ReplicaPart.HISTORY);
         var history = new HistoryVerifier(
                 directory,
                 FileOwner.ofDirectory(directory),
-                name -> disk.exists(directory + "/" + name) ? disk.open(directory + "/" + name) : null,
+                createOpener(disk, directory),
                 metadata == null ? 0 : metadata.historyPosition());
-        if (isCopy) {
-            history.verifySealedSegments();
+        if (!isCopy) {
+            history.verifyUnsealedRecords(
+                    metadata == null ? _ -> false : metadata.decodeUndecidedPositions()::contains);
+        } else if (metadata == null) {
+            throw new CorruptDataException("the snapshot in " + generation.root() + " has no checkpoint");
+        } else {
+            metadata.verifyCopy(createOpener(disk, generation.getDirectory(ReplicaPart.IDS)), history);
         }
-        history.verifyUnsealedRecords(metadata == null ? _ -> false : metadata.decodeUndecidedPositions()::contains);
+    }
+
+    private static Function<String, @Nullable DiskFile> createOpener(Disk disk, String directory) {
+        return name -> disk.exists(directory + "/" + name) ? disk.open(directory + "/" + name) : null;
     }
 }

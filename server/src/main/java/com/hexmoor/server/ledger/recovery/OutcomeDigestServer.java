@@ -4,10 +4,10 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
-import com.hexmoor.server.ledger.engine.state.OutcomeHash;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
+import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
 import java.util.function.Consumer;
@@ -64,6 +64,6 @@ public final class OutcomeDigestServer {
 
     /** A digest is the sum of this value over the records of a range. */
     static long hashOutcome(HistoryRecord record) {
-        return record.outcome == Outcome.UNDECIDED ? 0 : OutcomeHash.hashOutcome(record.position, record.outcome);
+        return record.outcome == Outcome.UNDECIDED ? 0 : RecordDigest.hashOutcome(record.position, record.outcome);
     }
 }

@@ -3,22 +3,44 @@ package com.hexmoor.server.ledger.snapshot;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.history.HistoryVerifier;
+import com.hexmoor.server.ledger.ids.IdIndex;
+import com.hexmoor.server.runtime.DiskFile;
+import java.util.function.Function;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
-/** What a checkpoint contains besides the accounts. It has no undecided operation through decidedPosition. */
-public record CheckpointMetadata(long historyPosition, long decidedPosition, byte[] idManifest, byte[] engineState) {
+/**
+ * What a checkpoint contains besides the accounts. It has no undecided operation through decidedPosition.
+ *
+ * @param historyDigest see {@link LedgerEngine#getHistoryDigest}
+ */
+public record CheckpointMetadata(
+        long historyPosition, long decidedPosition, long historyDigest, byte[] idManifest, byte[] engineState) {
     public static CheckpointMetadata decode(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return new CheckpointMetadata(in.readVarint(), in.readVarint(), in.readSizedBytes(), in.readSizedBytes());
+        return new CheckpointMetadata(
+                in.readVarint(), in.readVarint(), in.readLong(), in.readSizedBytes(), in.readSizedBytes());
     }
 
     public byte[] encode() {
         return new ByteWriter()
                 .writeVarint(historyPosition)
                 .writeVarint(decidedPosition)
+                .writeLong(historyDigest)
                 .writeSizedBytes(idManifest)
                 .writeSizedBytes(engineState)
                 .toByteArray();
+    }
+
+    /**
+     * Reads all id files and records of a copy of this checkpoint's replica, and throws CorruptDataException unless they have its hashes.
+     *
+     * @param openIdFile see {@link IdIndex#verifySnapshot}
+     */
+    public void verifyCopy(Function<String, @Nullable DiskFile> openIdFile, HistoryVerifier history) {
+        IdIndex.verifySnapshot(idManifest, openIdFile);
+        history.verifyAllRecords(decodeUndecidedPositions()::contains, decidedPosition, historyDigest);
     }
 
     public LongHashSet decodeUndecidedPositions() {

@@ -4,7 +4,6 @@ import com.hexmoor.server.files.FileOwner;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.checkpoint.CheckpointReader;
 import com.hexmoor.server.ledger.history.HistoryVerifier;
-import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -21,7 +20,7 @@ public final class SnapshotVerifier {
     private SnapshotVerifier() {}
 
     /**
-     * Reads the checkpoint as a start does, and checks that the other files are those that it needs. It blocks, closes
+     * Reads the checkpoint as a start does, and checks every id and record against its hashes. It blocks, closes
      * what openFile returns, and throws {@link CorruptDataException}. location is used only in messages.
      */
     public static void verifySnapshot(
@@ -38,11 +37,10 @@ public final class SnapshotVerifier {
                                     manifest.checkpointPosition(),
                                     manifest.decidedPosition()));
         }
-        IdIndex.verifySnapshot(metadata.idManifest(), createOpener(manifest, ReplicaPart.IDS, openFile));
+
         var history = new HistoryVerifier(
                 location, owner, createOpener(manifest, ReplicaPart.HISTORY, openFile), metadata.historyPosition());
-        history.verifySealedSegments();
-        history.verifyUnsealedRecords(metadata.decodeUndecidedPositions()::contains);
+        metadata.verifyCopy(createOpener(manifest, ReplicaPart.IDS, openFile), history);
     }
 
     /** Returns the id index's manifest in the snapshot's checkpoint. The parameters are those of {@link #verifySnapshot}. */

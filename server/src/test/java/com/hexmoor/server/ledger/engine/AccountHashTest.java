@@ -31,7 +31,10 @@ class AccountHashTest {
 
         harness.executeSlice(List.of(), 3);
 
-        long expected = AccountTable.hashValues(1, openingBalance - 10, 0, Operation.STATE_OPEN)
+        var prefix = new EngineHarness(Map.of());
+        prefix.executeSlice(operations.subList(0, 3));
+        long expected = prefix.idIndex.getStateHash()
+                + AccountTable.hashValues(1, openingBalance - 10, 0, Operation.STATE_OPEN)
                 + AccountTable.hashValues(2, 60, 0, Operation.STATE_OPEN);
         assertThat(engine.getUndecidedCount()).isEqualTo(1);
         assertThat(engine.collectHashes()).contains(new ReplicaReport.Hash(4, ReplicaReport.Scope.ACCOUNTS, expected));

@@ -27,7 +27,7 @@ public final class EngineHarness {
     final Accounts accounts;
 
     public final History history;
-    private final IdIndex idIndex;
+    final IdIndex idIndex;
 
     public EngineHarness(Map<String, String> settings) {
         this(new ComponentHarness(1, settings).getRuntime());

@@ -7,6 +7,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.engine.state.OutcomeHash;
+import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.runtime.SettingConflictException;
 import java.util.HashSet;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ class OutcomeHashTest {
         var hashes = new HashSet<Long>();
         for (long position = 0; position < 4096; position++) {
             for (int bit = 0; bit < Outcome.TOTAL_BITS; bit++) {
-                hashes.add(OutcomeHash.hashOutcome(position, 1 << bit));
+                hashes.add(RecordDigest.hashOutcome(position, 1 << bit));
             }
         }
         assertThat(hashes).hasSize(4096 * Outcome.TOTAL_BITS);

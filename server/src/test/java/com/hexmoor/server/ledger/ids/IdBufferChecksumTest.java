@@ -12,10 +12,13 @@ class IdBufferChecksumTest {
     @ValueSource(ints = {0, 1, 2, 3, 4})
     void claimThatChangesInMemoryIsNotFlushed(int fieldIndex) {
         var buffer = new IdBuffer(16);
-        buffer.add(0x1234_5678_9ABC_DEF0L, 1, 2, 3, 4);
+        IdHasher hasher =
+                (space, high, low) -> IdPattern.createKey(space, high, low).hash();
+        buffer.add(hasher.hashLongs(1, 2, 3), 1, 2, 3, 4);
+        buffer.verifyClaims(hasher);
         Object shard = FieldSupport.extraction().fieldValue("shards", Object[].class, buffer)[0];
         FieldSupport.extraction().fieldValue("claims", long[].class, shard)[fieldIndex] ^= 1 << 20;
 
-        assertThatThrownBy(() -> buffer.visitClaims((_, _, _, _) -> {})).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> buffer.verifyClaims(hasher)).isInstanceOf(CorruptDataException.class);
     }
 }

@@ -55,6 +55,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     private final SimulatedDisk treeDisk = new SimulatedDisk(new Random(0));
 
     private final Map<IdKey, Long> firstPositions = new HashMap<>();
+    private final Map<List<Long>, Long> hashesByKey = new HashMap<>();
     private LedgerObjects objects;
     private Checkpoint unconfirmed;
     private boolean isCheckpointing;
@@ -76,6 +77,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
         }
         index = new IdIndex(
                 runtime, 0, DIRECTORY, checkpoint.manifest, memoryBytes, this, new IdCheckQueues(runtime), objects);
+        index.setKeyHasher((space, high, low) -> hashesByKey.get(List.of(space, high, low)));
         harness.setWork(nowNanos -> {
             index.deliverChecks(this);
             return index.doWork(nowNanos);
@@ -89,6 +91,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
 
     void appendToLog(IdKey key) {
         log.add(key);
+        hashesByKey.put(List.of(key.space(), key.high(), key.low()), key.hash());
         firstPositions.putIfAbsent(key, (long) log.size());
     }
 

@@ -140,7 +140,7 @@ public final class Decider {
         if (plan.hasSameContent[operation]) {
             recorder.recordRepeat(position, record.position, record.timeMillis, record.outcome);
         } else {
-            history.setOriginalAt(position, record.position, record.timeMillis);
+            recorder.recordOriginal(position, record.position, record.timeMillis);
             finishOperation(plan, operation, Outcome.getConflict(plan.isOpen(operation)));
         }
     }

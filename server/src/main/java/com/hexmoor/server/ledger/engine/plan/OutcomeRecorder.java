@@ -6,8 +6,11 @@ import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.engine.state.OutcomeHash;
 import com.hexmoor.server.ledger.engine.state.StateHashes;
 import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.ledger.history.UnverifiedOutcomes;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import java.util.Arrays;
@@ -23,6 +26,7 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     private final int ledger;
     private final ByteWriter ownReads = new ByteWriter();
     private final History history;
+    private final HistoryRecord storedRecord = new HistoryRecord();
     private final Accounts accounts;
     private long decidedCount;
     /** What {@link #storeDeferredOutcomes} has yet to store: triples of a position, a slot and an outcome. */
@@ -68,7 +72,7 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
         deferredOutcomes[offset] = position;
         deferredOutcomes[offset + 1] = historySlot;
         deferredOutcomes[offset + 2] = outcome;
-        countOutcomes(position, OutcomeHash.hashOutcome(position, outcome), 1);
+        countOutcomes(position, RecordDigest.hashOutcome(position, outcome), 1);
         // The relays know this outcome, unless a chain has kept the operation beyond their windows.
         if (hadEntries) {
             results.addOutcome(position, outcome, 0, 0);
@@ -77,7 +81,9 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
 
     @Override
     public void onUpdateCommitted(long position, long account) {
-        history.setPreviousTermsAt(position, accounts.getTerms(account).encode());
+        long previousTerms = accounts.getTerms(account).encode();
+        history.setPreviousTermsAt(position, previousTerms);
+        countDetails(position, RecordDigest.hashPreviousTerms(position, previousTerms));
     }
 
     @Override
@@ -103,7 +109,7 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
 
     /** Like {@link #recordOutcome}, for an outcome that is already in the history. */
     void recordStoredOutcome(long position, int outcome) {
-        countOutcomes(position, OutcomeHash.hashOutcome(position, outcome), 1);
+        countOutcomes(position, RecordDigest.hashOutcome(position, outcome), 1);
         results.addOutcome(position, outcome, 0, 0);
     }
 
@@ -112,15 +118,34 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
      * nothing waits for that here; the relay or the gateway does.
      */
     void recordRepeat(long position, long originalPosition, long originalTimeMillis, int originalOutcome) {
+        recordOriginal(position, originalPosition, originalTimeMillis);
         unverifiedOutcomes.verifyOutcome(position, Outcome.REPEAT);
-        history.setOriginalAt(position, originalPosition, originalTimeMillis);
         history.setOutcomeAt(position, Outcome.REPEAT);
-        countOutcomes(position, OutcomeHash.hashOutcome(position, Outcome.REPEAT), 1);
+        countOutcomes(position, RecordDigest.hashOutcome(position, Outcome.REPEAT), 1);
         if (originalOutcome == Outcome.UNDECIDED) {
             results.addRepeat(position, originalPosition, originalTimeMillis);
         } else {
             results.addOutcome(position, Outcome.resolveRepeat(originalOutcome), originalPosition, originalTimeMillis);
         }
+    }
+
+    /** Records the first use of the id of an operation, before its outcome. */
+    void recordOriginal(long position, long originalPosition, long originalTimeMillis) {
+        history.setOriginalAt(position, originalPosition, originalTimeMillis);
+        countDetails(position, RecordDigest.hashOriginal(position, originalPosition, originalTimeMillis));
+    }
+
+    /** A block that was written decided keeps its details, so those of an unverified outcome are compared too. */
+    private void countDetails(long position, long term) {
+        if (unverifiedOutcomes.containsPosition(position)) {
+            history.read(position, storedRecord);
+            if (RecordDigest.hashDetails(storedRecord) != term) {
+                throw new CorruptDataException(
+                        "its history has other details at position=" + position + " than execution gives");
+            }
+        }
+        outcomeHash.addHash(position, term);
+        stateHashes.onDetails(position, term);
     }
 
     /** Counts stored and published outcomes that lie in the hash range of position, given the sum of their hashes. */

@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.engine.plan;
 
 import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.messages.InputHash;
 import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
 
@@ -57,6 +58,16 @@ public final class PlanInput extends Padded {
         if (!inHistory && count > 0) {
             history.reserveAll(positions, timesMillis, payloadLengths, count, historySlots);
         }
+    }
+
+    /** Returns the sum of {@link InputHash#hashRecord} over the operations. */
+    public long sumInputHashes() {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += InputHash.hashRecord(
+                    positions[index], timesMillis[index], bytes, payloadOffsets[index], payloadLengths[index]);
+        }
+        return sum;
     }
 
     /** Frees the arrays of an empty input if they exceed maxBytes, and returns their size afterwards. */

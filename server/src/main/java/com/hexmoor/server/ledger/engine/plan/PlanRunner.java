@@ -2,10 +2,10 @@ package com.hexmoor.server.ledger.engine.plan;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.engine.state.Accounts;
-import com.hexmoor.server.ledger.engine.state.OutcomeHash;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.ledger.engine.state.WaitPredictor;
 import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.messages.ReservationIds;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.scheduling.DependencyGraph;
@@ -153,7 +153,7 @@ public final class PlanRunner extends Padded {
         for (int operation = start; operation < limit; operation++) {
             // A branch on the route would be unpredictable.
             int directMask = plan.routes[operation] - Plan.REMOTE;
-            hashSum += OutcomeHash.hashOutcome(plan.getPosition(operation), Outcome.COMMITTED) & directMask;
+            hashSum += RecordDigest.hashOutcome(plan.getPosition(operation), Outcome.COMMITTED) & directMask;
             committedCount -= directMask;
             outcomes[operation] = (Outcome.COMMITTED & directMask) | (Outcome.UNDECIDED & ~directMask);
         }

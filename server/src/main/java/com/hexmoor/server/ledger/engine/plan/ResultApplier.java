@@ -2,7 +2,6 @@ package com.hexmoor.server.ledger.engine.plan;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.ids.IdCheckListener;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -16,7 +15,6 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
 
     private final DependencyGraph graph;
     private final OutcomeRecorder recorder;
-    private final History history;
 
     // The positions whose records addResults applies, and whether it has met a later one.
     private long resultsAfterPosition;
@@ -30,10 +28,9 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
     private final long[] bufferedReads = new long[MAX_BUFFERED_RESULTS];
     private int bufferedCount;
 
-    public ResultApplier(DependencyGraph graph, OutcomeRecorder recorder, History history) {
+    public ResultApplier(DependencyGraph graph, OutcomeRecorder recorder) {
         this.graph = graph;
         this.recorder = recorder;
-        this.history = history;
     }
 
     /**
@@ -114,7 +111,7 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
             recorder.recordRepeat(position, originalPosition, originalTimeMillis, originalOutcome);
             graph.addOutcome(decision, Outcome.REPEAT);
         } else {
-            history.setOriginalAt(position, originalPosition, originalTimeMillis);
+            recorder.recordOriginal(position, originalPosition, originalTimeMillis);
             graph.addOutcome(decision, Outcome.getConflict(decision.opensAccount));
         }
         // A result that arrived before the next drain would replace this outcome.

@@ -2,14 +2,13 @@ package com.hexmoor.server.ledger.engine.state;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.runtime.SettingConflictException;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.TreeMap;
 
 /**
- * An order-independent hash of a ledger's outcomes. It is summed by ranges of positions, so that replicas that decide
+ * An order-independent hash of a ledger's outcomes and other results, with the terms of {@link RecordDigest}. It is summed by ranges of positions, so that replicas that decide
  * in different orders can compare it at the end of any fully decided range.
  */
 public final class OutcomeHash {
@@ -24,10 +23,6 @@ public final class OutcomeHash {
 
     public OutcomeHash(int rangeShift) {
         this.rangeShift = rangeShift;
-    }
-
-    public static long hashOutcome(long position, int outcome) {
-        return IdKeys.mix(Long.rotateLeft(position, Outcome.TOTAL_BITS) ^ outcome);
     }
 
     /** Adds the sum of the hashes of outcomes that are all in the range of position. */

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.engine.state;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.UndecidedLegs;
 import com.hexmoor.server.scheduling.rules.IdKeys;
@@ -13,7 +14,7 @@ import java.util.stream.LongStream;
 
 /**
  * A replica's state hashes at its recent common positions. A state hash covers the accounts without the effects of undecided
- * operations, the sum of the opening balances, and the outcome of every executed operation, which may be UNDECIDED.
+ * operations, the sum of the opening balances, the ids, the unhashed input, and the outcome of every executed operation, which may be UNDECIDED.
  *
  * <p>Replicas decide in different orders, so each hash follows the later outcomes of the operations through its position. Two
  * correct replicas thus reach equal hashes even if some operations stay undecided. Different hashes prove nothing.
@@ -40,25 +41,26 @@ public final class StateHashes {
     private long lastFollowedPosition;
     private long captureCount;
 
-    /** Returns the hash after the last executed operation. It takes time for each undecided one. */
-    public static long computeHash(Accounts accounts, DependencyGraph graph, OutcomeHash outcomes) {
+    /** Returns the hash after the last executed operation, in time for each undecided one. inputTerm covers the ids and the unhashed input. */
+    public static long computeHash(Accounts accounts, DependencyGraph graph, OutcomeHash outcomes, long inputTerm) {
         graph.resolveDecidedChecks();
-        long hash = accounts.getHash()
+        long hash = inputTerm
+                + accounts.getHash()
                 + outcomes.getTotal()
                 + IdKeys.mix(accounts.getIssued().longValue());
         for (long account : accounts.sums.listAllAccounts()) {
             hash += hashAmount(account, accounts.computeDecidedBalance(account) - accounts.getBalance(account));
         }
         for (long position : graph.listUndecidedPositions()) {
-            hash += OutcomeHash.hashOutcome(position, Outcome.UNDECIDED);
+            hash += RecordDigest.hashOutcome(position, Outcome.UNDECIDED);
         }
         return hash;
     }
 
-    /** Adds the hash after the last executed operation. */
-    public void captureHash(Accounts accounts, DependencyGraph graph, OutcomeHash outcomes) {
+    /** Adds hash, which is the result of {@link #computeHash} after the last executed operation. */
+    public void captureHash(long hash, DependencyGraph graph) {
         var capture = new Capture();
-        capture.value = computeHash(accounts, graph, outcomes);
+        capture.value = hash;
         capture.undecidedCount = graph.getUndecidedCount();
         captureCount++;
         recentCaptures.add(capture);
@@ -76,13 +78,21 @@ public final class StateHashes {
             Capture capture = followingCaptures.get(item);
             int index = Arrays.binarySearch(capture.positions, position);
             if (index >= 0) {
-                capture.value += OutcomeHash.hashOutcome(position, outcome)
-                        - OutcomeHash.hashOutcome(position, Outcome.UNDECIDED)
+                capture.value += RecordDigest.hashOutcome(position, outcome)
+                        - RecordDigest.hashOutcome(position, Outcome.UNDECIDED)
                         + (outcome == Outcome.COMMITTED ? capture.commitTerms[index] : 0);
                 if (--capture.undecidedCount == 0) {
                     stopFollowing(item);
                 }
             }
+        }
+    }
+
+    /** Must be called for each other term that an operation adds to the {@link OutcomeHash}, before it is decided. */
+    public void onDetails(long position, long term) {
+        for (int item = 0; item < followingCaptures.size() && position <= lastFollowedPosition; item++) {
+            Capture capture = followingCaptures.get(item);
+            capture.value += Arrays.binarySearch(capture.positions, position) >= 0 ? term : 0;
         }
     }
 
