@@ -66,6 +66,25 @@ The third fix looked sufficient for the second gap, and is not: an operator's co
 A replica read the announced manifest and its successor before each write, including up to 2 MiB of tokens in each. A cache would still have read each manifest once on each node, several times an interval.
 The object now starts with its hash and its branch, and the check reads under 200 bytes (`LedgerRootsTest`).
 
+## A tree that is lost everywhere
+
+If every copy of a node is lost, the hashes of the deleted segments are gone. The replicas then archived nothing more, and their disks filled.
+
+| Option | Result |
+|---|---|
+| Keep waiting | No backup of new history. But nodes that return, as after a late copy to a new store, repair everything. |
+| List the store, and adopt the objects by their keys | An abandoned log's segment can have the same number and range. |
+| Commit a tree with a gap | Archiving resumes, and a loss of a minute becomes permanent. |
+| Commit a gap, and keep the lost root's reference in each successor | Chosen. The chain of hashes still leads to the lost nodes, garbage collection spares them, and the replicas merge them if they return (`LostTreeTest`). |
+
+A replica that still has a segment of the gap adds it. A verifier that has neither the file nor its hash checks only the range; the alternative is to discard the only copy.
+
+## An undecided operation
+
+Roots ended at a mark that was known to be decided. After a restart during a stall the last mark never becomes decided, so nothing was archived, not even the sealed segments before the stalled operation. They now need only the decided position.
+
+The segments *after* that operation still stay on disk (`UndecidedHistoryTest`). Sealing, the id partitions, the checkpoint's replay and the gateways' lookups all treat the deleted history as one prefix, and an undecided record is not equal on all replicas.
+
 ## Replaced tests
 
 | Removed | Replacement |

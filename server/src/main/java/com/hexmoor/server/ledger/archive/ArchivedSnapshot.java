@@ -86,7 +86,18 @@ public final class ArchivedSnapshot {
         SnapshotVerifier.visitAccounts(getLocation(), getOwner(), manifest, this::openFile, visitor);
     }
 
-    private void verifyFiles() {
+    /** Throws CorruptDataException unless a replica could start from the files, at the entry's position. */
+    void verifyFiles() {
+        if (manifest.endPosition() != entry.ordinal()
+                || manifest.files().size() != entry.objects().size()) {
+            throw new CorruptDataException("snapshot=%s has endPosition=%d and fileCount=%d, expected %d and %d"
+                    .formatted(
+                            getLocation(),
+                            manifest.endPosition(),
+                            manifest.files().size(),
+                            entry.ordinal(),
+                            entry.objects().size()));
+        }
         // The verifier reads the other parts whole.
         manifest.files().stream()
                 .filter(file -> file.part() == ReplicaPart.HISTORY)

@@ -96,6 +96,7 @@ public final class ReplicaArchiver {
             decidedMark = endMark.position() <= decidedPosition ? endMark : pendingMark;
             pendingMark = endMark;
         }
+        var decided = new DecidedPrefix(Math.min(decidedPosition, context.history.getEndPosition()), decidedMark);
         if (roots != null && !roots.equals(lastRoots)) {
             lastRoots = roots;
             context.objects.setDeletionCheck(() -> roots.allowsLocalDeletion(context.objects.getStore()));
@@ -111,13 +112,12 @@ public final class ReplicaArchiver {
                 agreement.doWork(
                         nowNanos,
                         roots,
-                        roots != null && isInBranch(roots) ? decidedMark : null,
+                        roots != null && isInBranch(roots) ? decided : null,
                         synchronizer.getStoreId()));
         if (roots != null && agreement.getConflict() == null) {
             deadline = Math.min(
-                    deadline,
-                    synchronizer.doWork(nowNanos, roots, decidedMark.position(), agreement.hasAdopted(roots)));
-            deadline = Math.min(deadline, scrubber.doWork(nowNanos, roots, decidedMark.position()));
+                    deadline, synchronizer.doWork(nowNanos, roots, decided.position(), agreement.hasAdopted(roots)));
+            deadline = Math.min(deadline, scrubber.doWork(nowNanos, roots, decided.position()));
         }
         return deadline;
     }

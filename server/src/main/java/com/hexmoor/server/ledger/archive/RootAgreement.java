@@ -63,6 +63,7 @@ final class RootAgreement {
     /** Since when the committed tree has lacked a node, or 0. */
     private long missingNodeNanos;
 
+    private @Nullable ObjectRef reportedLostRoot;
     private long uploadedPosition;
     private long nextAdoptionNanos;
     private long retryNanos;
@@ -107,10 +108,10 @@ final class RootAgreement {
     }
 
     /**
-     * @param decidedMark a mark of the committed log through which every record is decided, or null if the replica must not vote
+     * @param decided how much of the committed log is decided, or null if the replica must not vote
      * @param storeId the id that the store had at the last check, or {@link StoreId#NONE}
      */
-    long doWork(long nowNanos, @Nullable LedgerRoots roots, @Nullable LogCursor decidedMark, long storeId) {
+    long doWork(long nowNanos, @Nullable LedgerRoots roots, @Nullable DecidedPrefix decided, long storeId) {
         lag.recordPositions(context.history.getEndPosition(), uploadedPosition, nowNanos);
         if (roots == null || isBusy) {
             return Long.MAX_VALUE;
@@ -119,7 +120,9 @@ final class RootAgreement {
             return retryNanos;
         }
         TreeAdopter.Adoption adopted = adoption;
-        if (adopted == null || !isAdoptionOf(roots) || (missingNodeNanos != 0 && nowNanos >= nextAdoptionNanos)) {
+        if (adopted == null
+                || !isAdoptionOf(roots)
+                || (adopted.tree().findLostRoot() != null && nowNanos >= nextAdoptionNanos)) {
             return startTask(_ -> adopter.tryAdoption(roots), result -> {
                 nextAdoptionNanos = runtime.getNanoTime() + context.intervalNanos;
                 missingNodeNanos = result.isPresent() ? 0 : missingNodeNanos;
@@ -130,14 +133,14 @@ final class RootAgreement {
             lastRoots = roots;
             updateCandidates(roots, nowNanos);
         }
-        if (decidedMark == null || adopted.conflict() != null) {
+        if (decided == null || adopted.conflict() != null) {
             return Long.MAX_VALUE;
         }
-        long deadline = getProposalNanos(adopted, roots, decidedMark, storeId);
+        long deadline = getProposalNanos(adopted, roots, decided, storeId);
         RootReport next = null;
         long nextNanos = Long.MAX_VALUE;
         for (Map.Entry<RootReport, Long> candidate : verificationNanos.entrySet()) {
-            if (candidate.getValue() < nextNanos && candidate.getKey().endPosition() <= decidedMark.position()) {
+            if (candidate.getValue() < nextNanos && candidate.getKey().endPosition() <= decided.position()) {
                 next = candidate.getKey();
                 nextNanos = candidate.getValue();
             }
@@ -145,7 +148,9 @@ final class RootAgreement {
         if (next != null && nowNanos >= nextNanos) {
             return startVerification(roots, adopted.tree(), next);
         }
-        return nowNanos >= deadline ? startProposal(roots, adopted.tree(), decidedMark) : Math.min(deadline, nextNanos);
+        return nowNanos >= deadline
+                ? startProposal(roots, adopted.tree(), decided.mark())
+                : Math.min(deadline, nextNanos);
     }
 
     private boolean isAdoptionOf(LedgerRoots roots) {
@@ -153,7 +158,6 @@ final class RootAgreement {
         return adoption != null && Objects.equals(adoption.tree().findRootHash(), root == null ? null : root.hash());
     }
 
-    /** A successor of a lost tree still needs two zones that have, or know the hash of, every segment. */
     private void onMissingNode(LedgerRoots roots) {
         ObjectRef root = Objects.requireNonNull(roots.root());
         long nowNanos = runtime.getNanoTime();
@@ -168,7 +172,19 @@ final class RootAgreement {
     }
 
     private void finishAdoption(TreeAdopter.Adoption result) {
+        LedgerTree previous = adoption == null ? null : adoption.tree();
         adoption = result;
+        ObjectRef lostRoot = result.tree().findLostRoot();
+        if (previous != null
+                && !previous.isLost()
+                && Objects.equals(previous.findRootHash(), result.tree().findRootHash())) {
+            // The adoption has only searched for lost nodes again, so the round continues.
+            return;
+        }
+        if (lostRoot != null && !result.tree().isLost() && !lostRoot.equals(reportedLostRoot)) {
+            reportedLostRoot = lostRoot;
+            context.reportDamagedObject(lostRoot.key());
+        }
         backups.removeEntriesThrough(result.checkpointPosition(), result.snapshotPosition());
         proposal = null;
         firstProposalNanos = 0;
@@ -203,9 +219,9 @@ final class RootAgreement {
 
     /** Returns Long.MAX_VALUE if this replica has nothing to add. */
     private long getProposalNanos(
-            TreeAdopter.Adoption adopted, LedgerRoots roots, LogCursor decidedMark, long storeId) {
+            TreeAdopter.Adoption adopted, LedgerRoots roots, DecidedPrefix decided, long storeId) {
         long committedPosition = adopted.tree().getEnd().position();
-        if (decidedMark.position() < committedPosition) {
+        if (decided.position() < committedPosition) {
             return Long.MAX_VALUE;
         }
         if (proposal == null ? backups.hasEntry() : backups.hasUnproposedEntry()) {
@@ -213,12 +229,12 @@ final class RootAgreement {
         }
         long intervalNanos = context.intervalNanos;
         long firstNanos = roundStartNanos + rank * intervalNanos / 4;
-        if (context.segments.getSealedCount() > (proposal == null ? adopted.segmentCount() : proposal.segmentCount())) {
+        if (hasSegmentAfter(proposal == null ? adopted.segmentCount() : proposal.segmentCount())) {
             // A pending proposal gets the time for its verification and commit.
             return firstNanos + (firstProposalNanos == 0 ? 0 : intervalNanos / 2);
         }
-        boolean hasAddition = decidedMark.position() > committedPosition
-                || context.segments.getSealedCount() > adopted.segmentCount()
+        boolean hasAddition = decided.mark().position() > committedPosition
+                || hasSegmentAfter(adopted.segmentCount())
                 || !Objects.equals(
                         context.objects.getTree().findRootHash(), adopted.tree().findRootHash())
                 || (idFiles != null && !idFiles.listUnconfirmedFiles().isEmpty())
@@ -226,10 +242,14 @@ final class RootAgreement {
         return hasAddition ? firstNanos + intervalNanos * 3 / 4 : Long.MAX_VALUE;
     }
 
+    private boolean hasSegmentAfter(long segmentCount) {
+        return context.segments.getSealedCount() > Math.max(segmentCount, context.segments.getDeletedCount());
+    }
+
     private long startProposal(LedgerRoots roots, LedgerTree parent, LogCursor through) {
         RootProposer.Proposal previous = proposal;
         List<TreeEntry> entries = backups.listEntries();
-        List<String> idNames = listIdFiles();
+        List<String> idNames = listIdFiles(parent);
         return startTask(
                 scanner -> proposer.proposeRoot(scanner, roots, parent, previous, through, idNames, entries),
                 result -> {
@@ -250,11 +270,11 @@ final class RootAgreement {
     }
 
     /** Returns the local id files that the committed tree may lack. */
-    private List<String> listIdFiles() {
+    private List<String> listIdFiles(LedgerTree parent) {
         if (idFiles == null) {
             return List.of();
         }
-        List<String> archivedNames = missingNodeNanos == 0 ? List.of() : idFiles.listLocalFiles(Long.MAX_VALUE);
+        List<String> archivedNames = parent.findLostRoot() == null ? List.of() : idFiles.listLocalFiles(Long.MAX_VALUE);
         return Stream.concat(archivedNames.stream(), idFiles.listUnconfirmedFiles().stream())
                 .toList();
     }

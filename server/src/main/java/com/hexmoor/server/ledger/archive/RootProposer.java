@@ -7,6 +7,7 @@ import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.TailObjects;
 import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Reconciler;
 import com.hexmoor.server.objects.manifest.LedgerRoots;
 import com.hexmoor.server.objects.tree.EntryKind;
@@ -87,7 +88,10 @@ final class RootProposer {
         TreeBuilder builder = start.toBuilder();
         TreeEntry lastSegment = addSegments(scanner, start, builder);
         long segmentCount = lastSegment == null ? 0 : lastSegment.ordinal() + 1;
-        long segmentsEnd = lastSegment == null ? 0 : lastSegment.lastPosition();
+        // The last deleted segment can be in no tree.
+        long segmentsEnd = Math.max(
+                lastSegment == null ? 0 : lastSegment.lastPosition(),
+                start.findLostRoot() == null ? 0 : scanner.getLocalPosition());
         addIdFiles(start, idNames, builder);
 
         start.streamEntries(EntryKind.TAIL)
@@ -100,6 +104,10 @@ final class RootProposer {
             end = through;
         }
         LedgerTree history = builder.build(end, roots.branchId(), parent);
+        ObjectRef lostRoot = history.findLostRoot();
+        if (lostRoot != null && history.coversLostRoot(lostRoot)) {
+            history = history.toBuilder().clearLostRoot().build(end, roots.branchId(), parent);
+        }
         LedgerTree tree = addBackups(history, backups, roots, parent);
         tree.writeNodes(objects.getStore());
         objects.getLocalTree().writeNodes(parent, tree);
@@ -109,19 +117,32 @@ final class RootProposer {
     /** Returns the last segment of the new tree, or null. */
     private @Nullable TreeEntry addSegments(HistoryScanner scanner, LedgerTree start, TreeBuilder builder) {
         TreeEntry last = start.findLast(EntryKind.SEGMENT);
+        LedgerTree ownTree = objects.getTree();
         // A migration or a rolled-back log leaves the replica with archived files that the committed tree lacks.
-        for (TreeEntry retained : TreeChanges.listDroppedEntries(objects.getTree(), start)) {
+        for (TreeEntry retained : TreeChanges.listDroppedEntries(ownTree, start)) {
             builder.put(retained);
-            last = retained.kind() == EntryKind.SEGMENT ? retained : last;
+            last = retained.kind() == EntryKind.SEGMENT ? selectLater(last, retained) : last;
         }
         long maxCount = Math.clamp(MAX_STEP_BYTES / scanner.getSegmentBytes(), 1, MAX_STEP_FILES);
-        for (int count = 0;
-                count < maxCount && (last == null ? 0 : last.lastPosition()) < scanner.getSealedPosition();
-                count++) {
-            last = context.segments.storeSegment(scanner, last == null ? 0 : last.ordinal() + 1);
-            builder.put(last);
+        // The successor of a lost tree omits the segments that its proposer had deleted, and this replica may have
+        // those.
+        long number = start.findLostRoot() != null
+                ? context.segments.getDeletedCount()
+                : last == null ? 0 : last.ordinal() + 1;
+        for (int count = 0; count < maxCount && number < scanner.getSealedCount(); number++) {
+            if (start.findEntry(EntryKind.SEGMENT, number) == null
+                    && ownTree.findEntry(EntryKind.SEGMENT, number) == null) {
+                TreeEntry entry = context.segments.storeSegment(scanner, number);
+                builder.put(entry);
+                last = selectLater(last, entry);
+                count++;
+            }
         }
         return last;
+    }
+
+    private static TreeEntry selectLater(@Nullable TreeEntry first, TreeEntry second) {
+        return first != null && first.ordinal() > second.ordinal() ? first : second;
     }
 
     private void addIdFiles(LedgerTree start, List<String> names, TreeBuilder builder) {

@@ -1,10 +1,13 @@
 package com.hexmoor.server.ledger.archive;
 
 import com.google.protobuf.ByteString;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.ledger.history.ArchiveContext;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.TailObjects;
 import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Reconciler;
 import com.hexmoor.server.objects.manifest.LedgerRoots;
 import com.hexmoor.server.objects.manifest.RootReport;
@@ -14,10 +17,10 @@ import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeChanges;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.objects.tree.TreeGarbage;
+import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares another zone's proposal with this replica's own computation. Methods block, and throw ArchiveException. */
@@ -74,7 +77,7 @@ final class RootVerifier {
             if ((entry.kind() == EntryKind.CHECKPOINT || entry.kind() == EntryKind.SNAPSHOT) && !isPresent(entry)) {
                 return new Result(Verdict.UNKNOWN, "the store lacks an object of entry=" + entry.getKey());
             }
-            if (!verifyEntry(scanner, entry, checkpointMetadata)) {
+            if (!verifyEntry(scanner, parent, entry, checkpointMetadata)) {
                 return new Result(Verdict.REJECTED, "entry=" + entry.getKey() + " differs from this replica's");
             }
         }
@@ -92,32 +95,50 @@ final class RootVerifier {
                 && isContiguous(parent, tree);
     }
 
+    /** Only a tree that names a lost root may lack segments. */
     private static boolean isContiguous(LedgerTree parent, LedgerTree tree) {
-        long position = parent.getLastPosition(EntryKind.SEGMENT);
-        for (TreeEntry entry : Stream.concat(
-                        tree.streamEntries(EntryKind.SEGMENT, parent.getSegmentCount()),
-                        tree.streamEntries(EntryKind.TAIL))
-                .toList()) {
-            if (entry.afterPosition() > position) {
-                return false;
-            }
-            position = Math.max(position, entry.lastPosition());
+        ObjectRef lostRoot = parent.findLostRoot();
+        if (tree.findLostRoot() == null) {
+            return lostRoot == null
+                    ? tree.isContiguous(parent.getSegmentCount(), parent.getLastPosition(EntryKind.SEGMENT))
+                    : tree.coversLostRoot(lostRoot);
         }
-        return position == tree.getEnd().position();
+        long tailsStart = tree.streamEntries(EntryKind.TAIL)
+                .findFirst()
+                .map(TreeEntry::afterPosition)
+                .orElse(tree.getEnd().position());
+        return Objects.equals(lostRoot, tree.findLostRoot())
+                && tree.isContiguous(
+                        tree.getSegmentCount(), Math.max(tailsStart, tree.getLastPosition(EntryKind.SEGMENT)));
     }
 
-    private boolean verifyEntry(HistoryScanner scanner, TreeEntry entry, Map<Long, ByteString> checkpointMetadata) {
+    private boolean verifyEntry(
+            HistoryScanner scanner, LedgerTree parent, TreeEntry entry, Map<Long, ByteString> checkpointMetadata) {
         return switch (entry.kind()) {
-            case SEGMENT -> context.segments.verifyEntry(scanner, entry);
+            // The proposer has compared its file with the lost tree, and nothing else remains to compare it with.
+            case SEGMENT ->
+                parent.findLostRoot() != null && context.segments.isForgotten(entry.ordinal())
+                        ? context.segments.matchesCatalog(entry)
+                        : context.segments.verifyEntry(scanner, entry);
             case TAIL ->
                 Reconciler.storeIfEqual(
                         objects.getStore(), entry.objects().getFirst(), TailObjects.encodeTail(scanner, entry));
             // Only a replica whose own index names that hash reads the file.
             case ID_FILE -> idFiles != null && idFiles.isConsistent(entry);
-            // Their readers compute the hash of the accounts again. A snapshot's was certified with its checkpoint.
+            // Its readers compute the hash of the accounts again.
             case CHECKPOINT -> entry.metadata().equals(checkpointMetadata.get(entry.ordinal()));
-            case SNAPSHOT -> true;
+            case SNAPSHOT -> verifySnapshot(entry);
         };
+    }
+
+    /** The checks of a start compare the files with the snapshot's checkpoint, which two copies have certified. */
+    private boolean verifySnapshot(TreeEntry entry) {
+        try {
+            new ArchivedSnapshot(entry, new ObjectReader(List.of(objects.getStore()))).verifyFiles();
+            return true;
+        } catch (CorruptDataException | MalformedDataException damage) {
+            return false;
+        }
     }
 
     private boolean isPresent(TreeEntry entry) {

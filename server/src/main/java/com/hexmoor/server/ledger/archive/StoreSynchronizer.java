@@ -25,14 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class StoreSynchronizer {
     /**
      * @param found the progress in the store at the start, which proves at the end that the store is still the same
-     * @param isRestorePending if set, the pass tolerates the absence of inherited objects, and so releases no store
+     * @param isPartial whether objects await a restore's copy or have lost their entries. The pass then releases no store.
      */
     private record Pass(
-            long storeId,
-            StoreProgress found,
-            StoreProgress target,
-            boolean isRestorePending,
-            List<EntryRange> ranges) {}
+            long storeId, StoreProgress found, StoreProgress target, boolean isPartial, List<EntryRange> ranges) {}
 
     private final ArchiveContext context;
     private final BackgroundQueue queue;
@@ -134,12 +130,13 @@ final class StoreSynchronizer {
             HistoryScanner scanner, TreeReconciler.Request request, StoreSampler sampler, @Nullable Pass previous) {
         long storeId = request.roots().verifyStore(store);
         LedgerTree tree = context.objects.getTree();
+        boolean isPartial = request.roots().isRestorePending() || tree.findLostRoot() != null;
         StoreProgress found = StoreProgress.readObject(store, progressKey);
         StoreProgress target = StoreProgress.coverTree(tree);
         StoreProgress start = request.readsContent() ? StoreProgress.NONE : found;
         if (previous != null
                 && previous.storeId == storeId
-                && previous.isRestorePending == request.roots().isRestorePending()
+                && previous.isPartial == isPartial
                 && (found.equals(previous.found) || found.equals(previous.target))) {
             start = previous.target;
         }
@@ -157,7 +154,7 @@ final class StoreSynchronizer {
                 storeId,
                 found,
                 target,
-                request.roots().isRestorePending(),
+                isPartial,
                 Stream.concat(newRanges, sampler.selectDeletedEntries(tree).stream())
                         .toList());
     }
@@ -200,7 +197,7 @@ final class StoreSynchronizer {
         if (!finished.target.equals(finished.found)) {
             finished.target.writeObject(store, progressKey);
         }
-        return !finished.isRestorePending && (roots.root() == null || roots.allowsLocalDeletion(store));
+        return !finished.isPartial && (roots.root() == null || roots.allowsLocalDeletion(store));
     }
 
     private void finishPass(boolean isStoreComplete) {

@@ -68,7 +68,9 @@ final class TreeAdopter {
         LedgerTree committed = objects.loadTree(root);
         objects.getLocalTree().writeNodes(current, committed);
         // The replica may have deleted the files of these entries, so it keeps them until a committed tree has them.
-        List<TreeEntry> retained = TreeChanges.listDroppedEntries(current, committed);
+        List<TreeEntry> retained = Stream.concat(Stream.of(current), streamRecoveredTrees(committed))
+                .flatMap(earlier -> TreeChanges.listDroppedEntries(earlier, committed).stream())
+                .toList();
         TreeBuilder builder = committed.toBuilder();
         for (TreeEntry entry : retained) {
             if (committed.findEntry(entry.getKey()) != null) {
@@ -85,5 +87,22 @@ final class TreeAdopter {
             adoptionsUntilCleanup = objects.getLocalTree().deleteNodesExcept(keptNodes) / NODES_PER_ADOPTION;
         }
         return new Adoption(committed, null);
+    }
+
+    /** Returns the lost ancestors of tree whose nodes are in a store again. */
+    private Stream<LedgerTree> streamRecoveredTrees(LedgerTree tree) {
+        return Stream.iterate(loadLostTree(tree), Optional::isPresent, found -> found.flatMap(this::loadLostTree))
+                .flatMap(Optional::stream);
+    }
+
+    private Optional<LedgerTree> loadLostTree(LedgerTree tree) {
+        try {
+            Optional<LedgerTree> lost = Optional.ofNullable(tree.findLostRoot()).map(objects::loadTree);
+            lost.ifPresent(loaded -> loaded.streamNodes().forEach(loaded::readNode));
+            return lost;
+        } catch (ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+            return Optional.empty();
+        }
     }
 }

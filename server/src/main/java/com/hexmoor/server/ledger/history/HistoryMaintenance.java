@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
 import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.Link;
@@ -67,7 +68,13 @@ public final class HistoryMaintenance {
                     ledger,
                     history,
                     archive,
-                    new SegmentObjects(history.store, ledger, archive, summaryBuilder, copies));
+                    new SegmentObjects(
+                            history.store,
+                            ledger,
+                            runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION),
+                            archive,
+                            summaryBuilder,
+                            copies));
             archiveJobs = startArchiveJobs(context);
             backfill = idFiles == null ? null : new Backfill(context, volume, archiveJobs.deleter, fetcher, idFiles);
         }

@@ -62,6 +62,10 @@ public final class HistoryScanner {
         return sealed.lastPosition();
     }
 
+    public long getSealedCount() {
+        return sealed.segmentCount();
+    }
+
     /** See {@link History#getLocalPosition()}. */
     public long getLocalPosition() {
         return store.deleted.lastPosition();
@@ -229,6 +233,12 @@ public final class HistoryScanner {
             digest += RecordDigest.hashRecord(record, !isUndecided.test(record.position));
         }
         return digest;
+    }
+
+    /** Like {@link #findMark}, for calls in any order. */
+    LogCursor findNextMark(long position) {
+        marks = null;
+        return findMark(position);
     }
 
     /** Reads every block after the sealed segments, and throws {@link CorruptDataException} if one is damaged. */

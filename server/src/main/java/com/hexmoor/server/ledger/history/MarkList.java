@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.LogCursor;
+import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,10 @@ final class MarkList {
     synchronized @Nullable LogCursor findAtOrBefore(long position) {
         var entry = marksByPosition.floorEntry(position);
         return entry == null ? null : entry.getValue();
+    }
+
+    synchronized List<LogCursor> listMarks() {
+        return List.copyOf(marksByPosition.values());
     }
 
     synchronized void removeThrough(long position) {

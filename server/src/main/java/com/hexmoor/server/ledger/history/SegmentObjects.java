@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 public final class SegmentObjects {
     private final SegmentStore store;
     private final int ledger;
+    private final long restoredPosition;
     private final LedgerObjects objects;
     private final HistoryMaintenance.SummaryBuilder summaryBuilder;
     private final CopiedSegments copies;
@@ -28,11 +29,13 @@ public final class SegmentObjects {
     SegmentObjects(
             SegmentStore store,
             int ledger,
+            long restoredPosition,
             LedgerObjects objects,
             HistoryMaintenance.SummaryBuilder summaryBuilder,
             CopiedSegments copies) {
         this.store = store;
         this.ledger = ledger;
+        this.restoredPosition = restoredPosition;
         this.objects = objects;
         this.summaryBuilder = summaryBuilder;
         this.copies = copies;
@@ -80,27 +83,46 @@ public final class SegmentObjects {
     }
 
     /**
-     * Returns whether entry has this replica's sealed segment and its summary, and reads their objects back if the segment is local.
-     * Marks differ between replicas, and their readers check them against the log.
+     * Returns whether entry has this replica's sealed segment and its summary, and marks that fit its records. It reads the objects back
+     * if the segment is local.
      */
     public boolean verifyEntry(HistoryScanner scanner, TreeEntry entry) {
         long number = entry.ordinal();
         ObjectRef summary = entry.findObject(HistoryFormat.SUMMARY_SUFFIX);
+        ObjectRef marks = entry.findObject(HistoryFormat.MARKS_SUFFIX);
         if (number < store.deleted.segmentCount()) {
             TreeEntry own = objects.getEntry(entry.getKey());
             if (!objects.getTree().hasContent(entry) || !getRange(own).equals(getRange(entry))) {
                 return false;
             }
             summary = Objects.equals(summary, own.findObject(HistoryFormat.SUMMARY_SUFFIX)) ? null : summary;
+            marks = Objects.equals(marks, own.findObject(HistoryFormat.MARKS_SUFFIX)) ? null : marks;
         } else if (!readIfEqual(entry, file -> {
             Reconciler.storeObject(objects.getStore(), entry.objects().getFirst(), file);
             return true;
         })) {
             return false;
         }
-        return Stream.ofNullable(summary)
-                .allMatch(ref ->
-                        readSummary(scanner, number, file -> Reconciler.storeIfEqual(objects.getStore(), ref, file)));
+        return (marks == null
+                        || MarkVerifier.verifyMarks(
+                                scanner,
+                                getRange(entry),
+                                restoredPosition,
+                                objects.getReader().readAll(marks)))
+                && Stream.ofNullable(summary)
+                        .allMatch(ref -> readSummary(
+                                scanner, number, file -> Reconciler.storeIfEqual(objects.getStore(), ref, file)));
+    }
+
+    /** Returns whether the replica has neither the file of a segment nor its hash. */
+    public boolean isForgotten(long number) {
+        return number < getDeletedCount() && objects.getTree().findEntry(EntryKind.SEGMENT, number) == null;
+    }
+
+    /** Returns false if the local catalog has another range for the segment of entry. */
+    public boolean matchesCatalog(TreeEntry entry) {
+        SegmentRange range = store.catalog.findRange(entry.ordinal());
+        return range == null || range.equals(getRange(entry));
     }
 
     /** Returns the source of entry's objects that this replica has, or can build from its local segment. */

@@ -11,7 +11,6 @@ import com.hexmoor.server.objects.proto.TreeRootProto;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,11 +57,15 @@ public final class LedgerTree {
 
     /** Returns a tree without entries that stands for a root whose nodes are lost, so that the root can have a successor. */
     public static LedgerTree createLost(String ledgerCode, ObjectRef root) {
-        int nameOffset = root.key().lastIndexOf('/') + 1;
-        long generation =
-                HexFormat.fromHexDigitsToLong(root.key(), nameOffset, root.key().indexOf('-', nameOffset));
         LedgerTree empty = createEmpty(ledgerCode);
-        return new LedgerTree(empty.header.toBuilder().setGeneration(generation).build(), root, empty.reader, Map.of());
+        return new LedgerTree(
+                empty.header.toBuilder()
+                        .setGeneration(ObjectKeys.parseGeneration(root))
+                        .setLostRoot(root.toProto())
+                        .build(),
+                root,
+                empty.reader,
+                Map.of());
     }
 
     public static LedgerTree load(ObjectRef root, NodeReader reader) {
@@ -109,6 +112,38 @@ public final class LedgerTree {
     /** Returns the hash of the root that this one succeeds, or null. */
     public @Nullable Sha256 getParent() {
         return header.getParentHash().isEmpty() ? null : new Sha256(header.getParentHash());
+    }
+
+    /**
+     * Returns the committed ancestor whose nodes were lost, or null unless this tree may lack some of its segments and id files. The
+     * reference lets the replicas add those again if the nodes return.
+     */
+    public @Nullable ObjectRef findLostRoot() {
+        return header.hasLostRoot() ? ObjectRef.fromProto(header.getLostRoot()) : null;
+    }
+
+    /** Returns whether this tree is from {@link #createLost}. */
+    public boolean isLost() {
+        return root != null && root.equals(findLostRoot());
+    }
+
+    /** Returns whether this tree has every record that lostRoot had. It reads all segment entries. */
+    public boolean coversLostRoot(ObjectRef lostRoot) {
+        return getEnd().position() >= ObjectKeys.parseEndPosition(lostRoot) && isContiguous(0, 0);
+    }
+
+    /** Returns whether the segments from firstNumber on, and then the tails, have every position from afterPosition to the end. */
+    public boolean isContiguous(long firstNumber, long afterPosition) {
+        long position = afterPosition;
+        for (TreeEntry entry : Stream.concat(
+                        streamEntries(EntryKind.SEGMENT, firstNumber), streamEntries(EntryKind.TAIL))
+                .toList()) {
+            if (entry.afterPosition() > position) {
+                return false;
+            }
+            position = Math.max(position, entry.lastPosition());
+        }
+        return position == getEnd().position();
     }
 
     /** Returns the branch of the log in which this root was proposed. */

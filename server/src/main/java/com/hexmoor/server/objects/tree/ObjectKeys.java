@@ -1,6 +1,8 @@
 package com.hexmoor.server.objects.tree;
 
+import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Sha256;
+import java.util.HexFormat;
 
 /** The keys of one ledger's objects. Each has a position, number or generation, and the content's hash. */
 public record ObjectKeys(String ledgerCode) {
@@ -49,6 +51,19 @@ public record ObjectKeys(String ledgerCode) {
 
     String formatRootKey(long generation, long endPosition, Sha256 hash) {
         return getDirectory(ROOTS) + "%016x-%016x-%s".formatted(generation, endPosition, hash);
+    }
+
+    static long parseGeneration(ObjectRef root) {
+        return parseRootField(root, 0);
+    }
+
+    static long parseEndPosition(ObjectRef root) {
+        return parseRootField(root, 1);
+    }
+
+    private static long parseRootField(ObjectRef root, int index) {
+        return HexFormat.fromHexDigitsToLong(
+                root.key().substring(root.key().lastIndexOf('/') + 1).split("-", -1)[index]);
     }
 
     String getDirectory(String name) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds one modified copy of a tree in memory. It rewrites only the nodes on the paths to the changed keys. For one thread. */
 public final class TreeBuilder {
@@ -26,11 +27,13 @@ public final class TreeBuilder {
     private final NavigableMap<TreeKey, Optional<TreeEntry>> changes = new TreeMap<>();
 
     private long generation;
+    private @Nullable ObjectRef lostRoot;
 
     TreeBuilder(LedgerTree base, Map<ObjectRef, byte[]> newNodes) {
         this.base = base;
         this.newNodes = newNodes;
         keys = new ObjectKeys(base.getLedgerCode());
+        lostRoot = base.findLostRoot();
     }
 
     /** Adds entry, or replaces the one with its key. */
@@ -41,6 +44,12 @@ public final class TreeBuilder {
 
     public TreeBuilder remove(TreeEntry entry) {
         changes.put(entry.getKey(), Optional.empty());
+        return this;
+    }
+
+    /** States that the tree has every record of its {@link LedgerTree#findLostRoot}. */
+    public TreeBuilder clearLostRoot() {
+        lostRoot = null;
         return this;
     }
 
@@ -68,6 +77,9 @@ public final class TreeBuilder {
                 .setEndInputHash(end.inputHash())
                 .setTop((level.isEmpty() ? TreeNode.EMPTY : level.getFirst()).toProto())
                 .build();
+        if (lostRoot != null) {
+            header = header.toBuilder().setLostRoot(lostRoot.toProto()).build();
+        }
         ObjectRef root = addContent(hash -> keys.formatRootKey(generation, end.position(), hash), header.toByteArray());
         return new LedgerTree(header, root, base.reader, newNodes);
     }

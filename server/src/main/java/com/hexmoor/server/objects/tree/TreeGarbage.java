@@ -42,12 +42,18 @@ public final class TreeGarbage {
                 ObjectKeys.SNAPSHOTS, getEpoch(tree, EntryKind.SNAPSHOT),
                 ObjectKeys.NODES, tree.getGeneration(),
                 ObjectKeys.ROOTS, tree.getGeneration()));
+        // An operator may be putting the nodes of a lost tree back.
+        ObjectRef lostRoot = tree.findLostRoot();
+        long keptGeneration = lostRoot == null ? -1 : ObjectKeys.parseGeneration(lostRoot);
         var garbage = new ArrayList<String>();
         epochs.forEach((directoryName, epoch) -> {
             String directory = new ObjectKeys(tree.getLedgerCode()).getDirectory(directoryName);
+            boolean hasNodes = directoryName.equals(ObjectKeys.NODES) || directoryName.equals(ObjectKeys.ROOTS);
             streamNames(store, directory, "").forEach(name -> {
                 String objectName = DEPENDENT_SUFFIX.matcher(name).replaceFirst("");
-                if (parseEpoch(directoryName, objectName) <= epoch
+                long objectEpoch = parseEpoch(directoryName, objectName);
+                if (objectEpoch <= epoch
+                        && !(hasNodes && objectEpoch <= keptGeneration)
                         && !referencedKeys.contains(directory + objectName)) {
                     garbage.add(directory + name);
                 }

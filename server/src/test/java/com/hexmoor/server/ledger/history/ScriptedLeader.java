@@ -78,7 +78,7 @@ final class ScriptedLeader {
         };
     }
 
-    private void onReport(int ledger, int reporter, RootReport report) {
+    void onReport(int ledger, int reporter, RootReport report) {
         if (!getRoots(ledger).isParentOf(report) || report.storeId() != storeId) {
             return;
         }
