@@ -48,6 +48,18 @@ public final class Slice {
         this.inputHash = inputHash;
     }
 
+    /**
+     * Follows the records of batch. If the sequencers have hashed one for ledger, the slice gets an item in any case, so that its
+     * receiver checks the hash even if that record is missing.
+     */
+    public void finishBatch(Batch batch, int ledger) {
+        long batchHash = batch.getInputHash(ledger);
+        if (batchHash != InputHash.INITIAL) {
+            inputHash = batchHash;
+            addTime(batch.timeMillis());
+        }
+    }
+
     /** Adds a record, given with its length prefix. */
     public void addRecord(long position, long timeMillis, byte[] bytes, int offset, int length) {
         addRun(position, position, timeMillis, bytes, offset, length);
@@ -55,10 +67,7 @@ public final class Slice {
 
     /** Adds encoded items of one batch, whose first item lacks its position delta. */
     public void addRun(long firstPosition, long endPosition, long timeMillis, byte[] bytes, int offset, int length) {
-        if (timeMillis != lastTimeMillis) {
-            items.writeByte(0).writeVarint(timeMillis);
-            lastTimeMillis = timeMillis;
-        }
+        addTime(timeMillis);
         items.writeVarint(firstPosition - lastPosition).writeBytes(bytes, offset, length);
         lastPosition = endPosition;
     }
@@ -90,6 +99,13 @@ public final class Slice {
         start = end;
         lastPosition = end.position();
         lastTimeMillis = -1;
+    }
+
+    private void addTime(long timeMillis) {
+        if (timeMillis != lastTimeMillis) {
+            items.writeByte(0).writeVarint(timeMillis);
+            lastTimeMillis = timeMillis;
+        }
     }
 
     /** A decoded slice. end has an input hash only if there are items. */

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.messages.Batch;
+import com.hexmoor.server.messages.InputHash;
 import com.hexmoor.server.messages.Slice;
 import java.util.BitSet;
 import java.util.Objects;
@@ -29,7 +30,7 @@ public final class SlicedBatch {
     /** Holds those operations, in position order. */
     public final PendingOperations operations = new PendingOperations();
 
-    /** The served ledgers that have operations. */
+    /** The served ledgers that have operations, or for which the sequencers have hashed one. */
     public final IntArrayList ledgers = new IntArrayList();
 
     public final BitSet servedLedgers;
@@ -52,6 +53,11 @@ public final class SlicedBatch {
 
     public void split(Batch batch) {
         Slice.visitRecords(batch, participants, this::addRecord);
+        for (int ledger = servedLedgers.nextSetBit(0); ledger >= 0; ledger = servedLedgers.nextSetBit(ledger + 1)) {
+            if (getRun(ledger).items.isEmpty() && batch.getInputHash(ledger) != InputHash.INITIAL) {
+                ledgers.addInt(ledger);
+            }
+        }
     }
 
     public void clear() {
@@ -63,7 +69,10 @@ public final class SlicedBatch {
 
     public void copyRun(int ledger, long timeMillis, Slice target) {
         Run run = getRun(ledger);
-        target.addRun(run.firstPosition, run.lastPosition, timeMillis, run.items.getArray(), 0, run.items.getLength());
+        if (!run.items.isEmpty()) {
+            target.addRun(
+                    run.firstPosition, run.lastPosition, timeMillis, run.items.getArray(), 0, run.items.getLength());
+        }
     }
 
     private Run getRun(int ledger) {

@@ -78,7 +78,7 @@ public final class Feeds implements OutcomeForwarder {
             for (ReplicaPeer replica : getReplicas(ledger)) {
                 if (replica.slice != null && replica.backfillCursor == null) {
                     sliced.copyRun(ledger, batch.timeMillis(), replica.slice);
-                    replica.slice.setInputHash(batch.getInputHash(ledger));
+                    replica.slice.finishBatch(batch, ledger);
                     replica.sendSliceIfLarge(batch.end(), nowNanos);
                 }
             }
@@ -159,7 +159,6 @@ public final class Feeds implements OutcomeForwarder {
             for (int index = 0; index < participantCount; index++) {
                 if (participants[index] == replica.ledger) {
                     slice.addRecord(position, batch.timeMillis(), bytes, offset, length);
-                    slice.setInputHash(batch.getInputHash(replica.ledger));
                     int outcome = participantCount > 1 ? table.findConfirmedOutcome(position) : Outcome.UNDECIDED;
                     if (outcome != Outcome.UNDECIDED) {
                         replica.results.addOutcome(position, outcome, 0, 0);
@@ -167,6 +166,7 @@ public final class Feeds implements OutcomeForwarder {
                 }
             }
         });
+        slice.finishBatch(batch, replica.ledger);
         replica.backfillCursor = batch.end();
         return (int) (batch.end().position() - cursor.position());
     }
