@@ -80,7 +80,7 @@ public final class LedgerNode implements HostingNode {
         diskReserveBytes = DiskReserve.getBytes(runtime);
         openHosts();
         relays = new RelayConnections(runtime);
-        retiredReplicas = new RetiredReplicas(runtime, services.peers(), services.fileQueue());
+        retiredReplicas = new RetiredReplicas(runtime, services.siblings(), services.fileQueue());
         shadow = isShadow() ? null : new ShadowHost(runtime, this, services.memory(), LedgerNode::new);
     }
 

@@ -5,30 +5,50 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.schema.ActivePrincipal;
+import com.hexmoor.server.schema.ArchivedIdIntervals;
 import com.hexmoor.server.schema.BatchesUnavailable;
 import com.hexmoor.server.schema.CheckSecret;
 import com.hexmoor.server.schema.CheckTokens;
 import com.hexmoor.server.schema.ChunkRefused;
 import com.hexmoor.server.schema.ClockReading;
+import com.hexmoor.server.schema.CloseSnapshotSession;
 import com.hexmoor.server.schema.CommandDone;
+import com.hexmoor.server.schema.CompareState;
 import com.hexmoor.server.schema.CurrentLayout;
 import com.hexmoor.server.schema.DurablePositions;
 import com.hexmoor.server.schema.ExecuteCommand;
 import com.hexmoor.server.schema.FetchClock;
+import com.hexmoor.server.schema.FetchFilePiece;
+import com.hexmoor.server.schema.FetchHistory;
+import com.hexmoor.server.schema.FetchIdIntervals;
+import com.hexmoor.server.schema.FetchIdResults;
 import com.hexmoor.server.schema.FetchLayout;
 import com.hexmoor.server.schema.FetchLogEnd;
 import com.hexmoor.server.schema.FetchLogSegment;
+import com.hexmoor.server.schema.FetchOutcomeDigest;
+import com.hexmoor.server.schema.FetchOutcomes;
 import com.hexmoor.server.schema.FetchPosition;
+import com.hexmoor.server.schema.FetchSegmentVotes;
+import com.hexmoor.server.schema.FetchSlice;
+import com.hexmoor.server.schema.FetchSnapshotRange;
+import com.hexmoor.server.schema.FilePiece;
 import com.hexmoor.server.schema.GatewayHello;
 import com.hexmoor.server.schema.GetStatus;
+import com.hexmoor.server.schema.IdResults;
 import com.hexmoor.server.schema.LeaderState;
 import com.hexmoor.server.schema.LogEnd;
+import com.hexmoor.server.schema.OpenSnapshotSession;
+import com.hexmoor.server.schema.OutcomeConflict;
+import com.hexmoor.server.schema.OutcomeDigest;
 import com.hexmoor.server.schema.Ping;
 import com.hexmoor.server.schema.Pong;
 import com.hexmoor.server.schema.RelayHealthProto;
 import com.hexmoor.server.schema.SecretVerdict;
+import com.hexmoor.server.schema.SegmentVotes;
 import com.hexmoor.server.schema.ShadowEndpoints;
 import com.hexmoor.server.schema.SiblingStatusProto;
+import com.hexmoor.server.schema.SnapshotOffer;
+import com.hexmoor.server.schema.StateMatch;
 import com.hexmoor.server.schema.StatusReply;
 import com.hexmoor.server.schema.SubscribeBatches;
 import com.hexmoor.server.schema.SubscribeResults;
@@ -86,12 +106,9 @@ public enum MessageType {
 
     BATCHES_UNAVAILABLE(42, BatchesUnavailable.class),
 
-    /**
-     * Replica to sequencer: varint ledger, {@link LogCursor} with its input hash, varint size at which the slice ends.
-     */
-    FETCH_SLICE(43),
+    FETCH_SLICE(43, FetchSlice.class),
 
-    /** Sequencer to replica: varint ledger, a {@link Slice} status byte, and the slice if the status is OK. */
+    /** Sequencer to replica: varint ledger, varint request id, a {@link Slice} status byte, and the slice if the status is OK. */
     SLICE(44),
 
     DURABLE_POSITIONS(45, DurablePositions.class),
@@ -143,27 +160,21 @@ public enum MessageType {
     /** Between a root relay and a leaf or another root; see {@link FeedProtocol}. */
     EXCHANGE(62),
 
-    /**
-     * Any node to ledger node: varint ledger, varint ledger of the reply, varint send time on the sender's clock, then
-     * ascending positions as varint deltas.
-     */
-    FETCH_OUTCOMES(63),
+    FETCH_OUTCOMES(63, FetchOutcomes.class),
 
     /** Reply to FETCH_OUTCOMES: its ledger of the reply and send time, then a {@link ResultStream}. */
     OUTCOMES(64),
 
-    /** Replica to sibling: varint ledger, varint afterPosition, varint maxBytes. */
-    FETCH_HISTORY(65),
+    FETCH_HISTORY(65, FetchHistory.class),
 
-    /** A piece of the reply to FETCH_HISTORY: varint ledger, varint afterPosition, boolean isLast, history records. */
+    /** A piece of the reply to FETCH_HISTORY: the varints ledger, request id and afterPosition, boolean isLast, history records. */
     HISTORY(66),
 
     FETCH_POSITION(67, FetchPosition.class),
 
     POSITION(68, SiblingStatusProto.class),
 
-    /** Replica to sibling: varint ledger, then the nodes that contradict an outcome of the receiver. */
-    OUTCOME_CONFLICT(69),
+    OUTCOME_CONFLICT(69, OutcomeConflict.class),
 
     /** Gateway to ledger node: varint ledger, varint request id, then a query. */
     QUERY(70),
@@ -171,14 +182,12 @@ public enum MessageType {
     /** Reply to QUERY: varint request id, then the answer. */
     QUERY_REPLY(71),
 
-    /** Replica to sibling: varint ledger, varint request id, kind and name of an immutable file, varint file offset. */
-    FETCH_SEGMENT(77),
+    FETCH_FILE_PIECE(77, FetchFilePiece.class),
 
-    /**
-     * Reply to FETCH_SEGMENT: varint ledger, varint request id, status; if present, varint file size and the next
-     * bytes.
-     */
-    SEGMENT(78),
+    FILE_PIECE(78, FilePiece.class),
+
+    FETCH_SEGMENT_VOTES(144, FetchSegmentVotes.class),
+    SEGMENT_VOTES(145, SegmentVotes.class),
 
     /** Gateway to follower or root relay, and the reply to FETCH_CHUNKS: the set of recipients, then a chunk. */
     CHUNK_COPY(80),
@@ -196,22 +205,18 @@ public enum MessageType {
 
     LOG_END(91, LogEnd.class),
 
-    /** Replica to sibling: varint ledger, varint request id. The sibling keeps one snapshot open for the link. */
-    OPEN_SNAPSHOT(92),
+    OPEN_SNAPSHOT(92, OpenSnapshotSession.class),
 
-    /** Reply to OPEN_SNAPSHOT: varint ledger, varint request id, backfill range, manifest. */
-    SNAPSHOT_MANIFEST(93),
+    SNAPSHOT_MANIFEST(93, SnapshotOffer.class),
 
-    /** Replica to sibling: the varints ledger, file index in the manifest, file offset and byte count. */
-    FETCH_SNAPSHOT_RANGE(94),
+    FETCH_SNAPSHOT_RANGE(94, FetchSnapshotRange.class),
 
     /**
      * A piece of the reply to FETCH_SNAPSHOT_RANGE: the varints ledger, request id, file index and offset, then bytes.
      */
     SNAPSHOT_RANGE(95),
 
-    /** Replica to sibling: varint ledger. */
-    CLOSE_SNAPSHOT(96),
+    CLOSE_SNAPSHOT(96, CloseSnapshotSession.class),
 
     /** Gateway to ledger node; see {@link RetryProtocol}. */
     FIND_ORIGINALS(110),
@@ -219,20 +224,13 @@ public enum MessageType {
     /** A reply to FIND_ORIGINALS. */
     ORIGINALS(111),
 
-    /** Gateway to ledger node: varint ledger. */
-    FETCH_ID_INTERVALS(112),
+    FETCH_ID_INTERVALS(112, FetchIdIntervals.class),
 
-    /** Reply to FETCH_ID_INTERVALS: varint ledger, the IdCover of the ids that may need the archive. */
-    ID_INTERVALS(113),
+    ID_INTERVALS(113, ArchivedIdIntervals.class),
 
-    /** Replica to sibling: varint ledger, then ascending positions as varint deltas. */
-    FETCH_ID_RESULTS(114),
+    FETCH_ID_RESULTS(114, FetchIdResults.class),
 
-    /**
-     * Reply to FETCH_ID_RESULTS: varint ledger, then for each decided operation the varints position, original position
-     * or 0,  and original time, and whether the contents are equal.
-     */
-    ID_RESULTS(115),
+    ID_RESULTS(115, IdResults.class),
 
     ENDPOINTS(117, ShadowEndpoints.class),
 
@@ -271,22 +269,13 @@ public enum MessageType {
     /** Sequencer to sequencer: a StoreReport. */
     STORE_REPORT(132),
 
-    /**
-     * Replica to siblings: varint ledger, varint request id, its long input hash and state hash, then long state hashes
-     * of common positions.
-     */
-    COMPARE_STATE(140),
+    COMPARE_STATE(140, CompareState.class),
 
-    /** Reply to COMPARE_STATE from a sibling that has one of those state hashes: varint ledger, varint request id. */
-    STATE_MATCH(141),
+    STATE_MATCH(141, StateMatch.class),
 
-    /** Replica to siblings: the varints ledger, afterPosition and endPosition. */
-    FETCH_OUTCOME_DIGEST(142),
+    FETCH_OUTCOME_DIGEST(142, FetchOutcomeDigest.class),
 
-    /**
-     * Reply to FETCH_OUTCOME_DIGEST: its fields, then the long digest of the range's outcomes if the sibling has one.
-     */
-    OUTCOME_DIGEST(143);
+    OUTCOME_DIGEST(143, OutcomeDigest.class);
 
     private static final @Nullable MessageType[] TYPES_BY_NUMBER = new MessageType[256];
 

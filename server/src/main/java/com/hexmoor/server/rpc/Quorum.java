@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,11 @@ public final class Quorum<V> {
 
     public void removeVote(int computation) {
         votes.removeIf(vote -> vote.computation == computation);
+    }
+
+    /** Removes the votes whose value isRemoved accepts. */
+    public void removeVotesIf(Predicate<V> isRemoved) {
+        votes.removeIf(vote -> isRemoved.test(vote.value));
     }
 
     /** Returns the earliest value that two computations support, or null. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One request to the computations of a ledger. The call keeps as many attempts active as it lacks answers. An attempt stops being
- * active when it ends, its link closes, it is silent for SILENCE_TIMEOUT_NANOS, or it exceeds its hedge delay. The next route
+ * active when it ends, its link closes, it is silent for its timeout, or it exceeds its hedge delay. The next route
  * then replaces it, and a late reply still counts. After the listed routes, a live peer that was unreachable is asked through its relay.
  */
 public abstract class ReplicaCall {
@@ -21,6 +21,9 @@ public abstract class ReplicaCall {
 
     /** How soon a call notices a closed link, a new route or its cancellation. */
     private static final long POLL_INTERVAL_NANOS = 10_000_000;
+
+    /** A longer time between two polls is this node's own pause, during which replies wait in their sockets. */
+    private static final long MAX_TURN_NANOS = 100_000_000;
 
     /** The request on one route. */
     public static final class Attempt {
@@ -40,7 +43,7 @@ public abstract class ReplicaCall {
             this.route = route;
             this.link = link;
             this.startNanos = startNanos;
-            silenceDeadlineNanos = startNanos + SILENCE_TIMEOUT_NANOS;
+            silenceDeadlineNanos = startNanos + call.getSilenceTimeoutNanos();
         }
 
         public long getRequestId() {
@@ -67,6 +70,15 @@ public abstract class ReplicaCall {
         public boolean isSilent(long nowNanos) {
             return nowNanos >= silenceDeadlineNanos;
         }
+
+        public boolean isLinkOpen() {
+            return link.isOpen();
+        }
+
+        /** Sends a further request on the link of the first one. */
+        public void sendMessage(ByteWriter message) {
+            link.send(message);
+        }
     }
 
     protected final ReplicaClient client;
@@ -80,6 +92,7 @@ public abstract class ReplicaCall {
     private final Set<Integer> unreachablePeers = new LinkedHashSet<>();
 
     private boolean hasEnded;
+    private long lastTurnNanos;
 
     protected ReplicaCall(ReplicaClient client, int ledger) {
         this.client = client;
@@ -92,8 +105,8 @@ public abstract class ReplicaCall {
     /** Returns the fewest further answers that could complete the call. At 0 the call ends. */
     protected abstract int countMissingAnswers();
 
-    /** Returns the request, each reply to which must start with requestId. */
-    protected abstract ByteWriter encodeRequest(long requestId, long nowNanos);
+    /** Returns the request, each reply to which must start with the request id of attempt. */
+    protected abstract ByteWriter encodeRequest(Attempt attempt, long nowNanos);
 
     /** Returns the message that withdraws the request with requestId, or null if the protocol has none. */
     protected @Nullable ByteWriter encodeCancellation(long requestId) {
@@ -101,7 +114,14 @@ public abstract class ReplicaCall {
     }
 
     /** Returns how long attempt stays active while its peer reports progress. */
-    protected abstract long getHedgeDelayNanos(Attempt attempt);
+    protected long getHedgeDelayNanos(Attempt attempt) {
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns how long an attempt stays active without a reply. */
+    protected long getSilenceTimeoutNanos() {
+        return SILENCE_TIMEOUT_NANOS;
+    }
 
     /** Returns whether the silence of attempt can mean that its link has failed. */
     protected boolean isSilenceUnexpected(Attempt attempt) {
@@ -122,13 +142,22 @@ public abstract class ReplicaCall {
         return pendingAttempts;
     }
 
+    /** Returns whether an attempt is pending and not silent. */
+    public final boolean isAwaitingReply(long nowNanos) {
+        return pendingAttempts.stream().anyMatch(attempt -> !attempt.isSilent(nowNanos));
+    }
+
+    public final boolean hasEnded() {
+        return hasEnded;
+    }
+
     protected final void endAttempt(Attempt attempt) {
         pendingAttempts.remove(attempt);
         client.removeAttempt(attempt);
     }
 
     /** Cancels the pending attempts. No callback follows. */
-    protected final void endCall() {
+    public final void endCall() {
         hasEnded = true;
         nextCheckNanos = Long.MAX_VALUE;
         client.removeCall(this);
@@ -143,13 +172,15 @@ public abstract class ReplicaCall {
     }
 
     final void handleReply(Attempt attempt, ByteReader reply, long nowNanos) {
+        skipOwnPause(nowNanos);
         attempt.hasReply = true;
-        attempt.silenceDeadlineNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
+        attempt.silenceDeadlineNanos = nowNanos + getSilenceTimeoutNanos();
         onReply(attempt, reply, nowNanos);
     }
 
     /** Starts the attempts that are due, and sets nextCheckNanos. */
     final void advance(long nowNanos) {
+        skipOwnPause(nowNanos);
         if (!hasEnded) {
             onPoll(nowNanos);
         }
@@ -174,6 +205,16 @@ public abstract class ReplicaCall {
                 nextCheckNanos = Math.min(nextCheckNanos, inactiveNanos);
             }
         }
+    }
+
+    private void skipOwnPause(long nowNanos) {
+        long pauseNanos = nowNanos - lastTurnNanos - MAX_TURN_NANOS;
+        if (pauseNanos > 0) {
+            for (Attempt attempt : pendingAttempts) {
+                attempt.silenceDeadlineNanos += attempt.isSilent(lastTurnNanos) ? 0 : pauseNanos;
+            }
+        }
+        lastTurnNanos = nowNanos;
     }
 
     private void detectFailedLinks(long nowNanos) {
@@ -231,6 +272,6 @@ public abstract class ReplicaCall {
         var attempt = new Attempt(this, client.createRequestId(), index, route, link, nowNanos);
         pendingAttempts.add(attempt);
         client.addAttempt(attempt);
-        MessageFragments.sendMessage(link, encodeRequest(attempt.requestId, nowNanos));
+        MessageFragments.sendMessage(link, encodeRequest(attempt, nowNanos));
     }
 }

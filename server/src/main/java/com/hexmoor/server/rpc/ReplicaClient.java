@@ -12,8 +12,10 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the computations of a ledger to ask, and sends to them over bounded links. It never chooses its own node.
  *
  * <p>A caller that awaits replies starts a {@link ReplicaCall}, which this class hedges and times out. A caller that repeats its
- * request in rounds uses  {@link #sendToAll}. Either passes the answers to a {@link Quorum}.
+ * request in rounds uses {@link #sendToAll}. Either passes the answers to a {@link Quorum}.
  */
 public final class ReplicaClient {
     private static final long MIN_CHECK_INTERVAL_NANOS = 3_000_000;
@@ -55,6 +57,8 @@ public final class ReplicaClient {
         final List<Route> preferredRoutes = new ArrayList<>();
 
         long preferenceEndNanos;
+
+        final Map<Integer, Long> exclusionEndNanosByPeer = new HashMap<>();
     }
 
     private final NodeRuntime runtime;
@@ -80,11 +84,22 @@ public final class ReplicaClient {
         cluster = runtime.getCluster();
     }
 
+    /** Creates the client of a node that gets no health reports. */
+    public ReplicaClient(NodeRuntime runtime, PeerLinks links, long maxQueuedBytes) {
+        this(runtime, links, Relays.NONE, maxQueuedBytes);
+    }
+
     /** Returns the replicas of ledger, starting with this node's zone, and then its standbys. */
     public List<Integer> listReplicas(int ledger) {
         return getRoutes(ledger).peers.stream()
                 .filter(peer -> !NodeConfig.isShadow(peer))
                 .toList();
+    }
+
+    /** Returns {@link #listReplicas}. A shadow runs because only its own node's copy answers, so that is its only sibling. */
+    public List<Integer> listSiblings(int ledger) {
+        int self = runtime.getSelf().index();
+        return NodeConfig.isShadow(self) ? List.of(NodeConfig.toNodeIndex(self)) : listReplicas(ledger);
     }
 
     /** Returns {@link #listReplicas} and then the shadows, which drop messages unless they run. */
@@ -114,6 +129,15 @@ public final class ReplicaClient {
             routes.preferredRoutes.removeLast();
         }
         routes.preferenceEndNanos = runtime.getNanoTime() + PREFERENCE_NANOS;
+    }
+
+    /** Makes {@link #isExcluded} hold for durationNanos, which replaces any earlier exclusion of peer. */
+    public void excludePeer(int ledger, int peer, long durationNanos) {
+        getRoutes(ledger).exclusionEndNanosByPeer.put(peer, runtime.getNanoTime() + durationNanos);
+    }
+
+    public boolean isExcluded(int ledger, int peer) {
+        return runtime.getNanoTime() < getRoutes(ledger).exclusionEndNanosByPeer.getOrDefault(peer, Long.MIN_VALUE);
     }
 
     /** Sends message to peer, and returns false if the link is closed or congested. */
@@ -148,14 +172,15 @@ public final class ReplicaClient {
         advanceCall(call, runtime.getNanoTime());
     }
 
-    /** Passes message, which starts with a varint request id, to its call. A reply to an attempt that has ended is dropped. */
-    public void onReply(ByteReader message) {
+    /** Passes message, which starts with a varint request id, to its call. Returns false if its attempt has ended. */
+    public boolean onReply(ByteReader message) {
         ReplicaCall.Attempt attempt = attemptsByRequestId.get(message.readVarint());
         if (attempt != null) {
             long nowNanos = runtime.getNanoTime();
             attempt.call.handleReply(attempt, message, nowNanos);
             advanceCall(attempt.call, nowNanos);
         }
+        return attempt != null;
     }
 
     /** Handles closed links, hedges and timeouts, and returns when to call again. */

@@ -5,7 +5,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
-import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
@@ -122,12 +121,7 @@ public final class SequencerNode implements Node {
             }
             case HELLO, CHECK_TOKENS, APPEND_CHUNK, READ_INDEX, COMMAND -> gateways.onMessage(link, type, message);
             case SUBSCRIBE_BATCHES -> batchFeed.subscribe(link, message);
-            case FETCH_SLICE ->
-                slices.onFetchSlice(
-                        link,
-                        message.readVarintAsInt(),
-                        LogCursor.decodeWithInputHash(message),
-                        message.readVarintAsInt());
+            case FETCH_SLICE -> slices.onFetchSlice(link, message);
             case QUERY -> cutoffs.onQuery(link, message);
             case DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
             case FETCH_LOG_END ->

@@ -1,14 +1,17 @@
 package com.hexmoor.server.sequencer;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.FetchSlice;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.sequencer.log.Segment;
 import com.hexmoor.server.sequencer.log.SegmentLog;
@@ -42,6 +45,7 @@ final class SliceService {
 
         int stepCount;
         int maxBytes;
+        long requestId;
 
         Scan(Link link, int ledger, LogCursor start) {
             inputHash = start.inputHash();
@@ -96,9 +100,14 @@ final class SliceService {
     }
 
     /** The reply ends with the batch that brings it to maxBytes, because the replica executes it in one piece. */
-    void onFetchSlice(Link link, int ledger, LogCursor cursor, int maxBytes) {
-        var scan = new Scan(link, ledger, cursor);
-        scan.maxBytes = Math.clamp(maxBytes, 1, maxSliceBytes);
+    void onFetchSlice(Link link, ByteReader message) {
+        int ledger = message.readVarintAsInt();
+        long requestId = message.readVarint();
+        FetchSlice request = SchemaMessages.parseBody(FetchSlice.parser(), message);
+        var scan = new Scan(
+                link, ledger, new LogCursor(request.getPosition(), request.getChecksum(), request.getInputHash()));
+        scan.requestId = requestId;
+        scan.maxBytes = Math.clamp(request.getMaxBytes(), 1, maxSliceBytes);
         waitingScans.put(new Requester(link.getPeer(), ledger), scan);
     }
 
@@ -203,7 +212,11 @@ final class SliceService {
 
     private static void sendReply(Scan scan, int status) {
         var out = new ByteWriter(scan.slice.getByteCount() + 64);
-        MessageType.SLICE.startMessage(out).writeVarint(scan.ledger).writeByte(status);
+        MessageType.SLICE
+                .startMessage(out)
+                .writeVarint(scan.ledger)
+                .writeVarint(scan.requestId)
+                .writeByte(status);
         if (status == Slice.STATUS_OK) {
             scan.slice.drainTo(scan.end, out);
         }

@@ -19,6 +19,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.schema.DurablePositions;
+import com.hexmoor.server.schema.FetchSlice;
 import com.hexmoor.server.sequencer.state.TestGateway;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.ScriptedNode;
@@ -175,6 +176,7 @@ final class SequencerGroup {
         ByteReader reply = sliceReplies.removeFirst();
         assertThat(MessageType.read(reply)).isEqualTo(MessageType.SLICE);
         assertThat(reply.readVarint()).isEqualTo(ledger);
+        assertThat(reply.readVarint()).as("request id").isZero();
         return reply;
     }
 
@@ -187,8 +189,15 @@ final class SequencerGroup {
     private ByteWriter encodeSliceRequest(int ledger, LogCursor cursor, int maxBytes) {
         long inputHash =
                 cursor.inputHash() == 0 ? publishedLog.computeInputHash(ledger, cursor.position()) : cursor.inputHash();
-        var request = MessageType.FETCH_SLICE.startMessage().writeVarint(ledger);
-        return cursor.withInputHash(inputHash).encodeWithInputHash(request).writeVarint(maxBytes);
+        return SchemaMessages.encodeMessage(
+                ledger,
+                0,
+                FetchSlice.newBuilder()
+                        .setPosition(cursor.position())
+                        .setChecksum(cursor.checksum())
+                        .setInputHash(inputHash)
+                        .setMaxBytes(maxBytes)
+                        .build());
     }
 
     /** Checks that sequencer serves exactly the published records of ledger from start to the end of the log. */

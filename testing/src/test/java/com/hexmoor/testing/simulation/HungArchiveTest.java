@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -11,10 +12,12 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.schema.FetchOutcomes;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -146,17 +149,13 @@ class HungArchiveTest {
 
     /** Sends ledger-usd-0 the request of an outcome audit, and runs for the audit's retry interval. */
     private void fetchOutcomes(SimulatedMachine requester, long... ascendingPositions) {
-        // The target's ledger, the requester's ledger and the audit's tag precede the positions.
-        var request = MessageType.FETCH_OUTCOMES
-                .startMessage()
-                .writeVarint(0)
-                .writeVarint(1)
-                .writeVarint(0);
+        var body = FetchOutcomes.newBuilder().setReplyLedger(1);
         long previousPosition = 0;
         for (long position : ascendingPositions) {
-            request.writeVarint(position - previousPosition);
+            body.addPositionDeltas(position - previousPosition);
             previousPosition = position;
         }
+        ByteWriter request = SchemaMessages.encodeMessage(0, body.build());
         SimulatedProcess process = requester.getRunningProcess();
         int targetIndex = cluster.getMachine("ledger-usd-0").getConfig().index();
         process.execute(() -> process.connect(targetIndex).send(request));

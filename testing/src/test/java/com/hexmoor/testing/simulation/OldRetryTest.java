@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.AccountOpening;
@@ -17,7 +18,9 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.scheduling.rules.IdKeys;
+import com.hexmoor.server.schema.IdResults;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
@@ -346,11 +349,17 @@ class OldRetryTest {
         for (SimulatedMachine replica :
                 cluster.context.findMachines(node -> node.ledgers().contains(0))) {
             replica.getRunningProcess().setMessageInterceptor(message -> {
-                byte[] bytes = message.getArray();
                 if (MessageType.peek(message) == MessageType.ID_RESULTS
                         && message.getRemaining() > 2
                         && misinformedNodes.add(replica.getConfig().id())) {
-                    bytes[message.getOffset() + message.getRemaining() - 1] = 1;
+                    MessageType.read(message);
+                    int ledger = message.readVarintAsInt();
+                    IdResults.Builder reply = SchemaMessages.parseBody(IdResults.parser(), message).toBuilder();
+                    int lastIndex = reply.getResultsCount() - 1;
+                    reply.setResults(
+                            lastIndex, reply.getResults(lastIndex).toBuilder().setHasEqualContent(true));
+                    ByteWriter altered = SchemaMessages.encodeMessage(ledger, reply.build());
+                    message.wrap(altered.getArray(), 0, altered.getLength());
                 }
             });
         }

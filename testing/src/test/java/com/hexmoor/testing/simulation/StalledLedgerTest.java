@@ -17,10 +17,12 @@ import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.SectionWriter;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.schema.FetchOutcomes;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
@@ -72,7 +74,11 @@ class StalledLedgerTest {
         // A request names its target's ledger and then its sender's.
         requests.forEach(request -> request.body.readVarint());
         Map<Boolean, Long> countsByIsSibling = requests.stream()
-                .collect(Collectors.partitioningBy(request -> request.body.readVarint() == USD, Collectors.counting()));
+                .collect(Collectors.partitioningBy(
+                        request -> SchemaMessages.parseBody(FetchOutcomes.parser(), request.body)
+                                        .getReplyLedger()
+                                == USD,
+                        Collectors.counting()));
         assertThat(countsByIsSibling.get(false)).isBetween(1L, countsByIsSibling.getOrDefault(true, 0L) / 4);
         findReplicas(EUR).forEach(SimulatedMachine::resume);
         cluster.requireFinished(30 * SECOND);

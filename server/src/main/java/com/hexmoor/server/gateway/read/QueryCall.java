@@ -75,10 +75,11 @@ final class QueryCall extends ReplicaCall {
     }
 
     @Override
-    protected ByteWriter encodeRequest(long requestId, long nowNanos) {
+    protected ByteWriter encodeRequest(Attempt attempt, long nowNanos) {
         long timeoutMillis = Math.max(0, caller.deadlineNanos() - nowNanos) / 1_000_000 + 1;
-        ByteWriter message =
-                encodeCancellation(requestId).writeVarint(timeoutMillis).writeVarint(caller.principal());
+        ByteWriter message = encodeCancellation(attempt.getRequestId())
+                .writeVarint(timeoutMillis)
+                .writeVarint(caller.principal());
         query.encode(message);
         return message;
     }

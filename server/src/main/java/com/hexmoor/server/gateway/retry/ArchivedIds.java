@@ -4,6 +4,8 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.IdRanges;
 import com.hexmoor.server.messages.IdStatus;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.schema.ArchivedIdIntervals;
 
 /** A gateway's knowledge of which ids of one ledger may need the archive. */
 final class ArchivedIds {
@@ -78,8 +80,9 @@ final class ArchivedIds {
 
     /** The reported position is the highest of the live replicas, so it can also fall. */
     void onIntervals(ByteReader message) {
-        IdRanges received = IdRanges.decode(message);
-        long receivedPosition = message.readVarint();
+        ArchivedIdIntervals reply = SchemaMessages.parseBody(ArchivedIdIntervals.parser(), message);
+        IdRanges received = IdRanges.decode(SchemaMessages.readField(reply.getIntervals()));
+        long receivedPosition = reply.getPosition();
         unansweredFetchCount = 0;
         hasReceivedCover = true;
         boolean isReported = receivedPosition > 0 && receivedPosition == status.coverPosition();

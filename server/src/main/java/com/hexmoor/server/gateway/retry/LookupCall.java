@@ -85,11 +85,11 @@ final class LookupCall extends ReplicaCall {
     }
 
     @Override
-    protected ByteWriter encodeRequest(long requestId, long nowNanos) {
+    protected ByteWriter encodeRequest(Attempt attempt, long nowNanos) {
         var request = new Request(listAwaitedLookups());
-        requestsById.put(requestId, request);
+        requestsById.put(attempt.getRequestId(), request);
         var message =
-                MessageType.FIND_ORIGINALS.startMessage().writeVarint(ledger).writeVarint(requestId);
+                MessageType.FIND_ORIGINALS.startMessage().writeVarint(ledger).writeVarint(attempt.getRequestId());
         request.lookups.forEach(lookup -> message.writeSizedBytes(lookup.payload));
         return message;
     }
@@ -142,7 +142,7 @@ final class LookupCall extends ReplicaCall {
 
     @Override
     protected void onRoutesExhausted(long nowNanos) {
-        if (!getPendingAttempts().stream().allMatch(attempt -> attempt.isSilent(nowNanos))) {
+        if (isAwaitingReply(nowNanos)) {
             return;
         }
         lateReplyDeadlineNanos = Math.min(lateReplyDeadlineNanos, nowNanos + LATE_REPLY_TIMEOUT_NANOS);

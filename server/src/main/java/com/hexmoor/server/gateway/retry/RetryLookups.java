@@ -10,14 +10,15 @@ import com.hexmoor.server.gateway.retry.RetryLookup.Original;
 import com.hexmoor.server.gateway.retry.RetryLookup.State;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.IdRanges;
-import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RetryProtocol;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.scheduling.rules.IdKeys;
+import com.hexmoor.server.schema.FetchIdIntervals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -61,9 +62,9 @@ public final class RetryLookups {
     private final List<Ledger> ledgers = new ArrayList<>();
     private final RetryUsage totalUsage = new RetryUsage();
     private final BitSet askedNodes = new BitSet();
-    private final ByteWriter out = new ByteWriter();
     private final int[] selectedLedgers = new int[Operation.MAX_PARTICIPANTS];
     private boolean hasArchivedIds;
+    private final ByteWriter out = new ByteWriter();
     private boolean hasUnsent;
     private boolean isArchiveSlow;
     private long nextSendNanos;
@@ -186,13 +187,13 @@ public final class RetryLookups {
                 int node = health.liveNodes()
                         .get(Math.floorMod(
                                 ledger.fetchCount++, health.liveNodes().size()));
-                MessageType.FETCH_ID_INTERVALS.startMessage(out.clear()).writeVarint(index);
-                replicas.trySend(node, out);
+                ByteWriter request = SchemaMessages.encodeMessage(index, FetchIdIntervals.getDefaultInstance());
+                replicas.trySend(node, request);
                 Link forwarded = ledger.archivedIds.wasPreviousFetchUnanswered()
                         ? replicas.findLink(index, new ReplicaClient.Route(node, true))
                         : null;
                 if (forwarded != null) {
-                    forwarded.send(out);
+                    forwarded.send(request);
                 }
             }
         }

@@ -3,12 +3,13 @@ package com.hexmoor.server.gateway.submission;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.gateway.admission.RelayViews;
-import com.hexmoor.server.messages.MessageType;
-import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.messages.OutcomeRequests;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.util.Arrays;
-import java.util.TreeMap;
+import java.util.BitSet;
+import org.agrona.collections.LongArrayList;
 
 /** Asks replicas, in bulk, for the outcomes that no relay has delivered. */
 final class OutcomeFetcher {
@@ -16,24 +17,20 @@ final class OutcomeFetcher {
     private static final long MAX_QUEUED_BYTES = 1 << 20;
 
     private final RelayViews relayViews;
-    private final PeerLinks peerLinks;
+    private final ReplicaClient replicas;
+    private final int maxMessageBytes;
 
-    /** The requests being built, by ledger. */
-    private final TreeMap<Integer, PendingFetch> fetches = new TreeMap<>();
+    /** The ascending positions of the next requests, by ledger. */
+    private final LongArrayList[] positionsByLedger = new LongArrayList[LedgerLists.MAX_LEDGER_COUNT];
 
-    private final PendingFetch[] fetchesByLedger;
+    private final BitSet requestedLedgers = new BitSet();
     private long fetchedCount;
-
-    private static final class PendingFetch {
-        final ByteWriter message = new ByteWriter(0);
-        long lastPosition;
-    }
 
     OutcomeFetcher(NodeRuntime runtime, RelayViews relayViews) {
         this.relayViews = relayViews;
-        peerLinks = new PeerLinks(runtime);
-        fetchesByLedger = new PendingFetch[LedgerLists.MAX_LEDGER_COUNT];
-        Arrays.setAll(fetchesByLedger, _ -> new PendingFetch());
+        replicas = new ReplicaClient(runtime, new PeerLinks(runtime), relayViews, MAX_QUEUED_BYTES);
+        maxMessageBytes = runtime.getMaxMessageBytes();
+        Arrays.setAll(positionsByLedger, _ -> new LongArrayList());
         runtime.registerMetric(
                 "hexmoor_gateway_outcome_fetches_total", "Outcomes requested from replicas", () -> fetchedCount);
     }
@@ -46,22 +43,24 @@ final class OutcomeFetcher {
         for (int index = 0; index < chunk.getEntryCount(); index++) {
             if (chunk.getSubmission(index) != null && !isExplainedByBacklog(chunk, index, overdueNanos)) {
                 int ledger = chunk.getLedger(index, chunk.fetchCount % TrackedChunk.MAX_LEDGERS);
-                addPosition(ledger, chunk.getPosition(index));
+                positionsByLedger[ledger].addLong(chunk.getPosition(index));
+                requestedLedgers.set(ledger);
+                fetchedCount++;
             }
         }
     }
 
     void sendRequests() {
-        fetches.forEach((ledger, fetch) -> {
-            for (int node : relayViews.findLiveNodes(ledger)) {
-                Link link = peerLinks.getLink(node);
-                if (link.getQueuedBytes() < MAX_QUEUED_BYTES) {
-                    link.send(fetch.message);
-                }
+        for (int ledger = requestedLedgers.nextSetBit(0);
+                ledger >= 0;
+                ledger = requestedLedgers.nextSetBit(ledger + 1)) {
+            for (ByteWriter request :
+                    OutcomeRequests.encodeMessages(ledger, ledger, 0, positionsByLedger[ledger], maxMessageBytes)) {
+                replicas.sendToAll(relayViews.findLiveNodes(ledger), request);
             }
-            fetch.message.clear();
-        });
-        fetches.clear();
+            positionsByLedger[ledger].clear();
+        }
+        requestedLedgers.clear();
     }
 
     private boolean isExplainedByBacklog(TrackedChunk chunk, int index, long overdueNanos) {
@@ -71,21 +70,5 @@ final class OutcomeFetcher {
             }
         }
         return false;
-    }
-
-    private void addPosition(int ledger, long position) {
-        PendingFetch fetch = fetchesByLedger[ledger];
-        if (fetch.message.isEmpty()) {
-            MessageType.FETCH_OUTCOMES
-                    .startMessage(fetch.message)
-                    .writeVarint(ledger)
-                    .writeVarint(ledger)
-                    .writeVarint(0);
-            fetch.lastPosition = 0;
-            fetches.put(ledger, fetch);
-        }
-        fetch.message.writeVarint(position - fetch.lastPosition);
-        fetch.lastPosition = position;
-        fetchedCount++;
     }
 }

@@ -1,8 +1,6 @@
 package com.hexmoor.server.ledger.archive;
 
 import com.google.protobuf.ByteString;
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.FileOwner;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
@@ -10,6 +8,7 @@ import com.hexmoor.server.ledger.snapshot.OpenSnapshot;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.ledger.snapshot.SnapshotVerifier;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.FilePrefix;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
@@ -20,6 +19,7 @@ import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.schema.SnapshotManifestProto;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -33,7 +33,8 @@ public final class ArchivedSnapshot {
     public ArchivedSnapshot(TreeEntry entry, ObjectReader reader) {
         this.entry = entry;
         this.reader = reader;
-        manifest = SnapshotManifest.decode(new ByteReader(entry.metadata().toByteArray()));
+        manifest = SnapshotManifest.fromProto(
+                SchemaMessages.parseBody(SnapshotManifestProto.parser(), SchemaMessages.readField(entry.metadata())));
     }
 
     /** Stores the files, and returns their entry. Throws CorruptDataException unless a replica could start from them. */
@@ -50,8 +51,7 @@ public final class ArchivedSnapshot {
                         hash -> keys.formatSnapshotKey(position, name, hash),
                         new FilePrefix(snapshot.handles().get(refs.size()), file.byteCount())));
             }
-            ByteString metadata =
-                    ByteString.copyFrom(manifest.encode(new ByteWriter()).toByteArray());
+            ByteString metadata = manifest.toProto().toByteString();
             var entry = new TreeEntry(EntryKind.SNAPSHOT, position, "", 0, position, 0, metadata, refs);
             new ArchivedSnapshot(entry, new ObjectReader(List.of(store))).verifyFiles();
             return entry;

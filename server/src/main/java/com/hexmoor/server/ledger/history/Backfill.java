@@ -1,12 +1,12 @@
 package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.server.ledger.history.SealedFileFetcher.Result;
-import com.hexmoor.server.ledger.history.SealedFileServer.FileKind;
 import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.schema.FileKind;
 import java.lang.System.Logger.Level;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -174,21 +175,14 @@ public final class HistoryMaintenance {
         return archiveJobs == null ? 0 : archiveJobs.context.damagedObjectCount;
     }
 
-    public void onFetchSegment(Link link, ByteReader message) {
-        long requestId = message.readVarint();
-        if (requestId == SegmentVoteExchange.REQUEST_ID) {
-            exchange.onRequest(link, message);
-        } else {
-            server.onRequest(link, requestId, message);
-        }
-    }
-
-    public void onSegment(Link link, ByteReader message) {
-        long requestId = message.readVarint();
-        if (requestId == SegmentVoteExchange.REQUEST_ID) {
-            exchange.onReply(link, message);
-        } else {
-            fetcher.onReply(link, requestId, message);
+    /** Handles a message about files or their votes, after its ledger. */
+    public void onMessage(Link link, MessageType type, ByteReader message) {
+        switch (type) {
+            case FETCH_FILE_PIECE -> server.onRequest(link, message);
+            case FILE_PIECE -> fetcher.onReply(message);
+            case FETCH_SEGMENT_VOTES -> exchange.onRequest(link, message);
+            case SEGMENT_VOTES -> exchange.onReply(link, message);
+            default -> throw new IllegalArgumentException("unexpected message type=" + type);
         }
     }
 

@@ -2,21 +2,23 @@ package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.ledger.history.SealedFileServer.FileKind;
-import com.hexmoor.server.ledger.history.SealedFileServer.Status;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.tree.LedgerObjects;
+import com.hexmoor.server.rpc.ReplicaCall;
+import com.hexmoor.server.rpc.ReplicaClient;
+import com.hexmoor.server.rpc.ReplicaClient.Route;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Iterator;
+import com.hexmoor.server.schema.FetchFilePiece;
+import com.hexmoor.server.schema.FileKind;
+import com.hexmoor.server.schema.FilePiece;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SealedFileFetcher {
     private static final String COPY_NAME = "repair.tmp";
     private static final long REPLY_TIMEOUT_NANOS = 2_000_000_000;
+    private static final long MAX_QUEUED_BYTES = 256 << 10;
 
     /** Keeps the dirty pages from delaying another process's fsync on the same disk. */
     private static final long SYNC_INTERVAL_BYTES = 2 << 20;
@@ -62,17 +65,16 @@ final class SealedFileFetcher {
     private final @Nullable LedgerObjects archive;
     private final HistoryTasks tasks;
     private final HistoryVolume volume;
-    private final PeerLinks peers;
+    private final ReplicaClient siblings;
     private final BackgroundQueue queue;
-    private long requestId;
-    private int lastSourceNode = -1;
+
     private @Nullable Fetch fetch;
 
     SealedFileFetcher(NodeRuntime runtime, int ledger, History history, HistoryVolume volume, PeerLinks peers) {
         this.runtime = runtime;
         this.ledger = ledger;
         this.volume = volume;
-        this.peers = peers;
+        siblings = new ReplicaClient(runtime, peers, MAX_QUEUED_BYTES);
         directory = history.store.directory;
         archive = history.store.archive;
         tasks = history.tasks;
@@ -91,29 +93,12 @@ final class SealedFileFetcher {
     }
 
     long doWork(long nowNanos) {
-        while (fetch != null && fetch.link != null && (nowNanos >= fetch.deadlineNanos || !fetch.link.isOpen())) {
-            fetch.skipUnavailableSibling(fetch.link);
-        }
-        return fetch == null || fetch.link == null ? Long.MAX_VALUE : fetch.deadlineNanos;
+        return siblings.doWork(nowNanos);
     }
 
-    static ByteWriter encodeRequest(int ledger, long requestId, FileKind kind, String name, long fileOffset) {
-        var message = MessageType.FETCH_SEGMENT.startMessage().writeVarint(ledger);
-        return message.writeVarint(requestId)
-                .writeString(kind.name())
-                .writeString(name)
-                .writeVarint(fileOffset);
-    }
-
-    void onReply(Link link, long replyId, ByteReader reply) {
-        if (fetch != null && replyId == requestId && link.equals(fetch.link)) {
-            fetch.link = null;
-            switch (Status.valueOf(reply.readString())) {
-                case PRESENT -> fetch.onPiece(link, reply.readVarint(), reply);
-                case ABSENT -> fetch.tryNextSibling();
-                case UNAVAILABLE -> fetch.skipUnavailableSibling(link);
-            }
-        }
+    /** Handles FILE_PIECE after its ledger. */
+    void onReply(ByteReader message) {
+        siblings.onReply(message);
     }
 
     private void writePiece(long fileOffset, byte[] piece, int length) {
@@ -125,32 +110,91 @@ final class SealedFileFetcher {
         }
     }
 
+    /** Requests a file's first piece from one sibling after another, or a later piece from its source. */
+    private final class PieceCall extends ReplicaCall {
+        private final Fetch owner;
+        private final @Nullable Route source;
+        private final long fileOffset;
+
+        PieceCall(Fetch owner, @Nullable Route source, long fileOffset) {
+            super(siblings, SealedFileFetcher.this.ledger);
+            this.owner = owner;
+            this.source = source;
+            this.fileOffset = fileOffset;
+        }
+
+        @Override
+        protected List<Route> listRoutes() {
+            return source != null
+                    ? List.of(source)
+                    : client.rankAllRoutes(ledger).stream()
+                            .filter(route -> !owner.askedNodes.contains(route.peer()))
+                            .toList();
+        }
+
+        @Override
+        protected int countMissingAnswers() {
+            return 1;
+        }
+
+        @Override
+        protected long getSilenceTimeoutNanos() {
+            return REPLY_TIMEOUT_NANOS;
+        }
+
+        @Override
+        protected ByteWriter encodeRequest(Attempt attempt, long nowNanos) {
+            owner.askedNodes.add(attempt.getRoute().peer());
+            return SchemaMessages.encodeMessage(
+                    ledger,
+                    attempt.getRequestId(),
+                    FetchFilePiece.newBuilder()
+                            .setKind(owner.request.kind)
+                            .setName(owner.request.name)
+                            .setFileOffset(fileOffset)
+                            .build());
+        }
+
+        @Override
+        protected void onReply(Attempt attempt, ByteReader reply, long nowNanos) {
+            FilePiece piece = SchemaMessages.parseBody(FilePiece.parser(), reply);
+            endAttempt(attempt);
+            if (piece.getStatus() == FilePiece.Status.PRESENT) {
+                endCall();
+                // This avoids a silent sibling's timeout for each file.
+                client.preferRoute(ledger, attempt.getRoute());
+                owner.onPiece(attempt.getRoute(), fileOffset, piece);
+            } else if (piece.getStatus() == FilePiece.Status.ABSENT) {
+                owner.nodesWithoutCopy.add(attempt.getRoute().peer());
+            }
+        }
+
+        @Override
+        protected void onRoutesExhausted(long nowNanos) {
+            endCall();
+            if (source == null) {
+                owner.finishWithoutCopy();
+            } else {
+                owner.tryNextSibling();
+            }
+        }
+    }
+
     private final class Fetch {
         private final Request request;
         private final Listener listener;
 
-        /** The node indexes of the siblings that have not been tried. */
-        private final Iterator<Integer> siblings;
+        /** The node indexes of the siblings that have been asked. */
+        private final Set<Integer> askedNodes = new HashSet<>();
+
+        /** Those of them that have answered without an intact copy. */
+        private final Set<Integer> nodesWithoutCopy = new HashSet<>();
 
         private boolean isObjectDamaged;
-        private boolean hasUnavailableVoter;
-        private long fileOffset;
-
-        /** The link of the request that awaits its reply. */
-        private @Nullable Link link;
-
-        private long deadlineNanos;
 
         Fetch(Request request, Listener listener) {
             this.request = request;
             this.listener = listener;
-            // Starting with the last source avoids a silent sibling's timeout for each file.
-            siblings = runtime.getCluster().findReplicas(ledger).stream()
-                    .map(NodeConfig::index)
-                    .filter(node -> node != runtime.getSelf().index())
-                    .sorted(Comparator.comparing(node -> node != lastSourceNode))
-                    .toList()
-                    .iterator();
         }
 
         void tryArchive() {
@@ -172,40 +216,32 @@ final class SealedFileFetcher {
         }
 
         void tryNextSibling() {
-            fileOffset = 0;
-            if (siblings.hasNext()) {
-                lastSourceNode = siblings.next();
-                requestPiece(peers.getLink(lastSourceNode));
-            } else {
-                finishFetch(hasUnavailableVoter ? Result.UNAVAILABLE : Result.NO_SIBLING_COPY);
-            }
+            siblings.startCall(new PieceCall(this, null, 0));
         }
 
-        void skipUnavailableSibling(Link source) {
-            hasUnavailableVoter |= runtime.getCluster().isVoter(source.getPeer(), ledger);
-            tryNextSibling();
-        }
-
-        void onPiece(Link source, long fileSize, ByteReader bytes) {
-            byte[] piece =
-                    Arrays.copyOfRange(bytes.getArray(), bytes.getOffset(), bytes.getOffset() + bytes.getRemaining());
-            long pieceOffset = fileOffset;
-            fileOffset += piece.length;
-            boolean isLast = fileOffset >= fileSize;
+        void onPiece(Route source, long fileOffset, FilePiece piece) {
+            byte[] content = piece.getContent().toByteArray();
+            long endOffset = fileOffset + content.length;
+            boolean isLast = endOffset >= piece.getFileSize();
             Supplier<Boolean> task = () -> {
-                writePiece(pieceOffset, piece, piece.length);
+                writePiece(fileOffset, content, content.length);
                 return isLast && installCopy();
             };
-            tasks.compute(
-                    queue,
-                    task,
-                    isLast ? isInstalled -> finishCopy(isInstalled, Result.FROM_SIBLING) : _ -> requestPiece(source));
+            tasks.compute(queue, task, isInstalled -> {
+                if (isLast) {
+                    nodesWithoutCopy.add(source.peer());
+                    finishCopy(isInstalled, Result.FROM_SIBLING);
+                } else {
+                    siblings.startCall(new PieceCall(this, source, endOffset));
+                }
+            });
         }
 
-        private void requestPiece(Link source) {
-            link = source;
-            deadlineNanos = runtime.getNanoTime() + REPLY_TIMEOUT_NANOS;
-            source.send(encodeRequest(ledger, ++requestId, request.kind, request.name, fileOffset));
+        void finishWithoutCopy() {
+            boolean hasUnavailableVoter = siblings.listReplicas(ledger).stream()
+                    .anyMatch(node -> !nodesWithoutCopy.contains(node)
+                            && runtime.getCluster().isVoter(node, ledger));
+            finishFetch(hasUnavailableVoter ? Result.UNAVAILABLE : Result.NO_SIBLING_COPY);
         }
 
         private void finishCopy(boolean isInstalled, Result result) {

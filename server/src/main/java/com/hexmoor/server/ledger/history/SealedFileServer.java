@@ -1,36 +1,26 @@
 package com.hexmoor.server.ledger.history;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.ledger.ids.ArchivedIdFiles;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.FetchFilePiece;
+import com.hexmoor.server.schema.FileKind;
+import com.hexmoor.server.schema.FilePiece;
 import org.jspecify.annotations.Nullable;
 
 /** Sends pieces of a replica's immutable files to the {@link SealedFileFetcher} of a sibling. */
 final class SealedFileServer {
     private static final int MAX_PIECE_BYTES = 256 << 10;
     private static final int MAX_RUNNING_READS = 8;
-
-    enum FileKind {
-        SEALED_SEGMENT,
-
-        /** A segment that this replica has found equal to the confirmed one, so a diverged replica does not send it. */
-        ARCHIVED_SEGMENT,
-        ID_FILE
-    }
-
-    enum Status {
-        PRESENT,
-        ABSENT,
-
-        /** A later request may succeed. */
-        UNAVAILABLE
-    }
+    private static final FilePiece ABSENT_PIECE =
+            FilePiece.newBuilder().setStatus(FilePiece.Status.ABSENT).build();
 
     private final int ledger;
     private final History history;
@@ -45,25 +35,26 @@ final class SealedFileServer {
         queue = runtime.createBackgroundQueue("history-serve");
     }
 
-    static ByteWriter startReply(int ledger, long requestId) {
-        return MessageType.SEGMENT.startMessage().writeVarint(ledger).writeVarint(requestId);
-    }
-
-    void onRequest(Link link, long requestId, ByteReader request) {
-        ByteWriter reply = startReply(ledger, requestId);
-        FileKind kind = FileKind.valueOf(request.readString());
-        String name = request.readString();
-        long fileOffset = request.readVarint();
-        if (!isImmutable(kind, name) || runningReadCount == MAX_RUNNING_READS) {
-            link.send(reply.writeString(Status.UNAVAILABLE.name()));
+    /** Handles FETCH_FILE_PIECE after its ledger. */
+    void onRequest(Link link, ByteReader message) {
+        long requestId = message.readVarint();
+        FetchFilePiece request = SchemaMessages.parseBody(FetchFilePiece.parser(), message);
+        if (!isImmutable(request.getKind(), request.getName()) || runningReadCount == MAX_RUNNING_READS) {
+            link.send(SchemaMessages.encodeMessage(
+                    ledger,
+                    requestId,
+                    FilePiece.newBuilder()
+                            .setStatus(FilePiece.Status.UNAVAILABLE)
+                            .build()));
             return;
         }
         int maxBytes = Math.min(MAX_PIECE_BYTES, link.getMaxMessageBytes() / 2);
         runningReadCount++;
-        history.tasks.compute(queue, () -> readPiece(kind, name, fileOffset, maxBytes, reply), filled -> {
-            runningReadCount--;
-            link.send(filled);
-        });
+        history.tasks.compute(
+                queue, () -> SchemaMessages.encodeMessage(ledger, requestId, readPiece(request, maxBytes)), reply -> {
+                    runningReadCount--;
+                    link.send(reply);
+                });
     }
 
     private boolean isImmutable(FileKind kind, String name) {
@@ -71,25 +62,25 @@ final class SealedFileServer {
             case SEALED_SEGMENT -> HistoryFormat.parseNumber(name) < history.store.sealed.segmentCount();
             case ARCHIVED_SEGMENT -> HistoryFormat.parseNumber(name) < history.store.archived.segmentCount();
             case ID_FILE -> true;
+            case UNRECOGNIZED -> throw new MalformedDataException("unknown kind of file name=" + name);
         };
     }
 
-    private ByteWriter readPiece(FileKind kind, String name, long fileOffset, int maxBytes, ByteWriter reply) {
-        int headerBytes = reply.getLength();
-        try (DiskFile file = openFile(kind, name)) {
+    private FilePiece readPiece(FetchFilePiece request, int maxBytes) {
+        try (DiskFile file = openFile(request.getKind(), request.getName())) {
             if (file == null) {
-                return reply.writeString(Status.ABSENT.name());
+                return ABSENT_PIECE;
             }
             long fileSize = file.getSize();
-            int length = Math.clamp(fileSize - fileOffset, 0, maxBytes);
-            int offset = reply.writeString(Status.PRESENT.name())
-                    .writeVarint(fileSize)
-                    .reserve(length);
-            reply.truncate(offset + file.read(fileOffset, reply.getArray(), offset, length));
-            return reply;
+            var content = new byte[Math.clamp(fileSize - request.getFileOffset(), 0, maxBytes)];
+            int length = file.read(request.getFileOffset(), content, 0, content.length);
+            return FilePiece.newBuilder()
+                    .setStatus(FilePiece.Status.PRESENT)
+                    .setFileSize(fileSize)
+                    .setContent(ByteString.copyFrom(content, 0, length))
+                    .build();
         } catch (CorruptDataException unreadable) {
-            reply.truncate(headerBytes);
-            return reply.writeString(Status.ABSENT.name());
+            return ABSENT_PIECE;
         }
     }
 

@@ -1,12 +1,12 @@
 package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.server.ledger.history.SealedFileFetcher.Result;
-import com.hexmoor.server.ledger.history.SealedFileServer.FileKind;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Sha256;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.FileKind;
 import java.lang.System.Logger.Level;
 import java.util.function.Predicate;
 

@@ -1,11 +1,9 @@
 package com.hexmoor.server.ledger.history;
 
-import com.google.protobuf.ByteString;
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.objects.Sha256;
+import com.hexmoor.server.schema.SegmentVoteProto;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCopied whether the file may repeat a sibling's error; see {@link CopiedSegments#hasVote}
  */
 record SegmentVote(long number, @Nullable Sha256 hash, boolean isCopied) {
-    /** Exceeds every segment's number, so a build that compares only sealed segments omits the vote. */
+    /** Exceeds every segment's number. */
     static final long PREFIX_NUMBER_BASE = 1L << 62;
 
     /** Hashes every stored field of the records in (afterPosition, endPosition], which must be decided. It blocks. */
@@ -76,24 +74,13 @@ record SegmentVote(long number, @Nullable Sha256 hash, boolean isCopied) {
         return number == other.number && hash != null && other.hash != null && !hash.equals(other.hash);
     }
 
-    static ByteWriter encodeVotes(List<SegmentVote> votes, ByteWriter out) {
-        for (SegmentVote vote : votes) {
-            out.writeVarint(vote.number).writeBoolean(vote.isCopied).writeBoolean(vote.hash != null);
-            if (vote.hash != null) {
-                out.writeSizedBytes(vote.hash.bytes().toByteArray());
-            }
-        }
-        return out;
+    SegmentVoteProto toProto() {
+        var proto = SegmentVoteProto.newBuilder().setNumber(number).setIsCopied(isCopied);
+        return (hash == null ? proto : proto.setHash(hash.bytes())).build();
     }
 
-    static List<SegmentVote> decodeVotes(ByteReader in) {
-        var votes = new ArrayList<SegmentVote>();
-        while (in.hasRemaining()) {
-            long number = in.readVarint();
-            boolean isCopied = in.readBoolean();
-            votes.add(new SegmentVote(
-                    number, in.readBoolean() ? new Sha256(ByteString.copyFrom(in.readSizedBytes())) : null, isCopied));
-        }
-        return votes;
+    static SegmentVote fromProto(SegmentVoteProto proto) {
+        return new SegmentVote(
+                proto.getNumber(), proto.hasHash() ? new Sha256(proto.getHash()) : null, proto.getIsCopied());
     }
 }

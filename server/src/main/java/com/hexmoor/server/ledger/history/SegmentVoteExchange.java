@@ -4,12 +4,14 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.ledger.history.SealedFileServer.FileKind;
-import com.hexmoor.server.ledger.history.SealedFileServer.Status;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.FetchSegmentVotes;
+import com.hexmoor.server.schema.SegmentVotes;
+import com.hexmoor.server.schema.SegmentVotes.Status;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -18,16 +20,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Exchanges {@link SegmentVote}s with the siblings. A request is a FETCH_SEGMENT with {@link #REQUEST_ID} for a file that does
- * not exist, so a node of an earlier release answers UNAVAILABLE. A later one answers ABSENT at once, and PRESENT with its votes
- * after it has read the files.
- */
+/** Exchanges {@link SegmentVote}s with the siblings. Each answers READING at once, and COMPLETE after it has read the files. */
 final class SegmentVoteExchange {
-    /** The ids of the {@link SealedFileFetcher} start at 1. */
-    static final long REQUEST_ID = 0;
 
-    private static final String FILE_NAME = "votes";
     private static final long ACKNOWLEDGEMENT_TIMEOUT_NANOS = 1_000_000_000;
     private static final long MIN_READ_TIMEOUT_NANOS = 5_000_000_000L;
 
@@ -117,20 +112,19 @@ final class SegmentVoteExchange {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** Handles a request whose id has been read. A segment that differs from the sender's becomes suspect here too. */
-    void onRequest(Link link, ByteReader request) {
-        request.readString();
-        request.readString();
-        long afterPosition = request.readVarint();
-        List<SegmentVote> received = SegmentVote.decodeVotes(request);
+    /** Handles a request after its ledger. A segment that differs from the sender's becomes suspect here too. */
+    void onRequest(Link link, ByteReader message) {
+        FetchSegmentVotes request = SchemaMessages.parseBody(FetchSegmentVotes.parser(), message);
+        List<SegmentVote> received =
+                request.getVotesList().stream().map(SegmentVote::fromProto).toList();
         if (servedLinksByNode.putIfAbsent(link.getPeer(), link) != null) {
-            link.send(startReply(Status.UNAVAILABLE));
+            link.send(encodeReply(Status.UNAVAILABLE, List.of()));
             return;
         }
-        link.send(startReply(Status.ABSENT));
+        link.send(encodeReply(Status.READING, List.of()));
         Consumer<List<SegmentVote>> onRead = votes -> {
             servedLinksByNode.remove(link.getPeer());
-            link.send(SegmentVote.encodeVotes(votes, startReply(Status.PRESENT)));
+            link.send(encodeReply(Status.COMPLETE, votes));
             votes.stream()
                     .filter(vote -> !vote.isPrefix() && received.stream().anyMatch(vote::contradicts))
                     .forEach(vote -> history.store.suspectNumbers.add(vote.number()));
@@ -138,30 +132,33 @@ final class SegmentVoteExchange {
         if (received.size() == 1 && received.getFirst().isPrefix()) {
             long number = received.getFirst().number();
             hasNewSiblingPrefix |= !Objects.equals(prefixNumbersByNode.put(link.getPeer(), number), number);
-            readPrefixVote(afterPosition, number - SegmentVote.PREFIX_NUMBER_BASE, onRead);
+            readPrefixVote(request.getAfterPosition(), number - SegmentVote.PREFIX_NUMBER_BASE, onRead);
         } else {
             readVotes(received.stream().map(SegmentVote::number).toList(), onRead);
         }
     }
 
-    /** Handles a reply whose id has been read. Votes name their segments, so a late reply misleads no later request. */
-    void onReply(Link link, ByteReader reply) {
+    /** Handles a reply after its ledger. Votes name their segments, so a late reply misleads no later request. */
+    void onReply(Link link, ByteReader message) {
+        SegmentVotes reply = SchemaMessages.parseBody(SegmentVotes.parser(), message);
         int node = link.getPeer();
         silentNodes.clear(node);
-        Status status = Status.valueOf(reply.readString());
+        Status status = reply.getStatus();
         requestsByNode.remove(node);
-        if (onCollected != null && status == Status.ABSENT) {
+        if (onCollected != null && status == Status.READING) {
             long timeoutNanos =
                     MIN_READ_TIMEOUT_NANOS + READ_TIMEOUT_NANOS_PER_BYTE * history.tail.segmentBytes * ownVotes.size();
             requestsByNode.put(node, new Request(link, runtime.getNanoTime() + timeoutNanos));
-        } else if (status == Status.PRESENT) {
-            votesByNode.put(node, SegmentVote.decodeVotes(reply));
+        } else if (status == Status.COMPLETE) {
+            votesByNode.put(
+                    node,
+                    reply.getVotesList().stream().map(SegmentVote::fromProto).toList());
         }
     }
 
     /** The links outlive the replica, so their siblings would otherwise wait for the timeout. */
     void close() {
-        servedLinksByNode.values().forEach(link -> link.send(startReply(Status.UNAVAILABLE)));
+        servedLinksByNode.values().forEach(link -> link.send(encodeReply(Status.UNAVAILABLE, List.of())));
     }
 
     private void readVotes(List<Long> numbers, Consumer<List<SegmentVote>> onRead) {
@@ -190,7 +187,6 @@ final class SegmentVoteExchange {
         }
     }
 
-    /** The request's file offset carries afterPosition, which only a prefix uses. */
     private void sendRequest(int node, long afterPosition) {
         Link link = peers.getLink(node);
         if (!silentNodes.get(node)) {
@@ -198,14 +194,21 @@ final class SegmentVoteExchange {
         } else if (link.getQueuedBytes() > 0) {
             return;
         }
-        link.send(SegmentVote.encodeVotes(
-                ownVotes,
-                SealedFileFetcher.encodeRequest(
-                        ledger, REQUEST_ID, FileKind.SEALED_SEGMENT, FILE_NAME, afterPosition)));
+        link.send(SchemaMessages.encodeMessage(
+                ledger,
+                FetchSegmentVotes.newBuilder()
+                        .addAllVotes(ownVotes.stream().map(SegmentVote::toProto).toList())
+                        .setAfterPosition(afterPosition)
+                        .build()));
     }
 
-    private ByteWriter startReply(Status status) {
-        return SealedFileServer.startReply(ledger, REQUEST_ID).writeString(status.name());
+    private ByteWriter encodeReply(Status status, List<SegmentVote> votes) {
+        return SchemaMessages.encodeMessage(
+                ledger,
+                SegmentVotes.newBuilder()
+                        .setStatus(status)
+                        .addAllVotes(votes.stream().map(SegmentVote::toProto).toList())
+                        .build());
     }
 
     private SegmentTally createTally(SegmentVote own) {

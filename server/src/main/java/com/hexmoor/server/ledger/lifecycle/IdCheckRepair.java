@@ -10,15 +10,18 @@ import com.hexmoor.server.ledger.ids.IdCheckListener;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdRecords.Original;
 import com.hexmoor.server.messages.MessageFragments;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.FetchIdResults;
+import com.hexmoor.server.schema.IdResults;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -63,7 +66,7 @@ final class IdCheckRepair {
         this.history = history;
         this.idIndex = idIndex;
         this.listener = listener;
-        siblings = new ReplicaClient(runtime, peers, ReplicaClient.Relays.NONE, MAX_QUEUED_BYTES);
+        siblings = new ReplicaClient(runtime, peers, MAX_QUEUED_BYTES);
         queue = runtime.createBackgroundQueue("id-results");
     }
 
@@ -90,10 +93,12 @@ final class IdCheckRepair {
         return nextRoundNanos;
     }
 
-    void onFetchResults(Link link, ByteReader positions) {
+    void onFetchResults(Link link, ByteReader message) {
         if (runningScanCount == MAX_RUNNING_SCANS || link.getQueuedBytes() > MAX_QUEUED_BYTES) {
             return;
         }
+        List<Long> positions =
+                SchemaMessages.parseBody(FetchIdResults.parser(), message).getPositionsList();
         runningScanCount++;
         history.scan(
                 queue,
@@ -107,10 +112,14 @@ final class IdCheckRepair {
 
     void onResults(int peer, ByteReader message) {
         Map<Long, Optional<Original>> originalsByPosition = new HashMap<>();
-        while (message.hasRemaining()) {
-            long position = message.readVarint();
-            var original =
-                    new Original(message.readVarint(), message.readVarint(), Outcome.UNDECIDED, message.readBoolean());
+        for (IdResults.Result result :
+                SchemaMessages.parseBody(IdResults.parser(), message).getResultsList()) {
+            long position = result.getPosition();
+            var original = new Original(
+                    result.getOriginalPosition(),
+                    result.getOriginalTimeMillis(),
+                    Outcome.UNDECIDED,
+                    result.getHasEqualContent());
             Quorum<Optional<Original>> votes = votesByPosition.get(position);
             Optional<Original> agreedResult = votes == null
                     ? null
@@ -136,30 +145,30 @@ final class IdCheckRepair {
     }
 
     private void requestResults(long[] positions) {
-        var request = MessageType.FETCH_ID_RESULTS.startMessage().writeVarint(ledger);
-        for (int index = 0; index < positions.length; index++) {
-            request.writeVarint(positions[index] - (index == 0 ? 0 : positions[index - 1]));
-        }
         if (positions.length > 0) {
-            siblings.sendToAll(siblings.listReplicas(ledger), request);
+            var request = FetchIdResults.newBuilder();
+            Arrays.stream(positions).forEach(request::addPositions);
+            siblings.sendToAll(siblings.listReplicas(ledger), SchemaMessages.encodeMessage(ledger, request.build()));
         }
     }
 
     /** A decided record names an original exactly if its id was in use on this ledger. */
-    private ByteWriter encodeResults(HistoryScanner scanner, ByteReader positions) {
-        var reply = MessageType.ID_RESULTS.startMessage().writeVarint(ledger);
+    private ByteWriter encodeResults(HistoryScanner scanner, List<Long> positions) {
+        var reply = IdResults.newBuilder();
         HistoryRecord record = scanner.record;
-        for (long position = 0; positions.hasRemaining(); ) {
-            position += positions.readVarint();
+        for (long position : positions) {
             if (position > scanner.getLocalPosition()
                     && position <= scanner.getEndPosition()
                     && scanner.seekPosition(position)
                     && record.position == position
                     && record.outcome != Outcome.UNDECIDED) {
-                reply.writeVarint(position).writeVarint(record.originalPosition);
-                reply.writeVarint(record.originalTimeMillis).writeBoolean(record.outcome == Outcome.REPEAT);
+                reply.addResults(IdResults.Result.newBuilder()
+                        .setPosition(position)
+                        .setOriginalPosition(record.originalPosition)
+                        .setOriginalTimeMillis(record.originalTimeMillis)
+                        .setHasEqualContent(record.outcome == Outcome.REPEAT));
             }
         }
-        return reply;
+        return SchemaMessages.encodeMessage(ledger, reply.build());
     }
 }

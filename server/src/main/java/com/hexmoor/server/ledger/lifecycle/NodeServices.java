@@ -6,6 +6,7 @@ import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.query.QueryQueues;
 import com.hexmoor.server.ledger.recovery.TransferQueue;
 import com.hexmoor.server.objects.manifest.RootClient;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 /**
  * What all replicas of a node share.
  *
+ * @param siblings for the small requests to siblings that are repeated in rounds
  * @param transferLinks for catch-up and snapshots, so that their large replies delay no outcome
  * @param fileQueue for work on the files of a generation that no open replica uses
  * @param backupQueue one for all ledgers, because they reach a common position together
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 public record NodeServices(
         HeapBudget memory,
         PeerLinks peers,
+        ReplicaClient siblings,
         PeerLinks transferLinks,
         TransferQueue transfers,
         QueryQueues queryQueues,
@@ -32,11 +35,14 @@ public record NodeServices(
         BackgroundQueue fileQueue,
         BackgroundQueue backupQueue,
         List<BackgroundQueue> loadQueues) {
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
+
     public static NodeServices create(NodeRuntime runtime) {
         var peers = new PeerLinks(runtime);
         return new NodeServices(
                 new HeapBudget(runtime),
                 peers,
+                new ReplicaClient(runtime, peers, MAX_QUEUED_BYTES),
                 new PeerLinks(runtime),
                 new TransferQueue(runtime),
                 new QueryQueues(runtime),

@@ -53,7 +53,6 @@ import org.jspecify.annotations.Nullable;
 /** One open replica of a ledger: its storage, its engine, and the duty cycle that moves input through them. */
 public final class Replica implements ReplicaView {
     private static final long SYNC_INTERVAL_NANOS = 1_000_000_000;
-    private static final long MAX_QUEUED_BYTES = 1 << 20;
 
     final LedgerEngine engine;
     final IdIndex idIndex;
@@ -150,7 +149,7 @@ public final class Replica implements ReplicaView {
             throw exception;
         }
 
-        var siblings = new ReplicaClient(runtime, services.peers(), ReplicaClient.Relays.NONE, MAX_QUEUED_BYTES);
+        ReplicaClient siblings = services.siblings();
         outcomeCheck = new OutcomeDigestCheck(runtime, ledger, siblings);
         certifier = new SiblingCertifier(runtime, ledger, engine, siblings);
         input = new InputRunner(

@@ -84,12 +84,12 @@ public final class ReplicaHost {
         feed = new FeedClient(ledger, services.memory().getShare(ledger).getMaxInboxBytes());
         directory = new ReplicaDirectory(runtime.getDisk(), code);
         loader = new ReplicaLoader(runtime, ledger, directory, services);
-        cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
-        watchdog = new RebuildWatchdog(runtime, ledger);
+        cleanup = new GenerationCleanup(ledger, directory, services.siblings(), services.fileQueue());
+        watchdog = new RebuildWatchdog(runtime, ledger, services.siblings());
 
         snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks());
-        conflicts = new OutcomeConflicts(runtime, ledger, services.peers());
-        admission = new MoveAdmission(runtime, ledger, services.memory().getShare(ledger), services.peers());
+        conflicts = new OutcomeConflicts(runtime, ledger, services.siblings());
+        admission = new MoveAdmission(runtime, ledger, services.memory().getShare(ledger), services.siblings());
         if (directory.hasLostMarker()) {
             reportRebuild("the marker file of its generation is missing");
         }
@@ -250,8 +250,7 @@ public final class ReplicaHost {
                 case OUTCOME_CONFLICT -> conflicts.onVotes(message, nowNanos);
                 case FETCH_POSITION -> sendStatus(link, current);
                 case POSITION -> onSiblingStatus(link, SiblingStatus.decode(message));
-                case SNAPSHOT_MANIFEST -> snapshots.onManifest(link, message, current.catchUp, getHistoryBytes());
-                case SNAPSHOT_RANGE -> snapshots.onRange(link, message);
+                case SNAPSHOT_MANIFEST, SNAPSHOT_RANGE -> snapshots.onReply(message);
                 case PROBE_WAITS -> {
                     // Only a replica that has caught up answers a probe, because a replica that is catching up does not
                     // know what waits.

@@ -1,7 +1,6 @@
 package com.hexmoor.server.ledger.lifecycle;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.ledger.recovery.HistoryPiece;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
 
@@ -15,13 +14,13 @@ final class ReplicaMessages {
             case FETCH_OUTCOMES -> replica.outcomeServer.onFetchOutcomes(link, message);
             case OUTCOMES -> replica.repair.onOutcomes(link.getPeer(), message, nowNanos);
             case FETCH_HISTORY -> replica.onFetchHistory(link, message);
-            case HISTORY -> replica.catchUp.onHistory(link, HistoryPiece.decode(message), nowNanos);
+            case HISTORY, SLICE -> replica.catchUp.onReply(link, message);
             case OPEN_SNAPSHOT -> replica.snapshotServer.onOpenSnapshot(link, message.readVarint(), nowNanos);
             case FETCH_SNAPSHOT_RANGE -> replica.snapshotServer.onFetchRange(link, message, nowNanos);
             case CLOSE_SNAPSHOT -> replica.snapshotServer.onCloseSnapshot(link);
-            case FETCH_SEGMENT -> replica.maintenance.onFetchSegment(link, message);
-            case SEGMENT -> replica.maintenance.onSegment(link, message);
-            case SLICE -> replica.catchUp.onSlice(link, message, nowNanos);
+            case FETCH_FILE_PIECE, FILE_PIECE, FETCH_SEGMENT_VOTES, SEGMENT_VOTES ->
+                replica.maintenance.onMessage(link, type, message);
+
             case RELEASE_DEBITS -> replica.input.onReleaseDebits(message);
             case FIND_ORIGINALS -> replica.retryServer.onFindOriginals(link, message, nowNanos);
             case FETCH_ID_INTERVALS -> replica.retryServer.onFetchIntervals(link);

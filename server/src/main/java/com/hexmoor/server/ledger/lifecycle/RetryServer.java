@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.ids.IdCover;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.ledger.ids.IdLookup;
@@ -13,8 +14,10 @@ import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RetryProtocol;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.scheduling.rules.IdKeys;
+import com.hexmoor.server.schema.ArchivedIdIntervals;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +66,14 @@ final class RetryServer {
 
     void onFetchIntervals(Link link) {
         if (link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
-            var reply = MessageType.ID_INTERVALS.startMessage().writeVarint(ledger);
-            idIndex.pollArchivedIntervals().encode(reply);
-            MessageFragments.sendMessage(link, reply);
+            IdCover cover = idIndex.pollArchivedIntervals();
+            var intervals = new ByteWriter();
+            cover.intervals().encode(intervals);
+            ArchivedIdIntervals reply = ArchivedIdIntervals.newBuilder()
+                    .setIntervals(SchemaMessages.toField(intervals))
+                    .setPosition(cover.position())
+                    .build();
+            MessageFragments.sendMessage(link, SchemaMessages.encodeMessage(ledger, reply));
         }
     }
 

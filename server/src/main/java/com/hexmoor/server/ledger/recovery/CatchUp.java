@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.recovery;
 
+import com.google.protobuf.MessageLite;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.LedgerPlacement;
@@ -9,13 +10,21 @@ import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.messages.LogCursor;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.Slice;
+import com.hexmoor.server.rpc.ReplicaCall;
+import com.hexmoor.server.rpc.ReplicaClient;
+import com.hexmoor.server.rpc.ReplicaClient.Route;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.FetchHistory;
+import com.hexmoor.server.schema.FetchSlice;
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,39 +35,31 @@ public final class CatchUp {
     private static final long REPLY_TIMEOUT_NANOS = 1_000_000_000;
     private static final long IDLE_INTERVAL_NANOS = 50_000_000;
 
-    private static final long MISMATCH_EXCLUSION_NANOS = 5_000_000_000L;
+    private static final long LOG_RETRY_INTERVAL_NANOS = 150_000_000;
+    private static final long MAX_QUEUED_BYTES = 256 << 10;
     private static final double MIN_RELATIVE_WINDOW = 1 / 32.0;
-
-    private record Request(Link link, boolean isToSibling, long deadlineNanos) {}
 
     private final NodeRuntime runtime;
     private final int ledger;
     private final Inbox inbox;
     private final OutcomeCheck outcomeCheck;
 
-    private final PeerLinks peers;
+    private final ReplicaClient client;
     /** The size of a request, and of the inbox below which the next one is sent. */
     private final int windowBytes;
     /** An undecided operation takes about 20 times the size of its item. */
     private final int maxSliceBytes;
 
-    private final List<NodeConfig> sequencers;
+    /** The node indexes of the sequencers, in the order in which they are asked. */
+    private final List<Integer> sequencers;
 
     /** Null while the replica follows a relay. */
     private @Nullable SiblingPositions positions;
 
-    private @Nullable Request pending;
+    private @Nullable WindowCall call;
     private boolean isSuspended;
-    private int sequencerIndex;
-    private int failedSliceCount;
-    private long nextSliceNanos;
-    private long lastWorkNanos;
 
-    /**
-     * The clock of all timeouts. It skips this node's long turns, during which replies wait in their sockets: blaming
-     * the siblings would send the replica to the log, whose operations lack outcomes and make the turns longer still.
-     */
-    private long activeNanos;
+    private long nextSliceNanos;
 
     /** The last position after which a sequencer no longer had the operations. */
     private long truncatedPosition = -1;
@@ -80,7 +81,7 @@ public final class CatchUp {
         this.inbox = inbox;
         this.outcomeCheck = outcomeCheck;
 
-        this.peers = peers;
+        client = new ReplicaClient(runtime, peers, MAX_QUEUED_BYTES);
         maxSliceBytes = Math.clamp(memoryBytes / 512, 8 << 10, Integer.MAX_VALUE);
         // Windows in proportion to the load let a node's ledgers finish together; with equal ones the busiest is last
         // by far.
@@ -90,10 +91,12 @@ public final class CatchUp {
         int maxWindowBytes = runtime.getCluster().settings().get(SettingKeys.HISTORY_FETCH_BYTES);
         windowBytes = (int)
                 Math.min(maxWindowBytes, Math.max(4096, Math.min(memoryBytes / 32.0, maxWindowBytes * relativeLoad)));
-        sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
+        sequencers = new ArrayList<>(runtime.getCluster().findNodes(Role.SEQUENCER).stream()
+                .map(NodeConfig::index)
+                .toList());
         // Each zone starts with its own sequencer, because a sequencer serves one slice at a time, and every replica
         // may need the log at once.
-        sequencerIndex = runtime.getSelf().zone() % sequencers.size();
+        Collections.rotate(sequencers, -runtime.getSelf().zone());
     }
 
     public int getWindowBytes() {
@@ -117,7 +120,7 @@ public final class CatchUp {
 
     /** Returns whether a sibling has reported position or a later one, or may still do so in its first reply. */
     public boolean maySiblingHave(long position) {
-        return positions != null && (positions.isAwaitingFirstReplies(activeNanos) || positions.hasSiblingAt(position));
+        return positions != null && (positions.isAwaitingFirstReplies() || positions.hasSiblingAt(position));
     }
 
     /** Stops or resumes the requests for input; the polls of the siblings continue. */
@@ -158,30 +161,22 @@ public final class CatchUp {
     public void finish() {
         problem = null;
         positions = null;
-        pending = null;
-        failedSliceCount = 0;
         nextSliceNanos = 0;
+        if (call != null) {
+            call.endCall();
+        }
     }
 
     public long doWork(long nowNanos) {
-        activeNanos = toActiveNanos(nowNanos);
-        lastWorkNanos = nowNanos;
-        return nowNanos + (advanceRequests(activeNanos) - activeNanos);
-    }
-
-    private long advanceRequests(long nowNanos) {
         if (positions == null) {
-            positions = new SiblingPositions(runtime, ledger, peers, nowNanos + REPLY_TIMEOUT_NANOS);
+            positions = new SiblingPositions(runtime, ledger, client);
         }
-        long deadlineNanos = positions.pollSiblings(nowNanos);
-        if (pending != null && (nowNanos >= pending.deadlineNanos || !pending.link.isOpen())) {
-            abandonRequest(pending, positions, nowNanos);
+        long deadlineNanos = Math.min(positions.pollSiblings(nowNanos), nowNanos + IDLE_INTERVAL_NANOS);
+        if ((call == null || call.hasEnded()) && !listSources(positions).isEmpty()) {
+            call = new WindowCall(positions);
+            client.startCall(call);
         }
-        if (!isSuspended && pending == null && inbox.getByteCount() < windowBytes) {
-            pending = sendRequest(positions, nowNanos);
-        }
-        boolean hasFailed = pending != null && !pending.link.isOpen();
-        return Math.min(deadlineNanos, nowNanos + (hasFailed ? 1 : IDLE_INTERVAL_NANOS));
+        return Math.min(deadlineNanos, client.doWork(nowNanos));
     }
 
     public void onPosition(Link link, long position) {
@@ -190,103 +185,150 @@ public final class CatchUp {
         }
     }
 
-    /** Like {@link #onSlice}, ignores a reply outside a catch-up: it may be meant for the replica that this one replaced. */
-    public void onHistory(Link link, HistoryPiece piece, long nowNanos) {
-        if (positions == null) {
-            return;
-        }
-        Inbox.Admission admission = inbox.addHistory(piece.afterPosition(), piece.records(), outcomeCheck);
-        boolean advanced = recordAdmission(link, admission);
-        if (admission == Inbox.Admission.HASH_MISMATCH) {
-            positions.rejectHistory(link.getPeer(), getPosition(), toActiveNanos(nowNanos) + MISMATCH_EXCLUSION_NANOS);
-        }
-        // The sibling is no longer excluded, because a reply after the timeout often means that this node is the busy
-        // one.
-        positions.setExcludedUntil(link.getPeer(), 0);
-        if (!advanced) {
-            positions.setPosition(link.getPeer(), 0);
-        }
-        if (isPending(link)) {
-            pending = piece.isLast() ? null : new Request(link, true, toActiveNanos(nowNanos) + REPLY_TIMEOUT_NANOS);
+    /**
+     * Handles HISTORY or SLICE after its ledger. It takes the input of a late reply too, but none outside a catch-up: that may be
+     * meant for the replica that this one replaced.
+     */
+    public void onReply(Link link, ByteReader message) {
+        if (positions != null && !client.onReply(message)) {
+            addInput(link.getPeer(), message, positions);
         }
     }
 
-    public void onSlice(Link link, ByteReader message, long nowNanos) {
-        if (positions == null) {
-            return;
+    /** Returns whether the reply of peer has ended. */
+    private boolean addInput(int peer, ByteReader reply, SiblingPositions known) {
+        if (sequencers.contains(peer)) {
+            addSlice(peer, reply);
+            return true;
         }
-        int status = message.readByte();
-        boolean advanced = false;
+        HistoryPiece piece = HistoryPiece.decode(reply);
+        addHistory(peer, piece, known);
+        return piece.isLast();
+    }
+
+    private void addHistory(int peer, HistoryPiece piece, SiblingPositions known) {
+        Inbox.Admission admission = inbox.addHistory(piece.afterPosition(), piece.records(), outcomeCheck);
+        if (admission == Inbox.Admission.HASH_MISMATCH) {
+            known.rejectHistory(peer, getPosition());
+        }
+        // The exclusion ends, because a reply after the timeout often means that this node is the busy one.
+        client.excludePeer(ledger, peer, 0);
+        if (!recordAdmission(peer, admission)) {
+            known.setPosition(peer, 0);
+        }
+    }
+
+    private void addSlice(int peer, ByteReader reply) {
+        int status = reply.readByte();
         if (status == Slice.STATUS_OK) {
-            Slice.Received slice = Slice.decode(message);
-            advanced = slice.end().position() > slice.start().position()
-                    && recordAdmission(link, inbox.addSlice(slice, false));
+            Slice.Received slice = Slice.decode(reply);
+            if (slice.end().position() > slice.start().position()
+                    && recordAdmission(peer, inbox.addSlice(slice, false))) {
+                Collections.rotate(sequencers, -sequencers.indexOf(peer));
+            }
         } else if (status == Slice.STATUS_CONTRADICTED) {
             setContradicted();
-        } else if (status == Slice.STATUS_TRUNCATED && isPending(link)) {
+        } else if (status == Slice.STATUS_TRUNCATED && call != null && call.startPosition == getPosition()) {
             truncatedPosition = getPosition();
-            problem = "the log no longer has its operations after position "
-                    + inbox.getCursor().position() + ", so it waits for a sibling";
-        }
-        if (isPending(link)) {
-            completeSliceRequest(advanced, toActiveNanos(nowNanos));
+            problem = "the log no longer has its operations after position " + getPosition()
+                    + ", so it waits for a sibling";
         }
     }
 
-    /** Returns whether the input from link has advanced the cursor. */
-    private boolean recordAdmission(Link link, Inbox.Admission admission) {
+    /** Returns whether the input from peer has advanced the cursor. */
+    private boolean recordAdmission(int peer, Inbox.Admission admission) {
         if (admission == Inbox.Admission.HASH_MISMATCH) {
-            reportMismatch(link.getPeer());
+            reportMismatch(peer);
         } else if (admission == Inbox.Admission.ADDED) {
             problem = null;
         }
         return admission == Inbox.Admission.ADDED;
     }
 
-    private long toActiveNanos(long nowNanos) {
-        return activeNanos + Math.min(nowNanos - lastWorkNanos, 2 * IDLE_INTERVAL_NANOS);
-    }
-
-    private boolean isPending(Link link) {
-        return pending != null && pending.link.equals(link);
-    }
-
-    /** Returns null if no source is due. */
-    private @Nullable Request sendRequest(SiblingPositions known, long nowNanos) {
-        LogCursor cursor = inbox.getCursor();
-        Integer sibling = known.findFurthestAhead(cursor.position(), nowNanos);
-        var message = new ByteWriter();
-        if (sibling != null) {
-            message = HistoryServer.encodeRequest(ledger, cursor.position(), windowBytes);
-        } else if (nowNanos >= nextSliceNanos && !known.isAwaitingFirstReplies(nowNanos)) {
-            cursor.encodeWithInputHash(
-                            MessageType.FETCH_SLICE.startMessage(message).writeVarint(ledger))
-                    .writeVarint(maxSliceBytes);
-        } else {
-            return null;
+    /** Returns the routes to the siblings that are ahead, and then to the sequencers, or none if no input is due. */
+    private List<Route> listSources(SiblingPositions known) {
+        if (isSuspended || inbox.getByteCount() >= windowBytes) {
+            return List.of();
         }
-        Link link = peers.getLink(
-                sibling != null ? sibling : sequencers.get(sequencerIndex).index());
-        link.send(message);
-        return new Request(link, sibling != null, nowNanos + REPLY_TIMEOUT_NANOS);
+        boolean isLogDue = runtime.getNanoTime() >= nextSliceNanos && !known.isAwaitingFirstReplies();
+        return Stream.concat(
+                        known.rankSiblingsAhead(getPosition()).stream()
+                                .filter(sibling -> !client.isExcluded(ledger, sibling)),
+                        isLogDue ? sequencers.stream() : Stream.empty())
+                .map(peer -> new Route(peer, false))
+                .toList();
     }
 
-    private void abandonRequest(Request request, SiblingPositions known, long nowNanos) {
-        if (request.isToSibling) {
-            // A sibling whose disk hangs still reports its position. The exclusion outlasts a timeout of each other
-            // sibling, so that the log gets a turn.
-            known.setPosition(request.link.getPeer(), 0);
-            known.setExcludedUntil(request.link.getPeer(), nowNanos + known.getSiblingCount() * REPLY_TIMEOUT_NANOS);
-            pending = null;
-        } else {
-            completeSliceRequest(false, nowNanos);
+    /** Fetches one window of input from the first source that has any. */
+    private final class WindowCall extends ReplicaCall {
+        final long startPosition = getPosition();
+        private final SiblingPositions known;
+        private boolean hasAskedSequencer;
+
+        WindowCall(SiblingPositions known) {
+            super(CatchUp.this.client, CatchUp.this.ledger);
+            this.known = known;
         }
-    }
 
-    private void completeSliceRequest(boolean advanced, long nowNanos) {
-        pending = null;
-        failedSliceCount = advanced ? 0 : Math.min(failedSliceCount + 1, sequencers.size());
-        sequencerIndex = advanced ? sequencerIndex : (sequencerIndex + 1) % sequencers.size();
-        nextSliceNanos = failedSliceCount == sequencers.size() ? nowNanos + IDLE_INTERVAL_NANOS : nowNanos;
+        @Override
+        protected List<Route> listRoutes() {
+            return listSources(known);
+        }
+
+        @Override
+        protected int countMissingAnswers() {
+            return 1;
+        }
+
+        @Override
+        protected long getSilenceTimeoutNanos() {
+            return REPLY_TIMEOUT_NANOS;
+        }
+
+        @Override
+        protected ByteWriter encodeRequest(Attempt attempt, long nowNanos) {
+            LogCursor cursor = inbox.getCursor();
+            boolean isToSequencer = sequencers.contains(attempt.getRoute().peer());
+            hasAskedSequencer |= isToSequencer;
+            MessageLite body = isToSequencer
+                    ? FetchSlice.newBuilder()
+                            .setPosition(cursor.position())
+                            .setChecksum(cursor.checksum())
+                            .setInputHash(cursor.inputHash())
+                            .setMaxBytes(maxSliceBytes)
+                            .build()
+                    : FetchHistory.newBuilder()
+                            .setAfterPosition(cursor.position())
+                            .setMaxBytes(windowBytes)
+                            .build();
+            return SchemaMessages.encodeMessage(ledger, attempt.getRequestId(), body);
+        }
+
+        @Override
+        protected void onReply(Attempt attempt, ByteReader reply, long nowNanos) {
+            if (addInput(attempt.getRoute().peer(), reply, known)) {
+                endAttempt(attempt);
+                if (getPosition() > startPosition) {
+                    endCall();
+                }
+            }
+        }
+
+        /** A sibling whose disk hangs still reports its position. Its exclusion outlasts a timeout of each other sibling. */
+        @Override
+        protected void onPoll(long nowNanos) {
+            for (Attempt attempt : getPendingAttempts()) {
+                int peer = attempt.getRoute().peer();
+                if (attempt.isSilent(nowNanos)) {
+                    client.excludePeer(ledger, peer, known.getSiblingCount() * REPLY_TIMEOUT_NANOS);
+                }
+            }
+        }
+
+        @Override
+        protected void onRoutesExhausted(long nowNanos) {
+            nextSliceNanos = hasAskedSequencer ? nowNanos + LOG_RETRY_INTERVAL_NANOS : nextSliceNanos;
+            endCall();
+        }
     }
 }

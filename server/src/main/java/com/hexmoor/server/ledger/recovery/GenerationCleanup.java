@@ -1,8 +1,7 @@
 package com.hexmoor.server.ledger.recovery;
 
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.runtime.PeerLinks;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -16,8 +15,8 @@ public final class GenerationCleanup {
 
     private final int ledger;
     private final ReplicaDirectory directory;
-    private final PeerLinks peers;
-    private final NodeRuntime runtime;
+    private final ReplicaClient siblings;
+
     private final BackgroundQueue queue;
 
     /** The node indexes of the siblings that have reported themselves ready since the last poll. */
@@ -25,12 +24,11 @@ public final class GenerationCleanup {
 
     private long nextPollNanos;
 
-    public GenerationCleanup(
-            NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks peers, BackgroundQueue queue) {
+    public GenerationCleanup(int ledger, ReplicaDirectory directory, ReplicaClient siblings, BackgroundQueue queue) {
         this.ledger = ledger;
         this.directory = directory;
-        this.peers = peers;
-        this.runtime = runtime;
+        this.siblings = siblings;
+
         this.queue = queue;
     }
 
@@ -46,7 +44,7 @@ public final class GenerationCleanup {
         if (isDiskLow && nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
             readySiblings.clear();
-            SiblingPositions.requestStatuses(runtime, ledger, peers);
+            SiblingPositions.requestStatuses(siblings, ledger);
         }
         if (isDurable || (isDiskLow && readySiblings.size() >= MIN_READY_SIBLINGS)) {
             queue.execute(directory.takeDeletionTask(), () -> {});

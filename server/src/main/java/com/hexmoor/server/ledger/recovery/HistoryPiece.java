@@ -3,7 +3,7 @@ package com.hexmoor.server.ledger.recovery;
 import com.hexmoor.protocol.codec.ByteReader;
 
 /**
- * The body of a HISTORY message.
+ * The body of a HISTORY message, after its request id.
  *
  * @param isLast whether the piece ends the reply
  * @param records none, or the records that follow afterPosition, through a mark

@@ -5,7 +5,9 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.schema.FetchHistory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -25,16 +27,9 @@ public final class HistoryServer {
         this.queue = queue;
     }
 
-    static ByteWriter encodeRequest(int ledger, long afterPosition, int maxBytes) {
-        return MessageType.FETCH_HISTORY
-                .startMessage()
-                .writeVarint(ledger)
-                .writeVarint(afterPosition)
-                .writeVarint(maxBytes);
-    }
-
-    public void onFetchHistory(Link link, ByteReader request) {
-        var transfer = new HistoryTransfer(link, request.readVarint(), request.readVarintAsInt());
+    public void onFetchHistory(Link link, ByteReader message) {
+        var transfer = new HistoryTransfer(
+                link, message.readVarint(), SchemaMessages.parseBody(FetchHistory.parser(), message));
         transfers.put(link.getPeer(), transfer);
         queue.addTransfer(transfer);
     }
@@ -45,13 +40,15 @@ public final class HistoryServer {
 
     private final class HistoryTransfer implements TransferQueue.Transfer {
         private final Link link;
+        private final long requestId;
         private long afterPosition;
         private int remainingBytes;
 
-        HistoryTransfer(Link link, long afterPosition, int maxBytes) {
+        HistoryTransfer(Link link, long requestId, FetchHistory request) {
             this.link = link;
-            this.afterPosition = afterPosition;
-            remainingBytes = maxBytes;
+            this.requestId = requestId;
+            afterPosition = request.getAfterPosition();
+            remainingBytes = request.getMaxBytes();
         }
 
         @Override
@@ -70,7 +67,7 @@ public final class HistoryServer {
             var reply = MessageType.HISTORY
                     .startMessage(new ByteWriter(pieceBytes + pieceBytes / 4))
                     .writeVarint(ledger);
-            reply.writeVarint(afterPosition).writeBoolean(false);
+            reply.writeVarint(requestId).writeVarint(afterPosition).writeBoolean(false);
             int recordsOffset = reply.getLength();
             history.fetchAfter(afterPosition, pieceBytes, reply, filled -> {
                 int recordBytes = filled.getLength() - recordsOffset;

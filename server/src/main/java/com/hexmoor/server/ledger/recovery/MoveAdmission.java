@@ -1,8 +1,8 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.server.ledger.input.HeapBudget;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.runtime.PeerLinks;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the target of a move empty until it has reserved the heap for the ledger's accounts. */
@@ -19,7 +19,7 @@ public final class MoveAdmission {
     private final NodeRuntime runtime;
     private final int ledger;
     private final HeapBudget.Share memory;
-    private final PeerLinks peers;
+    private final ReplicaClient siblings;
     private boolean isAdmitted;
     private boolean isRefused;
     /** The highest count that a sibling has reported. Accounts are never deleted. */
@@ -28,11 +28,11 @@ public final class MoveAdmission {
     private long nextPollNanos;
     private long pollCount;
 
-    public MoveAdmission(NodeRuntime runtime, int ledger, HeapBudget.Share memory, PeerLinks peers) {
+    public MoveAdmission(NodeRuntime runtime, int ledger, HeapBudget.Share memory, ReplicaClient siblings) {
         this.runtime = runtime;
         this.ledger = ledger;
         this.memory = memory;
-        this.peers = peers;
+        this.siblings = siblings;
     }
 
     /** Returns whether the replica may take input. Its files are no reservation, because they may have only some of the accounts. */
@@ -53,7 +53,7 @@ public final class MoveAdmission {
             if (accountCount != UNKNOWN) {
                 reserveAccounts();
             }
-            SiblingPositions.requestStatuses(runtime, ledger, peers);
+            SiblingPositions.requestStatuses(siblings, ledger);
         }
         return isAdmitted;
     }

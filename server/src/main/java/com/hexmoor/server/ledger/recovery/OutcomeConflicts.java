@@ -1,16 +1,20 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ResultStream;
-import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.rpc.Quorum;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.OutcomeConflictException;
-import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.FetchOutcomes;
+import com.hexmoor.server.schema.OutcomeConflict;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +23,16 @@ import org.jspecify.annotations.Nullable;
  * those that have the excluded one. As with hashes, only a copy that conflicts with two others is outvoted.
  */
 public final class OutcomeConflicts {
-    private static final int OUTVOTING_COUNT = 2;
+
     private static final long POLL_INTERVAL_NANOS = 200_000_000;
     private static final long VOTE_LIFETIME_NANOS = 10_000_000_000L;
 
     private final NodeRuntime runtime;
     private final int ledger;
-    private final PeerLinks peers;
+    private final ReplicaClient siblings;
 
-    /** When each sibling that conflicts with this copy was last known to, by node index. */
-    private final Map<Integer, Long> voteNanosByNode = new TreeMap<>();
+    /** When each sibling that conflicts with this copy was last known to. Any two such votes agree. */
+    private final Quorum<Long> votes = new Quorum<>((_, _) -> true);
 
     /** For each sibling that has answered the current poll with an outcome, whether that is the excluded one. */
     private final Map<Integer, Boolean> hasExcludedOutcomeByNode = new TreeMap<>();
@@ -39,10 +43,10 @@ public final class OutcomeConflicts {
     private long conflictNanos;
     private long nextPollNanos;
 
-    public OutcomeConflicts(NodeRuntime runtime, int ledger, PeerLinks peers) {
+    public OutcomeConflicts(NodeRuntime runtime, int ledger, ReplicaClient siblings) {
         this.runtime = runtime;
         this.ledger = ledger;
-        this.peers = peers;
+        this.siblings = siblings;
     }
 
     /** Returns the conflict whose position this replica has not yet decided, or null. */
@@ -69,14 +73,15 @@ public final class OutcomeConflicts {
     public void clearConflicts() {
         conflict = null;
 
-        voteNanosByNode.clear();
+        votes.removeVotesIf(_ -> true);
     }
 
     public boolean isOutvoted(long nowNanos) {
-        if (voteNanosByNode.size() >= OUTVOTING_COUNT) {
-            voteNanosByNode.values().removeIf(voteNanos -> nowNanos - voteNanos > VOTE_LIFETIME_NANOS);
+        if (votes.getVoteCount() == 0) {
+            return false;
         }
-        return voteNanosByNode.size() >= OUTVOTING_COUNT;
+        votes.removeVotesIf(voteNanos -> nowNanos - voteNanos > VOTE_LIFETIME_NANOS);
+        return votes.findAgreedValue() != null;
     }
 
     /** Sends the messages that are due while the replica is closed, and returns a deadline. */
@@ -86,16 +91,15 @@ public final class OutcomeConflicts {
         }
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-            var request = MessageType.FETCH_OUTCOMES.startMessage().writeVarint(ledger);
-            request.writeVarint(ledger).writeVarint(nowNanos).writeVarint(conflict.position);
-            for (NodeConfig sibling : SiblingPositions.findSiblings(runtime, ledger)) {
-                Link link = peers.getLink(sibling.index());
-                if (link.getQueuedBytes() < OutcomeServer.getMaxQueuedBytes(runtime)) {
-                    sendVotes(link);
-
-                    link.send(request);
-                }
-            }
+            ByteWriter request = SchemaMessages.encodeMessage(
+                    ledger,
+                    FetchOutcomes.newBuilder()
+                            .setReplyLedger(ledger)
+                            .setSendNanos(nowNanos)
+                            .addPositionDeltas(conflict.position)
+                            .build());
+            sendVotes();
+            siblings.sendToAll(siblings.listSiblings(ledger), request);
             hasExcludedOutcomeByNode.clear();
         }
         return nextPollNanos;
@@ -115,7 +119,7 @@ public final class OutcomeConflicts {
                 hasExcludedOutcomeByNode.put(node, isExcluded);
 
                 if (isExcluded) {
-                    voteNanosByNode.put(node, nowNanos);
+                    votes.addVote(node, nowNanos);
                 }
             }
 
@@ -127,24 +131,22 @@ public final class OutcomeConflicts {
     }
 
     /** Handles OUTCOME_CONFLICT. */
-    public void onVotes(ByteReader nodes, long nowNanos) {
-
-        while (nodes.hasRemaining()) {
-            voteNanosByNode.put(nodes.readVarintAsInt(), nowNanos);
-        }
+    public void onVotes(ByteReader message, long nowNanos) {
+        SchemaMessages.parseBody(OutcomeConflict.parser(), message)
+                .getNodesList()
+                .forEach(node -> votes.addVote(node, nowNanos));
     }
 
     /** A first conflict may come from an error in this replica's memory, so only a reloaded state votes. */
-    private void sendVotes(Link link) {
-        if (hasRecurred && hasExcludedOutcomeByNode.getOrDefault(link.getPeer(), false)) {
-            var message = MessageType.OUTCOME_CONFLICT.startMessage().writeVarint(ledger);
-            message.writeVarint(runtime.getSelf().index());
-            hasExcludedOutcomeByNode.forEach((node, isExcluded) -> {
-                if (!isExcluded) {
-                    message.writeVarint(node);
-                }
-            });
-            link.send(message);
+    private void sendVotes() {
+        if (hasRecurred) {
+            Map<Boolean, List<Integer>> nodes = hasExcludedOutcomeByNode.keySet().stream()
+                    .collect(Collectors.partitioningBy(hasExcludedOutcomeByNode::get));
+            OutcomeConflict message = OutcomeConflict.newBuilder()
+                    .addNodes(runtime.getSelf().index())
+                    .addAllNodes(nodes.getOrDefault(false, List.of()))
+                    .build();
+            siblings.sendToAll(nodes.getOrDefault(true, List.of()), SchemaMessages.encodeMessage(ledger, message));
         }
     }
 }

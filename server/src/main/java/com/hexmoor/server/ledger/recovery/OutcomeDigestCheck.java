@@ -1,14 +1,17 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.ledger.input.OutcomeVerdict;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.FetchOutcomeDigest;
+import com.hexmoor.server.schema.OutcomeDigest;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -49,8 +52,12 @@ public final class OutcomeDigestCheck implements OutcomeCheck {
             verdict.resolve(false);
             return verdict;
         }
-        var request = MessageType.FETCH_OUTCOME_DIGEST.startMessage().writeVarint(ledger);
-        request.writeVarint(afterPosition).writeVarint(endPosition);
+        ByteWriter request = SchemaMessages.encodeMessage(
+                ledger,
+                FetchOutcomeDigest.newBuilder()
+                        .setAfterPosition(afterPosition)
+                        .setEndPosition(endPosition)
+                        .build());
         var askedPeers = new HashSet<Integer>();
         for (int peer : siblings.listReplicas(ledger)) {
             if (siblings.trySend(peer, request)) {
@@ -67,13 +74,14 @@ public final class OutcomeDigestCheck implements OutcomeCheck {
     }
 
     /** Handles OUTCOME_DIGEST, after its ledger. */
-    public void onDigest(int peer, ByteReader reply, long nowNanos) {
+    public void onDigest(int peer, ByteReader message, long nowNanos) {
+        OutcomeDigest reply = SchemaMessages.parseBody(OutcomeDigest.parser(), message);
         silentPeers.remove(peer);
-        PendingCheck check = pendingChecks.get(new Range(reply.readVarint(), reply.readVarint()));
+        PendingCheck check = pendingChecks.get(new Range(reply.getAfterPosition(), reply.getEndPosition()));
         if (check != null && check.awaitedPeers.remove(peer)) {
             deadlineNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
-            if (reply.hasRemaining()) {
-                check.votes.addVote(peer, reply.readLong());
+            if (reply.hasDigest()) {
+                check.votes.addVote(peer, reply.getDigest());
             }
             pendingChecks.values().removeIf(this::tryResolve);
         }

@@ -1,15 +1,16 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.RecordDigest;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.schema.FetchOutcomeDigest;
+import com.hexmoor.server.schema.OutcomeDigest;
 import java.util.function.Consumer;
 
 /** Answers FETCH_OUTCOME_DIGEST, for ranges whose outcomes this replica has executed itself. */
@@ -27,27 +28,27 @@ public final class OutcomeDigestServer {
         this.history = history;
     }
 
-    public void onFetchDigest(Link link, ByteReader request) {
-        long afterPosition = request.readVarint();
-        long endPosition = request.readVarint();
-        var reply = MessageType.OUTCOME_DIGEST.startMessage().writeVarint(ledger);
-        reply.writeVarint(afterPosition).writeVarint(endPosition);
+    public void onFetchDigest(Link link, ByteReader message) {
+        FetchOutcomeDigest request = SchemaMessages.parseBody(FetchOutcomeDigest.parser(), message);
+        long afterPosition = request.getAfterPosition();
+        long endPosition = request.getEndPosition();
+        var reply = OutcomeDigest.newBuilder().setAfterPosition(afterPosition).setEndPosition(endPosition);
         if (endPosition > engine.getCursor().position()
                 || engine.hasUnverifiedOutcomes()
                 || scanCount == MAX_SCAN_COUNT) {
-            link.send(reply);
+            link.send(SchemaMessages.encodeMessage(ledger, reply.build()));
             return;
         }
         scanCount++;
-        Consumer<ByteWriter> send = message -> {
+        Consumer<OutcomeDigest.Builder> send = finished -> {
             scanCount--;
-            link.send(message);
+            link.send(SchemaMessages.encodeMessage(ledger, finished.build()));
         };
         history.scanRange(
                 afterPosition,
                 endPosition,
                 scanner -> computeDigest(scanner, afterPosition, endPosition),
-                digest -> send.accept(reply.writeLong(digest)),
+                digest -> send.accept(reply.setDigest(digest)),
                 _ -> send.accept(reply));
     }
 

@@ -1,9 +1,8 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.OutcomeRequests;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -80,8 +79,7 @@ public final class OutcomeRepair {
         this.runtime = runtime;
         this.ledger = ledger;
         this.engine = engine;
-        replicas =
-                new ReplicaClient(runtime, peers, ReplicaClient.Relays.NONE, OutcomeServer.getMaxQueuedBytes(runtime));
+        replicas = new ReplicaClient(runtime, peers, OutcomeServer.getMaxQueuedBytes(runtime));
         verdicts = new FetchedVerdicts(
                 engine,
                 runtime.getMemoryBytes()
@@ -240,16 +238,7 @@ public final class OutcomeRepair {
         if (targetLedger != ledger && runtime.getSelf().ledgers().contains(targetLedger)) {
             sources.add(runtime.getSelf().index());
         }
-        int splitBytes = OutcomeServer.getSplitBytes(runtime.getMaxMessageBytes());
-        var request = new ByteWriter();
-        for (int index = 0; index < positions.size(); ) {
-            MessageType.FETCH_OUTCOMES.startMessage(request.clear()).writeVarint(targetLedger);
-            request.writeVarint(ledger).writeVarint(nowNanos);
-            for (long lastPosition = 0; index < positions.size() && request.getLength() < splitBytes; index++) {
-                request.writeVarint(positions.getLong(index) - lastPosition);
-                lastPosition = positions.getLong(index);
-            }
-            replicas.sendToAll(sources, request);
-        }
+        OutcomeRequests.encodeMessages(targetLedger, ledger, nowNanos, positions, runtime.getMaxMessageBytes())
+                .forEach(request -> replicas.sendToAll(sources, request));
     }
 }

@@ -6,10 +6,13 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.OutcomeRequests;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.Decision;
+import com.hexmoor.server.schema.FetchOutcomes;
 import java.util.Arrays;
 import org.agrona.collections.LongArrayList;
 
@@ -46,22 +49,20 @@ public final class OutcomeServer {
         return Math.clamp(runtime.getMemoryBytes() / 256, 256 << 10, 4 << 20);
     }
 
-    /** Returns the size at which a request or a reply is split. It leaves room for one more record. */
-    static int getSplitBytes(int maxMessageBytes) {
-        return Math.min(maxMessageBytes / 2, 1 << 20);
-    }
-
-    public void onFetchOutcomes(Link link, ByteReader positions) {
+    public void onFetchOutcomes(Link link, ByteReader message) {
         if (lookupCount >= MAX_LOOKUP_COUNT || link.getQueuedBytes() > maxQueuedBytes) {
             return;
         }
-        var reply = new PendingReply(link, positions.readVarint(), positions.readVarint());
+        FetchOutcomes request = SchemaMessages.parseBody(FetchOutcomes.parser(), message);
+        var reply = new PendingReply(link, request.getReplyLedger(), request.getSendNanos());
         var ownReads = new ByteWriter();
         var decidedPositions = new LongArrayList();
         var archivedPositions = new LongArrayList();
         long localPosition = history.getLocalPosition();
-        for (long position = 0; positions.hasRemaining() && link.getQueuedBytes() <= maxQueuedBytes; ) {
-            position += positions.readVarint();
+        for (long position : OutcomeRequests.listPositions(request)) {
+            if (link.getQueuedBytes() > maxQueuedBytes) {
+                break;
+            }
             Decision decision = engine.findUndecided(position);
             if (decision != null) {
                 decision.writeOwnReads(ownReads.clear());
@@ -97,7 +98,7 @@ public final class OutcomeServer {
             this.link = link;
             this.replyLedger = replyLedger;
             this.sendNanos = sendNanos;
-            splitBytes = getSplitBytes(link.getMaxMessageBytes());
+            splitBytes = OutcomeRequests.getSplitBytes(link.getMaxMessageBytes());
         }
 
         void sendOutcomes(long[] positions, int startIndex, Runnable onDone) {

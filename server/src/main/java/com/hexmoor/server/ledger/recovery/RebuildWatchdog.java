@@ -1,7 +1,7 @@
 package com.hexmoor.server.ledger.recovery;
 
-import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,13 +21,15 @@ public final class RebuildWatchdog {
 
     private final NodeRuntime runtime;
     private final int ledger;
+    private final ReplicaClient siblings;
     private final Map<Integer, ReceivedStatus> statusesByNode = new HashMap<>();
     private long stallTimeoutNanos = INITIAL_TIMEOUT_NANOS;
     private long stallStartNanos;
 
-    public RebuildWatchdog(NodeRuntime runtime, int ledger) {
+    public RebuildWatchdog(NodeRuntime runtime, int ledger, ReplicaClient siblings) {
         this.runtime = runtime;
         this.ledger = ledger;
+        this.siblings = siblings;
     }
 
     public void onSiblingStatus(int node, SiblingStatus status) {
@@ -53,9 +55,9 @@ public final class RebuildWatchdog {
 
     private boolean maySiblingsHaveLedger(long nowNanos) {
         int readyCount = 0;
-        for (NodeConfig sibling : SiblingPositions.findSiblings(runtime, ledger)) {
-            ReceivedStatus status = statusesByNode.get(sibling.index());
-            if (sibling.role() == Role.STANDBY) {
+        for (int sibling : siblings.listSiblings(ledger)) {
+            ReceivedStatus status = statusesByNode.get(sibling);
+            if (runtime.getCluster().getPeer(sibling).role() == Role.STANDBY) {
                 continue;
             }
             if (status == null || nowNanos - status.receivedNanos > MAX_STATUS_AGE_NANOS) {

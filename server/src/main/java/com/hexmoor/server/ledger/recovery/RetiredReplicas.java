@@ -1,9 +1,9 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.runtime.PeerLinks;
 import java.lang.System.Logger.Level;
 import java.util.HashSet;
 import java.util.List;
@@ -17,14 +17,14 @@ import java.util.TreeMap;
  */
 public final class RetiredReplicas {
     private final NodeRuntime runtime;
-    private final PeerLinks peers;
+    private final ReplicaClient siblings;
     private final BackgroundQueue queue;
     /** By retired ledger: the voters that have reported themselves ready since the last poll. */
     private final Map<Integer, Set<Integer>> readyVoters = new TreeMap<>();
 
-    public RetiredReplicas(NodeRuntime runtime, PeerLinks peers, BackgroundQueue queue) {
+    public RetiredReplicas(NodeRuntime runtime, ReplicaClient siblings, BackgroundQueue queue) {
         this.runtime = runtime;
-        this.peers = peers;
+        this.siblings = siblings;
         this.queue = queue;
         List<String> codes = runtime.getCluster().ledgers();
         for (int ledger = 0; ledger < codes.size(); ledger++) {
@@ -43,7 +43,7 @@ public final class RetiredReplicas {
     public void pollVoters() {
         readyVoters.forEach((ledger, voters) -> {
             voters.clear();
-            SiblingPositions.requestStatuses(runtime, ledger, peers);
+            SiblingPositions.requestStatuses(siblings, ledger);
         });
     }
 

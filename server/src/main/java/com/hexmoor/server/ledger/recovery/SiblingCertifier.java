@@ -1,14 +1,15 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.checkpoint.Certifier;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
-import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.Decision;
+import com.hexmoor.server.schema.CompareState;
+import com.hexmoor.server.schema.StateMatch;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -69,38 +70,40 @@ public final class SiblingCertifier implements Certifier {
             nextPollNanos = nowNanos
                     + Math.clamp((nowNanos - startNanos) / 2, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
             updateVerdictHash();
-            ByteWriter request = startMessage(MessageType.COMPARE_STATE, startNanos);
-            request.writeVarint(statePosition).writeLong(verdictHash);
-            request.writeLong(engine.getCursor().inputHash()).writeLong(engine.computeDecidedHash());
-            engine.getCommonHashes().streamHashesSince(earlierCaptureCount).forEach(request::writeLong);
-            siblings.sendToAll(siblings.listReplicas(ledger), request);
+            var request = CompareState.newBuilder()
+                    .setRequestId(startNanos)
+                    .setPosition(statePosition)
+                    .setVerdictHash(verdictHash)
+                    .setInputHash(engine.getCursor().inputHash())
+                    .setCursorHash(engine.computeDecidedHash());
+            engine.getCommonHashes().streamHashesSince(earlierCaptureCount).forEach(request::addCommonHashes);
+            siblings.sendToAll(siblings.listReplicas(ledger), SchemaMessages.encodeMessage(ledger, request.build()));
         }
         return nextPollNanos;
     }
 
     /** Handles COMPARE_STATE, after its ledger. The hashes at the cursors certify a ledger that has no further input. */
-    public void onCompareState(Link link, ByteReader request) {
-        long requestId = request.readVarint();
-        long requestedPosition = request.readVarint();
-        long requestedVerdictHash = request.readLong();
-        boolean hasSameInput = request.readLong() == engine.getCursor().inputHash();
-        long cursorHash = request.readLong();
+    public void onCompareState(Link link, ByteReader message) {
+        CompareState request = SchemaMessages.parseBody(CompareState.parser(), message);
+        boolean hasSameInput = request.getInputHash() == engine.getCursor().inputHash();
+        long cursorHash = request.getCursorHash();
         Set<Long> commonHashes =
                 engine.getCommonHashes().streamHashesSince(0).boxed().collect(Collectors.toSet());
-        boolean isMatch = commonHashes.contains(cursorHash);
-        while (request.hasRemaining()) {
-            isMatch |= commonHashes.contains(request.readLong());
-        }
+        boolean isMatch = commonHashes.contains(cursorHash)
+                || request.getCommonHashesList().stream().anyMatch(commonHashes::contains);
         if ((isMatch || (hasSameInput && cursorHash == engine.computeDecidedHash()))
-                && requestedVerdictHash == hashVerdicts(requestedPosition)) {
-            link.send(startMessage(MessageType.STATE_MATCH, requestId));
+                && request.getVerdictHash() == hashVerdicts(request.getPosition())) {
+            link.send(SchemaMessages.encodeMessage(
+                    ledger,
+                    StateMatch.newBuilder().setRequestId(request.getRequestId()).build()));
         }
     }
 
     /** Handles STATE_MATCH, after its ledger. */
     public void onStateMatch(ByteReader reply) {
         Runnable callback = onCertified;
-        if (callback != null && reply.readVarint() == startNanos) {
+        if (callback != null
+                && SchemaMessages.parseBody(StateMatch.parser(), reply).getRequestId() == startNanos) {
             onCertified = null;
             callback.run();
         }
@@ -125,9 +128,5 @@ public final class SiblingCertifier implements Certifier {
             hash += decision.hashVerdicts();
         }
         return hash;
-    }
-
-    private ByteWriter startMessage(MessageType type, long requestId) {
-        return type.startMessage().writeVarint(ledger).writeVarint(requestId);
     }
 }

@@ -2,91 +2,71 @@ package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.messages.MessageType;
-import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.FetchPosition;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Polls a replica's siblings for their executed positions, during one catch-up. */
-public final class SiblingPositions {
+final class SiblingPositions {
     private static final long POLL_INTERVAL_NANOS = 100_000_000;
-    static final long MAX_QUEUED_BYTES = 64 << 10;
+
+    /** The wait for first replies is counted in polls, so that this node's own pause does not end it. */
+    private static final int MAX_AWAITING_POLL_COUNT = 10;
+
+    private static final long REJECTION_NANOS = 5_000_000_000L;
 
     private static final class Sibling {
         long position;
         boolean isAwaited = true;
-        long excludedUntilNanos;
         long rejectedPosition;
         long rejectedUntilNanos;
     }
 
     private final NodeRuntime runtime;
     private final int ledger;
-    private final PeerLinks peers;
-    private final ByteWriter request = new ByteWriter();
+    private final ReplicaClient client;
     private final Map<Integer, Sibling> siblingsByNode = new LinkedHashMap<>();
-    private final long firstReplyDeadlineNanos;
+    private long pollCount;
     private long nextPollNanos;
 
-    SiblingPositions(NodeRuntime runtime, int ledger, PeerLinks peers, long firstReplyDeadlineNanos) {
+    SiblingPositions(NodeRuntime runtime, int ledger, ReplicaClient client) {
         this.runtime = runtime;
         this.ledger = ledger;
-        this.peers = peers;
-        this.firstReplyDeadlineNanos = firstReplyDeadlineNanos;
-        MessageType.FETCH_POSITION.startMessage(request).writeVarint(ledger);
-    }
-
-    /** Returns the other copies of ledger. A shadow runs because only its own node's copy answers, so it waits for no other. */
-    public static List<NodeConfig> findSiblings(NodeRuntime runtime, int ledger) {
-        if (NodeConfig.isShadow(runtime.getSelf().index())) {
-            return List.of(runtime.getCluster()
-                    .getPeer(NodeConfig.toNodeIndex(runtime.getSelf().index())));
-        }
-        return runtime.getCluster().findReplicas(ledger).stream()
-                .filter(node -> node.index() != runtime.getSelf().index())
-                .toList();
+        this.client = client;
     }
 
     /** Asks every sibling once for its {@link SiblingStatus}, also outside a catch-up. */
-    static void requestStatuses(NodeRuntime runtime, int ledger, PeerLinks peers) {
-        var request = MessageType.FETCH_POSITION.startMessage().writeVarint(ledger);
-        findSiblings(runtime, ledger)
-                .forEach(sibling -> peers.getLink(sibling.index()).send(request));
+    static void requestStatuses(ReplicaClient client, int ledger) {
+        client.sendToAll(client.listSiblings(ledger), encodeRequest(ledger));
     }
 
     /** Sends the requests that are due, and returns when the next ones are. */
     long pollSiblings(long nowNanos) {
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-            List<Integer> nodes = listSources(nowNanos);
+            pollCount++;
+            var nodes = new ArrayList<>(client.listSiblings(ledger));
+            // This node's shadow may not be running, so it is never awaited.
+            if (pollCount > MAX_AWAITING_POLL_COUNT
+                    && !NodeConfig.isShadow(runtime.getSelf().index())) {
+                nodes.add(runtime.getSelf().toShadow().index());
+            }
             siblingsByNode.keySet().retainAll(nodes);
-            nodes.forEach(node -> siblingsByNode.putIfAbsent(node, new Sibling()));
-            siblingsByNode.forEach((node, sibling) -> {
-                sibling.isAwaited &= !NodeConfig.isShadow(node);
-                Link link = peers.getLink(node);
-                if (!link.isOpen()) {
+            ByteWriter request = encodeRequest(ledger);
+            for (int node : nodes) {
+                siblingsByNode.putIfAbsent(node, new Sibling());
+                if (!client.trySend(node, request)) {
                     setPosition(node, 0);
-                } else if (link.getQueuedBytes() < MAX_QUEUED_BYTES) {
-                    link.send(request);
                 }
-            });
+            }
         }
         return nextPollNanos;
-    }
-
-    /** Returns the siblings and, if the catch-up outlasts their first replies, this node's shadow, which may not be running. */
-    private List<Integer> listSources(long nowNanos) {
-        NodeConfig self = runtime.getSelf();
-        List<NodeConfig> sources = new ArrayList<>(findSiblings(runtime, ledger));
-        if (nowNanos >= firstReplyDeadlineNanos && !NodeConfig.isShadow(self.index())) {
-            sources.add(self.toShadow());
-        }
-        return sources.stream().map(NodeConfig::index).toList();
     }
 
     int getSiblingCount() {
@@ -101,20 +81,12 @@ public final class SiblingPositions {
         }
     }
 
-    /** Keeps node from being chosen before untilNanos, whatever it reports. */
-    void setExcludedUntil(int node, long untilNanos) {
-        Sibling sibling = siblingsByNode.get(node);
-        if (sibling != null) {
-            sibling.excludedUntilNanos = untilNanos;
-        }
-    }
-
-    /** Keeps node from being asked for the records after position before untilNanos. */
-    void rejectHistory(int node, long position, long untilNanos) {
+    /** Keeps node from being asked for the records after position for REJECTION_NANOS. */
+    void rejectHistory(int node, long position) {
         Sibling sibling = siblingsByNode.get(node);
         if (sibling != null) {
             sibling.rejectedPosition = position;
-            sibling.rejectedUntilNanos = untilNanos;
+            sibling.rejectedUntilNanos = runtime.getNanoTime() + REJECTION_NANOS;
         }
     }
 
@@ -123,24 +95,25 @@ public final class SiblingPositions {
     }
 
     /** Returns whether a sibling may still send its first position. */
-    boolean isAwaitingFirstReplies(long nowNanos) {
-        return nowNanos < firstReplyDeadlineNanos
+    boolean isAwaitingFirstReplies() {
+        return pollCount <= MAX_AWAITING_POLL_COUNT
                 && siblingsByNode.values().stream().anyMatch(sibling -> sibling.isAwaited);
     }
 
-    /** Returns the node index of the sibling that is furthest past position, which is also the least loaded one. */
-    @Nullable
-    Integer findFurthestAhead(long position, long nowNanos) {
-        Integer furthestNode = null;
-        long furthestPosition = position;
-        for (var entry : siblingsByNode.entrySet()) {
-            Sibling sibling = entry.getValue();
-            boolean isRejected = sibling.rejectedPosition == position && nowNanos < sibling.rejectedUntilNanos;
-            if (sibling.position > furthestPosition && nowNanos >= sibling.excludedUntilNanos && !isRejected) {
-                furthestNode = entry.getKey();
-                furthestPosition = sibling.position;
-            }
-        }
-        return furthestNode;
+    /** Returns the node indexes of the siblings past position. The furthest, which is also the least loaded one, is first. */
+    List<Integer> rankSiblingsAhead(long position) {
+        return siblingsByNode.entrySet().stream()
+                .filter(entry -> entry.getValue().position > position && !isRejected(entry.getValue(), position))
+                .sorted(Comparator.comparingLong(entry -> -entry.getValue().position))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private boolean isRejected(Sibling sibling, long position) {
+        return sibling.rejectedPosition == position && runtime.getNanoTime() < sibling.rejectedUntilNanos;
+    }
+
+    private static ByteWriter encodeRequest(int ledger) {
+        return SchemaMessages.encodeMessage(ledger, FetchPosition.getDefaultInstance());
     }
 }

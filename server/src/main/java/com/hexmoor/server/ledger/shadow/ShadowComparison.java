@@ -4,8 +4,11 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.lifecycle.Replica;
 import com.hexmoor.server.ledger.lifecycle.ReplicaHost;
+import com.hexmoor.server.messages.OutcomeRequests;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.schema.FetchOutcomes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -64,13 +67,12 @@ final class ShadowComparison {
         if (!isOutcomeComparisonDue || first == null || second == null) {
             return;
         }
-        // The ledger of the reply, and the send time.
-        request.readVarint();
-        request.readVarint();
+
         var positions = new LongArrayList();
-        for (long position = 0; request.hasRemaining() && positions.size() < MAX_COMPARED_OUTCOME_COUNT; ) {
-            position += request.readVarint();
-            if (isDecided(first, position) && isDecided(second, position)) {
+        for (long position : OutcomeRequests.listPositions(SchemaMessages.parseBody(FetchOutcomes.parser(), request))) {
+            if (positions.size() < MAX_COMPARED_OUTCOME_COUNT
+                    && isDecided(first, position)
+                    && isDecided(second, position)) {
                 positions.addLong(position);
             }
         }

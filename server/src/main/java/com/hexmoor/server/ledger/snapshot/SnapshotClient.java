@@ -8,20 +8,25 @@ import com.hexmoor.server.files.DiskReserve;
 import com.hexmoor.server.ledger.history.BackfillRange;
 import com.hexmoor.server.ledger.recovery.CatchUp;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
-import com.hexmoor.server.ledger.recovery.SiblingPositions;
 import com.hexmoor.server.ledger.recovery.SiblingStatus;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest.FileEntry;
-import com.hexmoor.server.messages.MessageType;
-import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.rpc.ReplicaCall;
+import com.hexmoor.server.rpc.ReplicaClient;
+import com.hexmoor.server.rpc.ReplicaClient.Route;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.CloseSnapshotSession;
+import com.hexmoor.server.schema.FetchSnapshotRange;
+import com.hexmoor.server.schema.OpenSnapshotSession;
+import com.hexmoor.server.schema.SnapshotOffer;
 import java.lang.System.Logger.Level;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,21 +44,23 @@ public final class SnapshotClient {
     private static final long MAX_SUSPENSION_NANOS = 5_000_000_000L;
 
     private static final long EXCLUSION_NANOS = 10_000_000_000L;
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
     /** Executing a byte of history takes about as long as copying this many; see journal/snapshots.md. */
     private static final int EXECUTION_COST = 2;
 
     private final NodeRuntime runtime;
     private final int ledger;
     private final ReplicaDirectory directory;
-    private final PeerLinks links;
+    private final ReplicaClient siblings;
 
     private final long minLagBytes;
     /** By node index, for the current catch-up. */
     private final Map<Integer, SiblingStatus> statuses = new TreeMap<>();
 
-    private final Map<Integer, Long> exclusionEndNanos = new HashMap<>();
-    private final List<Link> askedLinks = new ArrayList<>();
-    private final Map<Link, SiblingSource> sources = new HashMap<>();
+    private @Nullable SessionCall call;
+
+    /** The size of the replica's own history. */
+    private long historyBytes;
 
     private BackfillRange siblingRange = BackfillRange.EMPTY;
     private long requestNanos;
@@ -71,7 +78,7 @@ public final class SnapshotClient {
         this.runtime = runtime;
         this.ledger = ledger;
         this.directory = directory;
-        this.links = links;
+        siblings = new ReplicaClient(runtime, links, MAX_QUEUED_BYTES);
         minLagBytes = runtime.getCluster().settings().get(SettingKeys.SNAPSHOT_MIN_LAG_BYTES);
     }
 
@@ -92,7 +99,7 @@ public final class SnapshotClient {
     /** Returns whether fetching history now would probably be wasted. */
     public boolean isCopyingOrDeciding(long nowNanos) {
         return (download != null && nowNanos < suspensionEndNanos)
-                || (isAwaitingManifest() && positionAtRequest == 0 && nowNanos - requestNanos < DECISION_NANOS);
+                || (isAwaitingManifest(nowNanos) && positionAtRequest == 0 && nowNanos - requestNanos < DECISION_NANOS);
     }
 
     /** Returns the archived files that the siblings had on local disk when they sent their last manifests. */
@@ -111,34 +118,25 @@ public final class SnapshotClient {
         statuses.put(node, status);
     }
 
-    /** historyBytes is the size of the replica's own history. */
-    public void onManifest(Link link, ByteReader message, CatchUp catchUp, long historyBytes) {
-        if (message.readVarint() != requestNanos || !askedLinks.contains(link)) {
-            return;
-        }
-        BackfillRange range = BackfillRange.decode(message);
+    /** Handles SNAPSHOT_MANIFEST or SNAPSHOT_RANGE after its ledger. */
+    public void onReply(ByteReader message) {
+        siblings.onReply(message);
+    }
+
+    private void addSource(SiblingSource source, BackfillRange range, CatchUp catchUp) {
+        int node = source.attempt.getRoute().peer();
         siblingRange = siblingRange.addRange(range);
         // A sibling with an archive omits the archived files, which a node without one could neither read nor backfill.
         boolean isUsable = runtime.getArchive() != null || range.equals(BackfillRange.EMPTY);
-        var source = new SiblingSource(link, SnapshotManifest.decode(message));
-        sources.put(link, source);
         if (download != null) {
             download.addSource(source);
         } else if (isUsable
-                && runtime.getNanoTime() >= exclusionEndNanos.getOrDefault(link.getPeer(), 0L)
+                && !siblings.isExcluded(ledger, node)
                 && (isCatchUpStalled || !prefersExecution)
-                && isCopyFaster(source.manifest, catchUp.getPosition(), historyBytes)) {
-            primaryNode = link.getPeer();
+                && isCopyFaster(source.manifest, catchUp.getPosition())) {
+            primaryNode = node;
             startDownload(source.manifest, source, catchUp);
             isFromSibling = true;
-        }
-    }
-
-    public void onRange(Link link, ByteReader message) {
-        SiblingSource source = sources.get(link);
-        if (message.readVarint() == requestNanos && source != null && download != null) {
-            download.onRange(
-                    source, source.manifest.files().get(message.readVarintAsInt()), message.readVarint(), message);
         }
     }
 
@@ -162,6 +160,8 @@ public final class SnapshotClient {
 
     /** Returns true, once, when the next generation holds a snapshot that is ahead of all that the replica has. */
     public boolean doWork(long nowNanos, CatchUp catchUp, long historyBytes, boolean isDiskLow) {
+        this.historyBytes = historyBytes;
+        siblings.doWork(nowNanos);
         if (!catchUp.isActive()) {
             cancel("the replica follows a relay");
             statuses.clear();
@@ -169,11 +169,10 @@ public final class SnapshotClient {
             cancel("the disk is nearly full");
         } else if (download != null) {
             return advanceDownload(download, catchUp.getPosition(), nowNanos);
-        } else if ((requestNanos == 0
-                        || nowNanos - requestNanos
-                                >= (isAwaitingManifest() ? MANIFEST_TIMEOUT_NANOS : REQUEST_INTERVAL_NANOS))
+        } else if ((requestNanos == 0 || nowNanos - requestNanos >= REQUEST_INTERVAL_NANOS)
+                && !isAwaitingManifest(nowNanos)
                 && statuses.values().stream().anyMatch(status -> status.historyBytes() - historyBytes > minLagBytes)) {
-            requestManifests(catchUp.getPosition(), nowNanos);
+            requestManifests(catchUp, nowNanos);
         }
         return false;
     }
@@ -195,7 +194,7 @@ public final class SnapshotClient {
     }
 
     private void excludePrimary() {
-        exclusionEndNanos.put(primaryNode, runtime.getNanoTime() + EXCLUSION_NANOS);
+        siblings.excludePeer(ledger, primaryNode, EXCLUSION_NANOS);
     }
 
     private void discardCopy(String cause) {
@@ -224,33 +223,29 @@ public final class SnapshotClient {
         return false;
     }
 
-    private boolean isAwaitingManifest() {
-        return sources.isEmpty() && !askedLinks.isEmpty() && askedLinks.stream().anyMatch(Link::isOpen);
+    private boolean isAwaitingManifest(long nowNanos) {
+        return call != null && call.sourcesByNode.isEmpty() && call.isAwaitingReply(nowNanos);
     }
 
-    private void requestManifests(long position, long nowNanos) {
+    private void requestManifests(CatchUp catchUp, long nowNanos) {
+        long position = catchUp.getPosition();
         closeSessions();
         siblingRange = BackfillRange.EMPTY;
         requestNanos = nowNanos;
         isCatchUpStalled = position == positionAtRequest;
         positionAtRequest = position;
-        SiblingPositions.findSiblings(runtime, ledger).forEach(node -> askedLinks.add(links.getLink(node.index())));
-        statuses.keySet().stream()
-                .filter(NodeConfig::isShadow)
-                .forEach(shadow -> askedLinks.add(links.getLink(shadow)));
-        askedLinks.forEach(
-                link -> link.send(startMessage(MessageType.OPEN_SNAPSHOT).writeVarint(nowNanos)));
+        call = new SessionCall(catchUp);
+        siblings.startCall(call);
     }
 
     private void closeSessions() {
-        for (Link link : askedLinks) {
-            link.send(startMessage(MessageType.CLOSE_SNAPSHOT));
+        if (call != null) {
+            call.endCall();
+            call = null;
         }
-        askedLinks.clear();
-        sources.clear();
     }
 
-    private boolean isCopyFaster(SnapshotManifest manifest, long position, long historyBytes) {
+    private boolean isCopyFaster(SnapshotManifest manifest, long position) {
         if (manifest.checkpointPosition() <= position
                 || manifest.getFileBytes() > runtime.getDisk().getFreeBytes() - DiskReserve.getBytes(runtime)) {
             return false;
@@ -260,21 +255,78 @@ public final class SnapshotClient {
         return isCatchUpStalled || manifest.getFileBytes() < EXECUTION_COST * skippedBytes;
     }
 
-    private ByteWriter startMessage(MessageType type) {
-        return type.startMessage().writeVarint(ledger);
-    }
-
     private String getCode() {
         return runtime.getCluster().ledgers().get(ledger);
     }
 
+    /** Keeps a session open on every sibling, until it is ended. A session's first reply is its manifest, and the others are ranges. */
+    private final class SessionCall extends ReplicaCall {
+        final Map<Integer, SiblingSource> sourcesByNode = new HashMap<>();
+        private final CatchUp catchUp;
+
+        SessionCall(CatchUp catchUp) {
+            super(siblings, SnapshotClient.this.ledger);
+            this.catchUp = catchUp;
+        }
+
+        @Override
+        protected List<Route> listRoutes() {
+            return Stream.concat(
+                            client.listSiblings(ledger).stream(),
+                            statuses.keySet().stream().filter(NodeConfig::isShadow))
+                    .map(node -> new Route(node, false))
+                    .toList();
+        }
+
+        @Override
+        protected int countMissingAnswers() {
+            return Integer.MAX_VALUE;
+        }
+
+        @Override
+        protected long getSilenceTimeoutNanos() {
+            return MANIFEST_TIMEOUT_NANOS;
+        }
+
+        @Override
+        protected ByteWriter encodeRequest(Attempt attempt, long nowNanos) {
+            return SchemaMessages.encodeMessage(
+                    ledger, attempt.getRequestId(), OpenSnapshotSession.getDefaultInstance());
+        }
+
+        @Override
+        protected ByteWriter encodeCancellation(long requestId) {
+            return SchemaMessages.encodeMessage(ledger, CloseSnapshotSession.getDefaultInstance());
+        }
+
+        @Override
+        protected void onReply(Attempt attempt, ByteReader reply, long nowNanos) {
+            SiblingSource source = sourcesByNode.get(attempt.getRoute().peer());
+            if (source == null) {
+                SnapshotOffer offer = SchemaMessages.parseBody(SnapshotOffer.parser(), reply);
+                source = new SiblingSource(attempt, SnapshotManifest.fromProto(offer.getManifest()));
+                sourcesByNode.put(attempt.getRoute().peer(), source);
+                addSource(
+                        source,
+                        new BackfillRange(offer.getBackfillAfterPosition(), offer.getBackfillIdNamesList()),
+                        catchUp);
+            } else if (download != null) {
+                download.onRange(
+                        source, source.manifest.files().get(reply.readVarintAsInt()), reply.readVarint(), reply);
+            }
+        }
+
+        @Override
+        protected void onRoutesExhausted(long nowNanos) {}
+    }
+
     private final class SiblingSource implements SnapshotDownload.Source {
-        final Link link;
+        final ReplicaCall.Attempt attempt;
         final SnapshotManifest manifest;
         private final Map<FileEntry, Integer> fileIndexes = new HashMap<>();
 
-        SiblingSource(Link link, SnapshotManifest manifest) {
-            this.link = link;
+        SiblingSource(ReplicaCall.Attempt attempt, SnapshotManifest manifest) {
+            this.attempt = attempt;
             this.manifest = manifest;
             manifest.files().forEach(entry -> fileIndexes.put(entry, fileIndexes.size()));
         }
@@ -286,15 +338,18 @@ public final class SnapshotClient {
 
         @Override
         public boolean isOpen() {
-            return link.isOpen();
+            return attempt.isLinkOpen();
         }
 
         @Override
         public void requestRange(FileEntry entry, long fileOffset, int byteCount) {
-            link.send(startMessage(MessageType.FETCH_SNAPSHOT_RANGE)
-                    .writeVarint(Objects.requireNonNull(fileIndexes.get(entry)))
-                    .writeVarint(fileOffset)
-                    .writeVarint(byteCount));
+            attempt.sendMessage(SchemaMessages.encodeMessage(
+                    ledger,
+                    FetchSnapshotRange.newBuilder()
+                            .setFileIndex(Objects.requireNonNull(fileIndexes.get(entry)))
+                            .setFileOffset(fileOffset)
+                            .setByteCount(byteCount)
+                            .build()));
         }
     }
 }

@@ -1,11 +1,11 @@
 package com.hexmoor.server.ledger.snapshot;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.schema.SnapshotManifestProto;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Describes the files from which one replica would restart, less those that the archive holds.
@@ -23,27 +23,38 @@ public record SnapshotManifest(
         return files.stream().mapToLong(FileEntry::byteCount).sum();
     }
 
-    public ByteWriter encode(ByteWriter out) {
-        out.writeVarint(decidedPosition).writeVarint(checkpointPosition).writeVarint(endPosition);
-        out.writeVarint(historyBytes).writeVarint(files.size());
+    public SnapshotManifestProto toProto() {
+        var proto = SnapshotManifestProto.newBuilder()
+                .setDecidedPosition(decidedPosition)
+                .setCheckpointPosition(checkpointPosition)
+                .setEndPosition(endPosition)
+                .setHistoryBytes(historyBytes);
         for (FileEntry file : files) {
-            out.writeString(file.part.name()).writeString(file.name);
-            out.writeVarint(file.byteCount).writeBoolean(file.isCanonical);
+            proto.addFiles(SnapshotManifestProto.File.newBuilder()
+                    .setPart(file.part.name())
+                    .setName(file.name)
+                    .setByteCount(file.byteCount)
+                    .setIsCanonical(file.isCanonical));
         }
-        return out;
+        return proto.build();
     }
 
-    public static SnapshotManifest decode(ByteReader in) {
-        var manifest = new SnapshotManifest(
-                in.readVarint(), in.readVarint(), in.readVarint(), in.readVarint(), new ArrayList<>());
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            var file = new FileEntry(
-                    ReplicaPart.valueOf(in.readString()), in.readString(), in.readVarint(), in.readBoolean());
-            if (file.name.contains("/")) {
-                throw new CorruptDataException("a snapshot has a file outside its directory: name=" + file.name);
-            }
-            manifest.files.add(file);
+    public static SnapshotManifest fromProto(SnapshotManifestProto proto) {
+        return new SnapshotManifest(
+                proto.getDecidedPosition(),
+                proto.getCheckpointPosition(),
+                proto.getEndPosition(),
+                proto.getHistoryBytes(),
+                proto.getFilesList().stream()
+                        .map(SnapshotManifest::toEntry)
+                        .collect(Collectors.toCollection(ArrayList::new)));
+    }
+
+    private static FileEntry toEntry(SnapshotManifestProto.File file) {
+        if (file.getName().contains("/")) {
+            throw new CorruptDataException("a snapshot has a file outside its directory: name=" + file.getName());
         }
-        return manifest;
+        return new FileEntry(
+                ReplicaPart.valueOf(file.getPart()), file.getName(), file.getByteCount(), file.getIsCanonical());
     }
 }

@@ -6,11 +6,14 @@ import com.hexmoor.server.ledger.history.BackfillRange;
 import com.hexmoor.server.ledger.recovery.TransferQueue;
 import com.hexmoor.server.messages.MessageFragments;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.FetchSnapshotRange;
+import com.hexmoor.server.schema.SnapshotOffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -68,12 +71,13 @@ public final class SnapshotServer {
         closeSessions(session -> session.link.equals(link));
     }
 
-    public void onFetchRange(Link link, ByteReader request, long nowNanos) {
+    public void onFetchRange(Link link, ByteReader message, long nowNanos) {
+        FetchSnapshotRange request = SchemaMessages.parseBody(FetchSnapshotRange.parser(), message);
         for (Session session : sessions) {
             if (session.link.equals(link)) {
                 session.lastUseNanos = nowNanos;
                 transfers.addTransfer(new RangeTransfer(
-                        session, request.readVarintAsInt(), request.readVarint(), request.readVarintAsInt()));
+                        session, request.getFileIndex(), request.getFileOffset(), request.getByteCount()));
             }
         }
     }
@@ -99,12 +103,15 @@ public final class SnapshotServer {
 
     /** A snapshot with a missing or stale segment gets no manifest. The history repairs that segment. */
     private void sendManifest(Session session, OpenSnapshot opened) {
-        ByteWriter reply = localRange.get().encode(startReply(MessageType.SNAPSHOT_MANIFEST, session, 0));
+        BackfillRange range = localRange.get();
+        var offer = SnapshotOffer.newBuilder()
+                .setBackfillAfterPosition(range.afterPosition())
+                .addAllBackfillIdNames(range.olderIdNames());
         Supplier<Boolean> measure = () -> {
             try {
                 if (session.snapshot != null) {
                     opened.measureFiles();
-                    opened.manifest().encode(reply);
+                    offer.setManifest(opened.manifest().toProto());
                 }
                 return true;
             } catch (CorruptDataException damage) {
@@ -115,7 +122,8 @@ public final class SnapshotServer {
             if (!isIntact) {
                 closeSessions(session::equals);
             } else if (session.snapshot != null) {
-                MessageFragments.sendMessage(session.link, reply);
+                MessageFragments.sendMessage(
+                        session.link, SchemaMessages.encodeMessage(ledger, session.requestId, offer.build()));
             }
         });
     }
@@ -128,12 +136,6 @@ public final class SnapshotServer {
                 session.snapshot = null;
             }
         }
-    }
-
-    private ByteWriter startReply(MessageType type, Session session, int payloadBytes) {
-        return type.startMessage(new ByteWriter(payloadBytes + 64))
-                .writeVarint(ledger)
-                .writeVarint(session.requestId);
     }
 
     private final class RangeTransfer implements TransferQueue.Transfer {
@@ -163,7 +165,10 @@ public final class SnapshotServer {
         public void readPiece(int maxBytes, Consumer<ByteWriter> onRead) {
             DiskFile file = Objects.requireNonNull(session.snapshot).handles().get(fileIndex);
             int length = Math.min(maxBytes, remainingBytes);
-            ByteWriter reply = startReply(MessageType.SNAPSHOT_RANGE, session, length);
+            ByteWriter reply = MessageType.SNAPSHOT_RANGE
+                    .startMessage(new ByteWriter(length + 64))
+                    .writeVarint(ledger)
+                    .writeVarint(session.requestId);
             int offset = reply.writeVarint(fileIndex).writeVarint(fileOffset).reserve(length);
             Runnable read = () -> {
                 try {

@@ -83,13 +83,9 @@ final class ArchivingReplicas {
             LongUnaryOperator archiver = leader.startArchiver(maintenance, volume);
             return new ScriptedNode(
                     (link, message) -> {
-                        boolean isRequest = MessageType.read(message) == MessageType.FETCH_SEGMENT;
+                        MessageType type = MessageType.read(message);
                         message.readVarint();
-                        if (isRequest) {
-                            maintenance.onFetchSegment(link, message);
-                        } else {
-                            maintenance.onSegment(link, message);
-                        }
+                        maintenance.onMessage(link, type, message);
                     },
                     nowNanos -> Math.min(
                             Math.min(

@@ -3,7 +3,6 @@ package com.hexmoor.server.ledger.history;
 import static com.hexmoor.server.ledger.history.ArchivingReplicas.RECORDS_PER_SEGMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
@@ -74,14 +73,7 @@ class ForgedProposalTest {
                 0,
                 List.of(new SnapshotManifest.FileEntry(ReplicaPart.CHECKPOINTS, "0000000000000001.full", 100, false)));
         var entry = new TreeEntry(
-                EntryKind.SNAPSHOT,
-                10,
-                "",
-                0,
-                10,
-                0,
-                ByteString.copyFrom(manifest.encode(new ByteWriter()).toByteArray()),
-                List.of(file));
+                EntryKind.SNAPSHOT, 10, "", 0, 10, 0, manifest.toProto().toByteString(), List.of(file));
 
         assertThat(isCommitted(entry)).isFalse();
     }

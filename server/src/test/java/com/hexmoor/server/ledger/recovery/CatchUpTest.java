@@ -15,12 +15,14 @@ import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.ShadowLink;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.FetchSlice;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import java.util.ArrayList;
@@ -106,10 +108,10 @@ class CatchUpTest {
     void ignoresAReplyToTheReplicaThatItReplaced() {
         cluster.getMachine(replicas.getFirst().index()).start(runtime -> {
             var links = new PeerLinks(runtime);
-            var reply = new ByteWriter().writeByte(Slice.STATUS_OK);
+            var reply = new ByteWriter().writeVarint(0).writeByte(Slice.STATUS_OK);
             new Slice(LogCursor.START).drainTo(new LogCursor(LOG_POSITION, 0), reply);
             new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, links, 1 << 20)
-                    .onSlice(links.getLink(0), new ByteReader(reply.toByteArray()), runtime.getNanoTime());
+                    .onReply(links.getLink(0), new ByteReader(reply.toByteArray()));
             return new ScriptedNode((_, _) -> {});
         });
         cluster.getScheduler().runFor(MILLISECOND);
@@ -147,10 +149,15 @@ class CatchUpTest {
     }
 
     private static void answerFetchSlice(Link link, ByteReader message) {
-        message.readByte();
-        message.readVarint();
-        var reply = MessageType.SLICE.startMessage().writeByte(Slice.STATUS_OK);
-        new Slice(LogCursor.decode(message)).drainTo(new LogCursor(LOG_POSITION, 0), reply);
+        MessageType.read(message);
+        var reply = MessageType.SLICE
+                .startMessage()
+                .writeVarint(message.readVarint())
+                .writeVarint(message.readVarint())
+                .writeByte(Slice.STATUS_OK);
+        FetchSlice request = SchemaMessages.parseBody(FetchSlice.parser(), message);
+        new Slice(new LogCursor(request.getPosition(), request.getChecksum()))
+                .drainTo(new LogCursor(LOG_POSITION, 0), reply);
         link.send(reply);
     }
 
@@ -166,11 +173,10 @@ class CatchUpTest {
                     long previousPosition = inbox.getCursor().position();
                     switch (MessageType.read(message)) {
                         case POSITION -> catchUp.onPosition(link, message.readVarint());
-                        case HISTORY -> {
+                        default -> {
                             message.readVarint();
-                            catchUp.onHistory(link, HistoryPiece.decode(message), runtime.getNanoTime());
+                            catchUp.onReply(link, message);
                         }
-                        default -> catchUp.onSlice(link, message, runtime.getNanoTime());
                     }
                     if (inbox.getCursor().position() > previousPosition) {
                         reachedPositions.add(inbox.getCursor().position());

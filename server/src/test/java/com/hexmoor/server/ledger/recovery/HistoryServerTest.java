@@ -10,7 +10,9 @@ import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.schema.FetchHistory;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -94,7 +96,10 @@ class HistoryServerTest {
         sibling.start(runtime -> {
             Link requestLink = runtime.connect(source.getConfig().index());
             for (int ledger = 0; ledger < LEDGER_COUNT; ledger++) {
-                requestLink.send(HistoryServer.encodeRequest(ledger, 0, 4 << 20));
+                requestLink.send(SchemaMessages.encodeMessage(
+                        ledger,
+                        0,
+                        FetchHistory.newBuilder().setMaxBytes(4 << 20).build()));
             }
 
             return new ScriptedNode((_, message) -> receivePiece(message));
@@ -104,6 +109,7 @@ class HistoryServerTest {
     private void receivePiece(ByteReader message) {
         assertThat(MessageType.read(message)).isEqualTo(MessageType.HISTORY);
         Inbox inbox = inboxes.get(message.readVarintAsInt());
+        assertThat(message.readVarint()).as("request id").isZero();
         HistoryPiece piece = HistoryPiece.decode(message);
         inbox.addHistory(piece.afterPosition(), piece.records());
     }
