@@ -16,7 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 
-/** Presents an archive of format version 2 or 3 to a restore, without changing it. Methods throw ArchiveException. */
+/** Presents an archive of format version 2 or 3 to a restore. Only a fence changes it. Methods throw ArchiveException. */
 public final class LegacyArchive {
     private LegacyArchive() {}
 
@@ -49,10 +49,10 @@ public final class LegacyArchive {
     }
 
     /**
-     * Makes a fence the first manifest of source, unless it has one. That stops the old cluster if it is upgraded later, but an earlier
-     * release ignores it.
+     * Fences the earlier release, and by a first manifest also a later upgrade of that cluster. Returns whether it has written the
+     * former, in which case the caller must call it again; see {@link LegacyState#writeFence}.
      */
-    public static void publishFence(Archive source, UUID successorId) {
+    public static boolean publishFence(Archive source, UUID successorId) {
         if (ManifestStore.findHead(source) == null) {
             var _ = ManifestStore.publish(
                     source,
@@ -61,6 +61,7 @@ public final class LegacyArchive {
                             .setSuccessorClusterId(successorId.toString())
                             .build());
         }
+        return LegacyState.writeFence(source);
     }
 
     /**

@@ -204,7 +204,8 @@ public final class RestoreCommand implements Callable<Integer> {
             throws IOException {
         var fence = new SourceFence(source, old, this::printProgress);
         List<NodeConfig> draftNodes = hostsFile == null ? old.findActiveNodes() : planNodes(hostsFile, old.ledgers());
-        Destination destination = selectDestination(fence, isOnOneMachine(draftNodes));
+        Destination destination =
+                selectDestination(fence, isOnOneMachine(old.findActiveNodes()), isOnOneMachine(draftNodes));
         Settings settings = createSettings(old, destination, files);
         var draft = new ClusterConfig(id, old.ledgers(), old.nodes(), tokenHash, settings);
         Archives.prepareStore(draft, files.directory());
@@ -212,24 +213,15 @@ public final class RestoreCommand implements Callable<Integer> {
         printProgress("copying the latest state of the ledgers to the new cluster's archive, "
                 + settings.get(SettingKeys.ARCHIVE_URL));
         var options = new Restore.Options(acceptsDataLoss, keepsTokens, TAIL_BYTES, COPY_MAPPER, scratch.createSpace());
-        boolean isMigrated = source.needsMigration();
-        RestorePoint point = isMigrated
-                ? copyMigratedObjects(source, scratch.createStore(), target, options)
-                : Restore.copyStartObjects(source.readBackup(), target, options);
+        RestorePoint point = Restore.copyStartObjects(readBackup(source, scratch), target, options);
         ClusterConfig cluster = createConfiguration(draft, point, files);
         if (hostsFile != null
                 || overrides.containsKey("heap_mebibytes")
                 || overrides.containsKey("id_memory_percent")) {
             checkHeaps(cluster, point, target);
         }
-        if (!destination.isRehearsal) {
-            fence.writeFences(id);
-            fence.waitIfRunning();
-        }
-        if (!destination.isRehearsal
-                && !isMigrated
-                && Restore.hasAdvanced(source.readBackup(), point, options.mapper())) {
-            point = Restore.copyStartObjects(source.readBackup(), target, options);
+        if (!destination.isRehearsal && (fence.stopSource(id) || hasAdvanced(source, point))) {
+            point = Restore.copyStartObjects(readBackup(source, scratch), target, options);
             cluster = createConfiguration(draft, point, files);
         }
         point.publishInitialManifest(target, cluster, formatAbsoluteUrl(sourceUrl), destination.isRehearsal);
@@ -238,37 +230,49 @@ public final class RestoreCommand implements Callable<Integer> {
         return cluster;
     }
 
-    /** The converted trees can pass the restored position, so in target they would be evidence of a rollback. */
-    private RestorePoint copyMigratedObjects(
-            ArchivedCluster source, Archive treeStore, Archive target, Restore.Options options) {
+    /** The converted trees can pass the restored position, so in the new store they would be evidence of a rollback. */
+    private Backup readBackup(ArchivedCluster source, RestoreScratch scratch) throws IOException {
+        if (!source.needsMigration()) {
+            return source.readBackup();
+        }
         printProgress("the archive is of an earlier release, so its whole history is verified and copied first");
-        return Restore.copyStartObjects(
-                LegacyArchive.convert(source.store(), treeStore, options.mapper()), target, options);
+        return LegacyArchive.convert(source.store(), scratch.createStore(), COPY_MAPPER);
     }
 
-    /** Without --take-over, a restore writes to the store of a source only after that has stopped. */
-    private Destination selectDestination(SourceFence fence, boolean isOnOneMachine) {
+    private static boolean hasAdvanced(ArchivedCluster source, RestorePoint point) {
+        return !source.needsMigration() && Restore.hasAdvanced(source.readBackup(), point, COPY_MAPPER);
+    }
+
+    /**
+     * A source that is stopped, or cut off from its store, looks like a lost one. So without an option only a cluster on one machine
+     * replaces another on one machine.
+     */
+    private Destination selectDestination(SourceFence fence, boolean isSourceOnOneMachine, boolean isOnOneMachine) {
         String explicitUrl = overrides.get("archive_url");
         boolean hasLocalDefault = isOnOneMachine && ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory;
         String url = Objects.requireNonNullElse(explicitUrl, hasLocalDefault ? "" : formatAbsoluteUrl(sourceUrl));
         if (takesOver) {
             return new Destination(url, false);
         }
-        String cause = "archive_url names another store";
-        if (explicitUrl == null || isSourceStore(explicitUrl)) {
+        boolean hasOtherStore = explicitUrl != null && !isSourceStore(explicitUrl);
+        String cause;
+        if (hasOtherStore) {
+            cause = "archive_url names another store";
+        } else if (explicitUrl == null && !(isSourceOnOneMachine && isOnOneMachine)) {
+            cause = "the old cluster may still be in use";
+        } else {
             cause = fence.findActivity();
-            if (cause == null) {
-                return new Destination(url, false);
-            }
-            if (explicitUrl != null || !isOnOneMachine) {
-                throw new IllegalArgumentException(
-                        cause + "; give --set archive_url=SPARE_URL to rehearse, or --take-over to stop it");
-            }
-            url = "";
+        }
+        if (cause == null) {
+            return new Destination(url, false);
+        }
+        if (!hasOtherStore && (explicitUrl != null || !isOnOneMachine)) {
+            throw new IllegalArgumentException(
+                    cause + "; give --set archive_url=SPARE_URL to rehearse, or --take-over to stop it for good");
         }
         printProgress(
                 "this is a rehearsal, because " + cause + "; a restore with --take-over would stop the old cluster");
-        return new Destination(url, true);
+        return new Destination(hasOtherStore ? url : "", true);
     }
 
     private boolean isSourceStore(String url) {

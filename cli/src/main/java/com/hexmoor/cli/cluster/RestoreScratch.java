@@ -13,6 +13,7 @@ import org.apache.commons.io.file.PathUtils;
 /** The temporary files of a restore, which are in the new cluster's directory. */
 final class RestoreScratch implements AutoCloseable {
     private static final long MIN_LEDGER_HEAP_BYTES = 1L << 30;
+    private static final long HISTORY_BYTES = 512 << 20;
 
     private final Path root;
     private final DataDirectory disk;
@@ -30,7 +31,8 @@ final class RestoreScratch implements AutoCloseable {
         long heapBytes = Runtime.getRuntime().maxMemory();
         int ledgerCount = Math.clamp(
                 heapBytes / MIN_LEDGER_HEAP_BYTES, 1, Runtime.getRuntime().availableProcessors());
-        return new ScratchSpace(disk, Math.min(heapBytes, MIN_LEDGER_HEAP_BYTES), new ConcurrentMapper(ledgerCount));
+        return new ScratchSpace(
+                disk, HISTORY_BYTES, Math.min(heapBytes, MIN_LEDGER_HEAP_BYTES), new ConcurrentMapper(ledgerCount));
     }
 
     /** Returns an empty store. */

@@ -44,29 +44,32 @@ final class SourceFence {
         return waitForHeartbeat() ? "cluster " + source.id() + " is still running" : null;
     }
 
-    /** Gives a running source the time to read its fence, and to archive what it has admitted until then. */
-    void waitIfRunning() {
-        if (waitForHeartbeat()) {
+    /**
+     * Fences the source, and returns whether it was running. It then has had the time to read its fence, and to archive what it
+     * admitted until then.
+     */
+    boolean stopSource(UUID successorId) {
+        // A fenced cluster has no heartbeat.
+        boolean isRunning = waitForHeartbeat();
+        writeFences(successorId);
+        if (isRunning) {
+            onProgress.accept("waiting " + 2 * silence.toSeconds() + " s for the old cluster's last uploads");
             sleepFor(silence.multipliedBy(2));
         }
+        return isRunning;
     }
 
     /** Fences the source, and each earlier successor in the same store. */
-    void writeFences(UUID successorId) {
+    private void writeFences(UUID successorId) {
         for (ArchivedCluster cluster = source; ; ) {
-            boolean isEarlierRelease = cluster.needsMigration();
-            if (isEarlierRelease) {
-                LegacyArchive.publishFence(cluster.store(), successorId);
+            while (cluster.needsMigration() && LegacyArchive.publishFence(cluster.store(), successorId)) {
+                sleepFor(MIN_SILENCE);
             }
             UUID fencingId = UUID.fromString(
                     ManifestStore.writeFence(cluster.store(), successorId).getSuccessorClusterId());
             if (fencingId.equals(successorId)) {
                 onProgress.accept(
-                        isEarlierRelease
-                                ? "warning: an earlier release ignores the fence of cluster " + cluster.id()
-                                        + ", so never start that cluster again"
-                                : "fenced cluster " + cluster.id()
-                                        + ", which admits nothing once it reaches its archive");
+                        "fenced cluster " + cluster.id() + ", which admits nothing once it reaches its archive");
                 return;
             }
             cluster = ArchivedCluster.open(source.url(), fencingId);

@@ -57,7 +57,10 @@ record LedgerSource(
             LedgerRoot root = Manifests.getLedgerRoot(manifest, ledger);
             try {
                 LedgerTree tree = root.hasRoot() ? loadWholeTree(root, reader) : LedgerTree.createEmpty(code);
-
+                if (manifest.getNumber() < Manifests.FIRST_NUMBER) {
+                    // No log has committed the tree of a migrated archive.
+                    return new LedgerSource(ledger, tree, 0, List.of(new Proposal(tree, tree.getEnd())), reader);
+                }
                 List<Proposal> proposals =
                         ProposedRoots.findDescendants(
                                         store, tree, backup.manifest().getBranchId())

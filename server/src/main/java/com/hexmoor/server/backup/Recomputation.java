@@ -75,12 +75,12 @@ final class Recomputation {
         PrefixEnd end = null;
         try {
             if (verifyInput(backup.manifest().getOrigin().getPosition(), position)) {
-                try (var replica = new ScratchReplica(backup, source, scratch)) {
+                try (var replica = new ScratchReplica(backup, source, position, scratch)) {
                     source.readPieces(
-                            replica.getCertifiedPosition(),
-                            position,
-                            PIECE_BYTES,
-                            (_, lastPosition, records) -> verifyPiece(replica.getWriter(), lastPosition, records));
+                            replica.getCertifiedPosition(), position, PIECE_BYTES, (_, lastPosition, records) -> {
+                                verifyPiece(replica.getWriter(), lastPosition, records);
+                                replica.deleteSegmentsThrough(lastPosition);
+                            });
                 }
             }
         } catch (ArchiveException | CorruptDataException | HistoryUnavailableException | LostHistoryException failure) {
@@ -96,8 +96,12 @@ final class Recomputation {
 
     /** Returns whether the ledger has a record to recompute. Throws CorruptDataException if the input is not the log's. */
     private boolean verifyInput(long restoredPosition, long position) {
-        LogCursor start = source.findCommittedMark(restoredPosition);
         LogCursor end = source.findProposedMark(position);
+        if (end.checksum() == 0) {
+            // An earlier release has no input hashes.
+            return true;
+        }
+        LogCursor start = source.findCommittedMark(restoredPosition);
         var hash = new InputHash(start.inputHash());
         var recordCount = new MutableLong();
         source.visitRecords(start.position(), end.position(), record -> {

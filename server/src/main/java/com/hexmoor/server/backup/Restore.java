@@ -152,8 +152,7 @@ public final class Restore {
         // Only the gap in the other ledgers' records shows where a ledger without its first records was created.
         boolean hasLostCreation =
                 allLedgers.stream().skip(ledgers.size()).limit(1).anyMatch(LedgerSource::hasHistory);
-        // No log has committed the manifest of a migrated archive.
-        long committedPosition = hasLostCreation || backup.manifest().getNumber() < Manifests.FIRST_NUMBER
+        long committedPosition = hasLostCreation
                 ? 0
                 : allLedgers.stream()
                         .mapToLong(LedgerSource::committedPosition)

@@ -18,19 +18,22 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.List;
+import java.util.Map;
 
 /** A temporary replica of one ledger, which starts from a committed snapshot. Closing it deletes its files. */
 final class ScratchReplica implements AutoCloseable {
     private final Disk disk;
+    private final long historyBytes;
     private final Generation generation;
     private final LedgerSource source;
     private final long decidedPosition;
     private final ReplicaWriter writer;
 
     /** Throws CorruptDataException or HistoryUnavailableException if the snapshot does not load. */
-    ScratchReplica(Backup backup, LedgerSource source, ScratchSpace scratch) {
+    ScratchReplica(Backup backup, LedgerSource source, long restoredPosition, ScratchSpace scratch) {
         this.source = source;
         disk = scratch.disk();
+        historyBytes = scratch.historyBytes();
         generation = new Generation(FileOwner.ofLedger(source.getCode()).root(), 1);
         decidedPosition = copyNewestSnapshot();
         String historyDirectory = generation.getDirectory(ReplicaPart.HISTORY);
@@ -40,7 +43,10 @@ final class ScratchReplica implements AutoCloseable {
         List<Archive> stores = backup.stores();
         var objects = new LedgerObjects(stores.getFirst(), source.getCode(), new LocalTree(disk, historyDirectory));
         objects.setFallbackStores(stores.subList(1, stores.size()));
-        ClusterConfig cluster = backup.parseConfiguration();
+        ClusterConfig old = backup.parseConfiguration();
+        // The marks of archived records have no input hash.
+        ClusterConfig cluster = old.withSettings(
+                old.settings().withOverrides(Map.of("restored_position", Long.toString(restoredPosition))));
         NodeConfig host = cluster.nodes().getFirst().withLedgers(List.of(source.ledger()));
         var runtime = new InlineRuntime(cluster, host, disk, scratch.memoryBytes(), decidedPosition, (_, _, _) -> {});
         writer = new ReplicaWriter(runtime, source.ledger(), generation, objects);
@@ -53,6 +59,11 @@ final class ScratchReplica implements AutoCloseable {
 
     ReplicaWriter getWriter() {
         return writer;
+    }
+
+    /** Keeps the disk's use independent of the history's length. The records through position must be decided. */
+    void deleteSegmentsThrough(long position) {
+        writer.deleteSegments(Math.min(position, source.tree().getLastPosition(EntryKind.SEGMENT)), historyBytes);
     }
 
     @Override

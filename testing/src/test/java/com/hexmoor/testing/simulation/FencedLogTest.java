@@ -81,9 +81,53 @@ class FencedLogTest {
         requireNoAdmission(key);
     }
 
+    /** The fence follows the transfers within one interval, so only an upload after it has them. */
+    @Test
+    void runningSourceArchivesWhatItHasAcknowledged() {
+        cluster.started.submitTransfers(20);
+        cluster.started.requireFinished(SECOND);
+        long archivedPosition = SimulatedRestores.findPosition(store);
+        ManifestStore.writeFence(store, SUCCESSOR);
+        cluster.runFor(3);
+
+        assertThat(SimulatedRestores.findPosition(store))
+                .isGreaterThan(archivedPosition)
+                .isEqualTo(cluster.started.getDecidedPosition());
+    }
+
+    /** It cannot tell the restore from an outage of its archive, in which it must keep committing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void isolatedSourceStopsWhenItRestartsOrReachesItsStore(boolean restarts) {
+        long restoredPosition = SimulatedRestores.findPosition(store);
+        ManifestStore.writeFence(store, SUCCESSOR);
+        store.setFailureProbability(1);
+        cluster.commitTransfers("USD", 10);
+        assertThat(sequencers)
+                .flatMap(sequencer -> sequencer.getStatus().problems())
+                .anyMatch(problem -> problem.contains("Cannot use the archive"));
+
+        if (restarts) {
+            sequencers.forEach(SimulatedMachine::crash);
+            sequencers.forEach(sequencer -> sequencer.start(NodeFactory::createNode));
+            requireNoAdmission("until the archive has answered");
+        } else {
+            store.setFailureProbability(0);
+            cluster.runFor(1);
+            requireNoCommit(SUCCESSOR.toString());
+            // A rehearsal from the old store shows the operator what the source has paid meanwhile.
+            assertThat(SimulatedRestores.findPosition(store)).isEqualTo(restoredPosition + 10);
+        }
+    }
+
     private void requireNoAdmission(String expectedProblem) {
-        long expectedPosition = cluster.started.getDecidedPosition();
         var expectedObjects = new TreeMap<>(store.getObjects());
+        requireNoCommit(expectedProblem);
+        assertThat(store.getObjects()).isEqualTo(expectedObjects);
+    }
+
+    private void requireNoCommit(String expectedProblem) {
+        long expectedPosition = cluster.started.getDecidedPosition();
         cluster.started.submitTransfers(5);
         cluster.runFor(15);
 
@@ -92,6 +136,5 @@ class FencedLogTest {
         assertThat(sequencers)
                 .flatMap(sequencer -> sequencer.getStatus().problems())
                 .anyMatch(problem -> problem.contains(expectedProblem));
-        assertThat(store.getObjects()).isEqualTo(expectedObjects);
     }
 }

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
 import com.hexmoor.migration.LegacyArchive;
+import com.hexmoor.migration.legacy.LegacyState;
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.objects.ChecksummedObjects;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.process.disk.DataDirectory;
 import com.hexmoor.server.runtime.Archive;
@@ -19,12 +23,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands that read old formats, on a copy of a fixture in real files. */
 class MigrationCommandsTest {
@@ -89,14 +98,47 @@ class MigrationCommandsTest {
     }
 
     @Test
-    void takeOverWarnsThatTheEarlierReleaseIgnoresTheFence() {
+    void takeOverFencesTheEarlierReleaseAndItsUpgrade() {
         String url = directory.resolve("old").toUri().toString();
-        assertThat(runCommand(0, "restore", "-d=" + directory.resolve("restored"), "--from=" + url, "--take-over"))
-                .contains("never start that cluster again");
-
         Archive source = Archives.openCluster(url, CLUSTER_ID);
+        Manifest expected = LegacyArchive.readManifest(source);
+        assertThat(runCommand(0, "restore", "-d=" + directory.resolve("restored"), "--from=" + url, "--take-over"))
+                .contains("fenced cluster " + CLUSTER_ID);
+
+        // Earlier releases compare the position after the log id with the end of their log.
+        ByteReader state = Objects.requireNonNull(ChecksummedObjects.read(source, LegacyState.KEY));
+        state.readLong();
+        assertThat(state.readVarint()).isGreaterThan(1L << 52);
+        assertThat(LegacyArchive.readManifest(source)).isEqualTo(expected);
+        assertThat(runCommand(
+                        0,
+                        "restore",
+                        "-d=" + directory.resolve("again"),
+                        "--from=" + url,
+                        "--cluster=" + CLUSTER_ID,
+                        "--take-over"))
+                .contains("restored at position " + (expected.getPosition() - FormatFixture.UNDECIDED_COUNT));
         assertThat(ManifestStore.readManifest(source, Manifests.FIRST_NUMBER)).matches(Manifests::isFence);
         assertThat(LegacyArchive.isRequired(source)).isTrue();
+    }
+
+    /** The fixture's cluster is stopped, and has a machine for each node. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreWithoutOptionsLeavesTheStoreOfAStoppedSourceUnchanged(boolean isOnOneMachine) throws IOException {
+        Path store = directory.resolve("old");
+        Path original = directory.resolve("original");
+        PathUtils.copyDirectory(store, original);
+        var arguments =
+                new ArrayList<>(List.of("restore", "-d=" + directory.resolve("restored"), "--from=" + store.toUri()));
+        if (isOnOneMachine) {
+            arguments.add(
+                    "--hosts=" + Files.writeString(directory.resolve("hosts"), RestoreCommandTest.LOOPBACK_HOSTS));
+        }
+
+        assertThat(runCommand(isOnOneMachine ? 0 : 1, arguments.toArray(String[]::new)))
+                .contains("may still be in use", "--take-over");
+        assertThat(PathUtils.directoryAndFileContentEquals(store, original)).isTrue();
     }
 
     private static String runCommand(int expectedCode, String... arguments) {

@@ -50,6 +50,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The restore command, on the archive of a simulated cluster. All of that cluster's nodes have the same address. */
 class RestoreCommandTest {
+    static final String LOOPBACK_HOSTS = """
+            127.0.0.1 sequencer 0
+            127.0.0.2 sequencer 1
+            127.0.0.3 sequencer 2
+            127.0.0.1 relay 0
+            127.0.0.2 relay 1
+            127.0.0.3 relay 2
+            127.0.0.1 ledger 0
+            127.0.0.2 ledger 1
+            127.0.0.3 ledger 2
+            127.0.0.1 gateway 0
+            """;
+
     private static final UUID OLD_ID = new UUID(0, 1);
     private static final Map<String, byte[]> OBJECTS = new TreeMap<>();
     private static long position;
@@ -75,18 +88,7 @@ class RestoreCommandTest {
             Files.createDirectories(getOldPath(object.getKey()).getParent());
             Files.write(getOldPath(object.getKey()), object.getValue());
         }
-        Files.writeString(directory.resolve("hosts"), """
-                127.0.0.1 sequencer 0
-                127.0.0.2 sequencer 1
-                127.0.0.3 sequencer 2
-                127.0.0.1 relay 0
-                127.0.0.2 relay 1
-                127.0.0.3 relay 2
-                127.0.0.1 ledger 0
-                127.0.0.2 ledger 1
-                127.0.0.3 ledger 2
-                127.0.0.1 gateway 0
-                """);
+        Files.writeString(directory.resolve("hosts"), LOOPBACK_HOSTS);
     }
 
     @Test
@@ -494,7 +496,7 @@ class RestoreCommandTest {
                     List.of("--from", directory.resolve("old").toUri().toString(), "--hosts", hosts.toString()));
         }
 
-        assertThat(output).contains("is still running", "--take-over");
+        assertThat(output).contains(hasRemoteHosts ? "may still be in use" : "is still running", "--take-over");
         assertThat(directory.resolve("old").toFile().list()).containsExactly(OLD_ID.toString());
         assertThat(isSourceFenced()).isFalse();
     }

@@ -24,6 +24,7 @@ final class SimulatedRestores {
     static final String SOURCE_URL = "file:/old";
     private static final int TAIL_BYTES = 4096;
     private static final long SCRATCH_HEAP_BYTES = 16 << 20;
+    private static final long SCRATCH_HISTORY_BYTES = 8192;
 
     private SimulatedRestores() {}
 
@@ -47,7 +48,10 @@ final class SimulatedRestores {
 
     static Restore.Options createOptions(boolean acceptsDataLoss, boolean keepsTokens, int tailBytes) {
         var scratch = new ScratchSpace(
-                new SimulatedDisk(new SplittableRandom(1)), SCRATCH_HEAP_BYTES, ItemMapper::mapSerially);
+                new SimulatedDisk(new SplittableRandom(1)),
+                SCRATCH_HISTORY_BYTES,
+                SCRATCH_HEAP_BYTES,
+                ItemMapper::mapSerially);
         return new Restore.Options(acceptsDataLoss, keepsTokens, tailBytes, ItemMapper::mapSerially, scratch);
     }
 

@@ -12,6 +12,7 @@ import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
+import com.hexmoor.server.ledger.history.OmittedSegments;
 import com.hexmoor.server.ledger.ids.IdCheckQueues;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.input.HeapBudget;
@@ -117,6 +118,14 @@ public final class ReplicaWriter implements AutoCloseable {
         outcomes.addOutcome(position, outcome, 0, 0);
         applyOutcomes(outcomes);
         return isOwnOutcome;
+    }
+
+    /** Deletes the segments through archivedPosition if the history exceeds maxBytes. No writer can continue from the files then. */
+    public void deleteSegments(long archivedPosition, long maxBytes) {
+        if (history.getLocalByteCount() > maxBytes && history.getLocalPosition() < archivedPosition) {
+            writeCheckpoint();
+            OmittedSegments.deleteSegments(history, archivedPosition);
+        }
     }
 
     /** Loads an executed record into record, and returns that. */

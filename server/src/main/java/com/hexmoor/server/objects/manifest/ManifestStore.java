@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the manifests in a cluster's directory. An object starts with a <em>header</em>, by which a replica recognizes it
- * without reading the tokens: the manifest's hash, and its branch or 0 in a fence. Methods that take a store block, and throw
- * ArchiveException.
+ * without reading the tokens: the manifest's hash, and its branch. A fence keeps the branch, so that the replicas upload their last
+ * records. Methods that take a store block, and throw ArchiveException.
  */
 public final class ManifestStore {
     public static final String DIRECTORY = "manifests/";
@@ -170,7 +170,7 @@ public final class ManifestStore {
         byte[] bytes = manifest.toByteArray();
         return new ByteWriter()
                 .writeBytes(Sha256.compute(bytes).bytes().toByteArray(), 0, Sha256.BYTE_COUNT)
-                .writeLong(Manifests.isFence(manifest) ? 0 : manifest.getBranchId())
+                .writeLong(manifest.getBranchId())
                 .writeBytes(bytes, 0, bytes.length);
     }
 
