@@ -112,6 +112,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [one-format](one-format.md) | One format, and a migration that replays |
 | [operation-definitions](operation-definitions.md) | One class for each kind of operation |
 | [restore-from-manifests](restore-from-manifests.md) | Restore from manifests |
+| [restore-recomputes](restore-recomputes.md) | A restore computes unpublished records again; an isolated source |
 | [simulated-recovery-procedures](simulated-recovery-procedures.md) | Store changes, rollbacks and restores in the simulator |
 | [two-computations-for-outcomes](two-computations-for-outcomes.md) | Two computations for every outcome |
 | [two-computations-for-reads](two-computations-for-reads.md) | Two computations for reads |
