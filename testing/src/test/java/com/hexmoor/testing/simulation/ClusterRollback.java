@@ -52,6 +52,7 @@ final class ClusterRollback {
         run.stores.setCurrentUrl(run.stores.createStore());
         restartAll("archive_url", run.stores.getCurrentUrl());
         run.runTrafficUnderFaults(run.drawTrafficNanos());
+
         List<LogEntry> log = run.auditCluster("operations finish after a rollback");
         PromiseViolation.requireEqual(
                 abandonedLog.subList(0, acknowledgedPositionAtCopy),

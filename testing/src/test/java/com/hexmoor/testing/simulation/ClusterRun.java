@@ -7,7 +7,9 @@ import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.testing.history.PromiseViolation;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -86,6 +88,7 @@ final class ClusterRun {
         archiveFaults = new ArchiveFaults(context, stores.getCurrentStore(), random);
         workload.scheduleTraffic((int) random.drawLogUniform(20, 400), durationNanos);
         faults.scheduleFaults(durationNanos);
+        faults.scheduleDivergence(durationNanos, random.source().nextLong());
         if (!stores.isCurrentAbandoned()) {
             archiveFaults.scheduleFaults(durationNanos);
         }
@@ -135,10 +138,42 @@ final class ClusterRun {
     List<LogEntry> auditCluster(String progressPromise) {
         try {
             requireFinished(progressPromise);
+            resumeRestoreIfAsked();
             return new FinalAudit(context, workload.getAdmin()).auditCluster();
         } finally {
             stores.requireAbandonedUnchanged();
             supervisor.checkRebuilds();
+        }
+    }
+
+    /** Repeats restore --resume while the current store lacks an object that only the replicas can supply. */
+    void resumeRestore(SimulatedArchive source) {
+        long deadlineNanos = context.getScheduler().getNowNanos() + PROGRESS_TIMEOUT_NANOS;
+        while (true) {
+            List<String> lostKeys = SimulatedRestores.copyHistory(source, stores.getCurrentStore());
+            if (lostKeys.isEmpty()) {
+                return;
+            }
+            PromiseViolation.require(
+                    context.getScheduler().getNowNanos() < deadlineNanos
+                            && lostKeys.stream().noneMatch(source.getObjects()::containsKey),
+                    "a manifest's objects are in its store",
+                    lostKeys::toString);
+            context.getScheduler().runFor(SECOND);
+        }
+    }
+
+    /** A rollback or a store change can lose the record that a restore has ended. The operator then resumes it, without the old store. */
+    private void resumeRestoreIfAsked() {
+        boolean isAsked = context.getCluster().getMachines().stream()
+                .filter(SimulatedMachine::isActive)
+                .flatMap(machine -> machine.getStatus().warnings().stream())
+                .anyMatch(warning -> warning.contains("restore --resume"));
+        if (isAsked) {
+            recordFault("RESUME_WITHOUT_OLD_STORE");
+            // The nodes publish their manifest and their trees to a new store meanwhile.
+            context.getScheduler().runFor(10 * SECOND);
+            resumeRestore(new SimulatedArchive(random.source()));
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Alters durable data, within what the promises cover: of the sequencers, and of the ledger nodes, only one zone at a
@@ -20,6 +21,9 @@ import java.util.function.Consumer;
  * reported ready, which is all that an operator sees. Any standby may be damaged.
  */
 final class DiskDamage {
+    /** The replica of ledger on machine. */
+    record Copy(SimulatedMachine machine, int ledger) {}
+
     private static final long READY_POLL_INTERVAL_NANOS = 2 * MILLISECOND;
 
     private final SimulationContext context;
@@ -33,6 +37,7 @@ final class DiskDamage {
     private final Set<SimulatedMachine> recoveringMachines = new LinkedHashSet<>();
 
     private final Consumer<SimulatedMachine> onRecovered;
+    private @Nullable Copy divergedCopy;
 
     /** onRecovered runs at the first moment at which a machine with a replaced disk no longer counts as damaged. */
     DiskDamage(SimulationContext context, Supervisor supervisor, Consumer<SimulatedMachine> onRecovered) {
@@ -93,6 +98,17 @@ final class DiskDamage {
     /** Keeps all later damage in the zones that are damaged now, because a copy of their disks may return. */
     void pinDamagedZones() {
         latentlyDamagedRoles.addAll(damagedZones.keySet());
+    }
+
+    /** Returns the only copy that may diverge in this cluster, or null if none has. Its errors can stay latent. */
+    @Nullable
+    Copy getDivergedCopy() {
+        return divergedCopy;
+    }
+
+    void recordDivergence(Copy copy) {
+        divergedCopy = copy;
+        recordLatentDamage(copy.machine(), "its replica of ledger=" + copy.ledger() + " will diverge");
     }
 
     void recordLatentDamage(SimulatedMachine machine, String description) {

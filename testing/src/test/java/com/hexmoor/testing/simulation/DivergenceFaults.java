@@ -15,15 +15,15 @@ import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one copy of one ledger compute wrong results, repeatedly, while the other faults of the run happen. No checksum of
- * that copy can detect these faults. In some runs its siblings stop at the same time.
+ * that copy can detect these faults. In some runs its siblings stop at the same time. Each period of traffic has its own instance.
  */
 final class DivergenceFaults {
     /** An override that only the simulator has: the kinds to inject, separated by commas. */
@@ -68,14 +68,24 @@ final class DivergenceFaults {
         this.damage = damage;
         random = new RandomChoices(new SplittableRandom(seed ^ SEED_SALT).split());
         isDrawn = random.drawChance(RUN_PROBABILITY);
-        ledgerCodes = context.getLedgers().getCodes();
-        ledger = random.drawInt(0, ledgerCodes.size() - 1);
-        target = random.pickElement(context.findMachines(node -> node.ledgers().contains(ledger)));
+        ledgerCodes = workload.getAccounts().getLedgers();
+        DiskDamage.Copy copy = Objects.requireNonNullElseGet(damage.getDivergedCopy(), this::drawCopy);
+        ledger = copy.ledger();
+        target = copy.machine();
         siblingLossRate = random.drawRate(0.5);
     }
 
-    /** Must precede all damage to disks. forcedKinds is the value of {@link #KINDS_OVERRIDE}. */
-    void scheduleFaults(long durationNanos, @Nullable String forcedKinds) {
+    private DiskDamage.Copy drawCopy() {
+        int drawnLedger = random.drawInt(0, ledgerCodes.size() - 1);
+        return new DiskDamage.Copy(
+                random.pickElement(context.findMachines(
+                        node -> node.ledgers().contains(drawnLedger) && damage.isDamageable(node))),
+                drawnLedger);
+    }
+
+    /** No disk may be damaged between the construction and this call. */
+    void scheduleFaults(long durationNanos) {
+        String forcedKinds = context.getForcedDivergence();
         List<Kind> kinds = forcedKinds != null
                 ? Stream.of(forcedKinds.split(",", -1)).map(Kind::valueOf).toList()
                 : random.shuffleElements(List.of(Kind.values())).stream()
@@ -97,7 +107,7 @@ final class DivergenceFaults {
 
     /** A replica accepts results from its own zone, so the target's wrong ones can reach that zone's other ledgers. */
     private void markDamaged() {
-        damage.recordLatentDamage(target, "its replica of ledger=" + ledger + " will diverge");
+        damage.recordDivergence(new DiskDamage.Copy(target, ledger));
         NodeConfig config = target.getConfig();
         if (config.role() == Role.LEDGER) {
             context.findMachines(node -> node.role() == Role.LEDGER && node.zone() == config.zone())

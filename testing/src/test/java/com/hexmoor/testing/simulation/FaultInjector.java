@@ -106,8 +106,8 @@ final class FaultInjector {
     }
 
     /** Schedules {@link DivergenceFaults} within durationNanos. The diverged copy's zone counts as the damaged one. */
-    void scheduleDivergence(long durationNanos, long seed, @Nullable String forcedKinds) {
-        new DivergenceFaults(context, supervisor, workload, damage, seed).scheduleFaults(durationNanos, forcedKinds);
+    void scheduleDivergence(long durationNanos, long seed) {
+        new DivergenceFaults(context, supervisor, workload, damage, seed).scheduleFaults(durationNanos);
     }
 
     DiskDamage getDamage() {

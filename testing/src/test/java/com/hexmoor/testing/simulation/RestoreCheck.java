@@ -60,8 +60,7 @@ final class RestoreCheck {
             restored.requireFinished("operations finish before the history is copied");
         }
 
-        List<String> lostKeys = SimulatedRestores.copyHistory(source, restored.stores.getCurrentStore());
-        PromiseViolation.require(lostKeys.isEmpty(), "a manifest's objects are in its store", lostKeys::toString);
+        restored.resumeRestore(source);
         SimulatedStores.requireUnchanged(source, expectedObjects, "a restored cluster only reads its source");
         source.setFailureProbability(1);
         List<LogEntry> log = restored.auditCluster("operations finish after a restore");
@@ -75,10 +74,12 @@ final class RestoreCheck {
     }
 
     private SimulatedCluster createCluster(List<LogEntry> oldLog) {
+        // A restore ends before the wrong records that a diverged replica has proposed, and needs consent for that.
+        boolean acceptsDataLoss = old.getDiskDamage().getDivergedCopy() != null;
         SimulatedCluster cluster = SimulatedRestores.createCluster(
                 random.source().nextLong(),
                 SimulatedRestores.readBackup(source),
-                SimulatedRestores.createOptions(false, true, (int) random.drawLogUniform(200, 20_000)));
+                SimulatedRestores.createOptions(acceptsDataLoss, true, (int) random.drawLogUniform(200, 20_000)));
         Scheduler oldScheduler = old.context.getScheduler();
         // Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
         long aheadMillis = oldLog.stream()

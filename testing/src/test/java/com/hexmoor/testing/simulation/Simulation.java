@@ -34,7 +34,6 @@ final class Simulation {
     private final RandomChoices archiveRandom;
     private final ArchiveFaults archiveFaults;
     private final CongestionFaults congestion;
-    private final @Nullable String forcedDivergence;
 
     /** Null unless the scenario has random faults. */
     private @Nullable FileFaults fileFaults;
@@ -47,9 +46,10 @@ final class Simulation {
         archiveRandom = ArchiveFaults.createRandom(seed);
         Map<String, String> settings = ArchiveFaults.drawSettings(archiveRandom);
         settings.putAll(settingOverrides);
-        forcedDivergence = settings.remove(DivergenceFaults.KINDS_OVERRIDE);
+        String forcedDivergence = settings.remove(DivergenceFaults.KINDS_OVERRIDE);
         SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
         context = new SimulationContext(cluster, scenario, random);
+        context.setForcedDivergence(forcedDivergence);
         scheduler = context.getScheduler();
         scheduler.setMaxEventCount(MAX_EVENT_COUNT);
         supervisor = new Supervisor(context);
@@ -135,7 +135,7 @@ final class Simulation {
             new Outage(context, supervisor, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {
             faults.scheduleFaults(trafficNanos);
-            faults.scheduleDivergence(trafficNanos, seed, forcedDivergence);
+            faults.scheduleDivergence(trafficNanos, seed);
             fileFaults = faults.scheduleFileFaults(trafficNanos, seed);
             reconfiguration.scheduleChanges(trafficNanos);
             archiveFaults.scheduleFaults(trafficNanos);

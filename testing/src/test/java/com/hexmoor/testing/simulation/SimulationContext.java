@@ -40,6 +40,7 @@ final class SimulationContext {
             new EnumMap<>(Trigger.class);
     private final Map<String, List<StatementEntry>> entriesBeforeCursor = new HashMap<>();
     private long connectionCount;
+    private @Nullable String forcedDivergence;
 
     SimulationContext(SimulatedCluster cluster, Scenario scenario, RandomChoices random) {
         this(cluster, scenario, random, random.drawChance(0.2));
@@ -61,6 +62,7 @@ final class SimulationContext {
         var continuation = new SimulationContext(restoredCluster, Scenario.RANDOM_FAULTS, random, usesClientLibrary);
         continuation.history = history.createContinuation();
         continuation.statistics = statistics;
+        continuation.forcedDivergence = forcedDivergence;
         return continuation;
     }
 
@@ -73,6 +75,16 @@ final class SimulationContext {
 
     Scenario getScenario() {
         return scenario;
+    }
+
+    /** Returns the value of {@link DivergenceFaults#KINDS_OVERRIDE}, or null. */
+    @Nullable
+    String getForcedDivergence() {
+        return forcedDivergence;
+    }
+
+    void setForcedDivergence(@Nullable String forcedDivergence) {
+        this.forcedDivergence = forcedDivergence;
     }
 
     boolean usesClientLibrary() {
