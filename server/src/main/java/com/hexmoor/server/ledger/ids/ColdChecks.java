@@ -180,7 +180,9 @@ final class ColdChecks {
     /** The original may have been decided since its record was read. Returns false if check must read it again. */
     private boolean refreshOutcome(ColdCheck check) {
         IdRecords.Original original = check.original;
-        if (original == null || original.outcome() != Outcome.UNDECIDED) {
+        if (original == null
+                || original.outcome() != Outcome.UNDECIDED
+                || records.isBeingRecomputed(original.position())) {
             return true;
         }
         if (check.isOriginalSealed) {

@@ -30,8 +30,13 @@ public interface IdRecords {
 
     boolean isInMemory(long position);
 
-    /** Returns whether the record at position, and every earlier one, is decided and can no longer change. */
+    /** Returns whether the record at position, and every earlier one, has a stored outcome and can no longer change. */
     boolean isSealed(long position);
+
+    /** Returns whether the record at position reads as undecided, even if it is sealed, until this replica has computed its stored outcome. */
+    default boolean isBeingRecomputed(long position) {
+        return false;
+    }
 
     /** Returns the node thread's matcher, for records that are in memory or not sealed. */
     Matcher getMatcher();

@@ -53,6 +53,11 @@ public final class HistoryIdRecords implements IdRecords {
     }
 
     @Override
+    public boolean isBeingRecomputed(long position) {
+        return history.getUnverifiedOutcomes().containsPosition(position);
+    }
+
+    @Override
     public Matcher getMatcher() {
         return new Matcher() {
             @Override
