@@ -1,5 +1,6 @@
 package com.hexmoor.client;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
@@ -48,9 +49,9 @@ public final class ReplyMapper {
     public static Balances createBalances(Reply.Balances reply, List<AccountKey> keys) {
         List<@Nullable Account> accounts = new ArrayList<>(keys.size());
         for (int index = 0; index < keys.size(); index++) {
-            Reply.Account account = reply.accounts().get(index);
+            AccountRecord account = reply.accounts().get(index);
             accounts.add(
-                    account.state() == Reply.STATE_NOT_FOUND
+                    account.state() == AccountRecord.STATE_NOT_FOUND
                             ? null
                             : createAccount(account, keys.get(index).ledger()));
         }
@@ -114,7 +115,7 @@ public final class ReplyMapper {
         return new AccessToken(token.id(), token.principal(), token.role(), scope, secret);
     }
 
-    private static Account createAccount(Reply.Account account, String ledger) {
+    private static Account createAccount(AccountRecord account, String ledger) {
         return new Account(
                 ledger,
                 account.number(),

@@ -3,6 +3,7 @@ package com.hexmoor.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
@@ -284,7 +285,7 @@ class HexmoorClientTest {
         executor.execute(() -> {
             client.close();
             gateways.getLastLink()
-                    .sendReply(0, new Reply.Balances(1, List.of(new Reply.Account(1, 0, 0, Operation.STATE_OPEN))));
+                    .sendReply(0, new Reply.Balances(1, List.of(new AccountRecord(1, 0, 0, Operation.STATE_OPEN))));
         });
 
         assertThatThrownBy(statement::join)

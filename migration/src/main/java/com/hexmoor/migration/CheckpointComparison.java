@@ -51,8 +51,10 @@ final class CheckpointComparison {
                     "the history has other outcomes than its checkpoint at position=" + position);
         }
         var differingAccounts = new LongHashSet();
-        checkpoint.visitAccounts((number, balance, overdraftLimit, state) -> {
-            if (writer.hasAccount(number, balance, overdraftLimit, state) || skippedAccounts.contains(number)) {
+        checkpoint.visitAccounts(account -> {
+            long number = account.number();
+            if (writer.hasAccount(number, account.balance(), account.overdraftLimit(), account.state())
+                    || skippedAccounts.contains(number)) {
                 differingAccounts.remove(number);
             } else {
                 differingAccounts.add(number);
@@ -69,9 +71,8 @@ final class CheckpointComparison {
     }
 
     private void skipAccounts(HistoryRecord record) {
-        operation.legCount = 0;
         record.decodeOperation(operation);
-        if (operation.legCount == 0) {
+        if (operation.administersAccount()) {
             skippedAccounts.add(operation.account);
         }
         for (int leg = 0; leg < operation.legCount; leg++) {

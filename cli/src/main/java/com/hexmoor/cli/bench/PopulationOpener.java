@@ -2,6 +2,7 @@ package com.hexmoor.cli.bench;
 
 import com.hexmoor.cli.accounts.AccountOpener;
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
@@ -77,7 +78,7 @@ final class PopulationOpener {
             Reply.Balances reply = HexmoorClient.await(
                     client.sendRequest(new Request.ReadBalances(Request.LATEST, keys), Reply.Balances.class));
             for (int index = 0; index < group.size(); index++) {
-                if (reply.accounts().get(index).state() == Reply.STATE_NOT_FOUND) {
+                if (reply.accounts().get(index).state() == AccountRecord.STATE_NOT_FOUND) {
                     missing.add(group.get(index));
                 }
             }

@@ -43,7 +43,11 @@ public record ArchivedCheckpoints(Archive archive, UUID clusterId) implements Ch
 
     @Override
     public BigInteger readAccounts(String ledgerCode, long position, AccountConsumer consumer) {
-        return openLedger(ledgerCode).readAccounts(position, consumer::addAccount);
+        return openLedger(ledgerCode)
+                .readAccounts(
+                        position,
+                        account -> consumer.addAccount(
+                                account.number(), account.balance(), account.overdraftLimit(), account.state()));
     }
 
     /** Returns the checkpoints that the newest manifest has for a ledger. */

@@ -1,6 +1,6 @@
 package com.hexmoor.cli.verify;
 
-import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.frame.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,14 +11,14 @@ import java.util.SplittableRandom;
 public final class ReceivedBalances {
     private static final int MAX_SAMPLES = 100_000;
 
-    private record Sample(long position, Request.AccountKey key, Reply.Account account) {}
+    private record Sample(long position, Request.AccountKey key, AccountRecord account) {}
 
     private final List<Sample> samples = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom();
     private long readCount;
 
     /** Adds the value of an account at position. Any thread may call it. */
-    public synchronized void addRead(long position, Request.AccountKey key, Reply.Account account) {
+    public synchronized void addRead(long position, Request.AccountKey key, AccountRecord account) {
         long index = random.nextLong(++readCount);
         if (samples.size() < MAX_SAMPLES) {
             samples.add(new Sample(position, key, account));
@@ -54,12 +54,12 @@ public final class ReceivedBalances {
             while (comparedCount < samples.size()
                     && samples.get(comparedCount).position() <= executor.getLastPosition()) {
                 Sample sample = samples.get(comparedCount++);
-                Reply.Account read = sample.account();
+                AccountRecord read = sample.account();
                 SerialLedger.Account actual =
                         new SerialLedger.Account(read.balance(), read.overdraftLimit(), read.state());
                 SerialLedger.Account expected = executor.getLedger(sample.key().ledger())
                         .findAccount(sample.key().account());
-                if (expected == null ? read.state() != Reply.STATE_NOT_FOUND : !expected.equals(actual)) {
+                if (expected == null ? read.state() != AccountRecord.STATE_NOT_FOUND : !expected.equals(actual)) {
                     mismatches.addMismatch("position " + sample.position() + ": a read of " + sample.key() + " gave "
                             + actual + ", but serial replay gives " + expected);
                 }

@@ -4,6 +4,7 @@ import static com.hexmoor.client.HexmoorClient.await;
 
 import com.hexmoor.cli.io.Progress;
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -109,7 +110,7 @@ public final class ReplicaVerifier {
         while (pending != null) {
             Reply.Accounts page = await(pending);
             pending = page.nextAccount() < 0 ? null : requestAccounts(nodeId, ledger, page.nextAccount());
-            for (Reply.Account actual : page.accounts()) {
+            for (AccountRecord actual : page.accounts()) {
                 if (actual.number() <= previousNumber) {
                     addMismatch(nodeId, ledger, "lists account " + actual.number() + " after " + previousNumber);
                 }
@@ -128,7 +129,7 @@ public final class ReplicaVerifier {
                 Reply.Accounts.class);
     }
 
-    private void compareAccount(String nodeId, int ledger, Reply.Account actual) {
+    private void compareAccount(String nodeId, int ledger, AccountRecord actual) {
         SerialLedger.Account expected = expectedLedgers.get(ledger).findAccount(actual.number());
         if (expected == null) {
             addMismatch(nodeId, ledger, "has account " + actual.number() + ", which serial replay never opened");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
@@ -45,7 +46,7 @@ class VerificationTest {
         Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 0)
     };
     private final long[] positions = {1, 2, 3, 4, 5};
-    private final Map<String, List<Reply.Account>> accountsByNode =
+    private final Map<String, List<AccountRecord>> accountsByNode =
             new HashMap<>(Map.of("first", createAccounts(40, 60, 0), "second", createAccounts(40, 60, 0)));
     private long reportedTotal = 100;
 
@@ -126,7 +127,7 @@ class VerificationTest {
             case Request.ReadLog read -> readLog((int) read.fromPosition());
             case Request.ListNodes _ -> new Reply.Nodes(List.of(createNode("first"), createNode("second")));
             case Request.ListAccounts list -> {
-                List<Reply.Account> accounts = accountsByNode.get(list.nodeId());
+                List<AccountRecord> accounts = accountsByNode.get(list.nodeId());
                 yield accounts == null ? unavailable : new Reply.Accounts(list.position(), accounts, -1);
             }
             case Request.ReadTotals read ->
@@ -157,9 +158,9 @@ class VerificationTest {
         return new Reply.NodeInfo(id, "ledger", 0, "localhost", 0, List.of(0));
     }
 
-    private static List<Reply.Account> createAccounts(long... balances) {
+    private static List<AccountRecord> createAccounts(long... balances) {
         return IntStream.range(0, balances.length)
-                .mapToObj(index -> new Reply.Account(index + 1, balances[index], 0, Operation.STATE_OPEN))
+                .mapToObj(index -> new AccountRecord(index + 1, balances[index], 0, Operation.STATE_OPEN))
                 .toList();
     }
 }

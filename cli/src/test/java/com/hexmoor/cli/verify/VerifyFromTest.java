@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
@@ -137,8 +138,8 @@ class VerifyFromTest implements CheckpointSource {
                 new Reply.Accounts(
                         list.position(),
                         List.of(
-                                new Reply.Account(1, 70, 0, Operation.STATE_OPEN),
-                                new Reply.Account(2, 30, 0, Operation.STATE_OPEN)),
+                                new AccountRecord(1, 70, 0, Operation.STATE_OPEN),
+                                new AccountRecord(2, 30, 0, Operation.STATE_OPEN)),
                         -1);
             case Request.ReadTotals read ->
                 new Reply.Totals(read.position(), List.of(new Reply.LedgerTotal(0, 2, issued, issued)));

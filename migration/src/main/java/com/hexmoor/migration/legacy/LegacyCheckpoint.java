@@ -1,5 +1,6 @@
 package com.hexmoor.migration.legacy;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.server.files.FileOwner;
@@ -51,7 +52,7 @@ public final class LegacyCheckpoint implements AutoCloseable {
             for (String name : names.subList(names.indexOf(fullName.get()), names.size())) {
                 checkpoint.filesByName.put(name, Blocks.openRequired(disk, directory + "/" + name));
             }
-            checkpoint.decodeMetadata(checkpoint.readChain((_, _, _, _) -> {}), isVersion1);
+            checkpoint.decodeMetadata(checkpoint.readChain(_ -> {}), isVersion1);
             return checkpoint;
         } catch (RuntimeException failure) {
             checkpoint.close();
@@ -132,7 +133,8 @@ public final class LegacyCheckpoint implements AutoCloseable {
             long number = in.readVarint();
             long balance = in.readSignedVarint();
             int flags = in.readByte();
-            visitor.visitAccount(number, balance, (flags & 1) == 0 ? 0 : in.readVarint(), flags >>> 1);
+            visitor.visitAccount(
+                    new AccountRecord(number, balance, (flags & 1) == 0 ? 0 : in.readVarint(), flags >>> 1));
         }
     }
 

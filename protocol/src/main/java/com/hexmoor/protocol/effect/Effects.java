@@ -9,6 +9,9 @@ public abstract class Effects {
     public static final int STATE_FROZEN = 1;
     public static final int STATE_CLOSED = 2;
 
+    /** Every store and reply can represent it, but no operation may set it yet. Replies use 3 for a missing account. */
+    public static final int STATE_BLOCKED = 4;
+
     /** In an update, the value of overdraftLimit or state that leaves the field as it is. */
     public static final int UNCHANGED = -1;
 

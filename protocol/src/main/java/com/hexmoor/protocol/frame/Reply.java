@@ -1,5 +1,6 @@
 package com.hexmoor.protocol.frame;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
@@ -10,9 +11,6 @@ import java.util.Optional;
 
 /** The body of a {@link ReplyFrame}: a kind byte, then the fields in order. */
 public sealed interface Reply {
-    /** The state of an {@link Account} that does not exist. The other states are those of an operation. */
-    int STATE_NOT_FOUND = 3;
-
     void encode(ByteWriter out);
 
     static Reply decode(ByteReader in) {
@@ -20,12 +18,12 @@ public sealed interface Reply {
         return switch (kind) {
             case Failure.KIND -> Failure.decodeBody(in);
             case Position.KIND -> new Position(in.readVarint());
-            case Balances.KIND -> new Balances(in.readVarint(), Lists.decode(in, () -> Account.decode(in)));
+            case Balances.KIND ->
+                new Balances(in.readVarint(), AccountLists.decodeHolds(AccountLists.decodeRows(in), in));
             case Records.KIND -> new Records(in.readVarint(), Lists.decode(in, in::readString), RecordPage.decode(in));
             case Statement.KIND ->
                 new Statement(in.readVarint(), Lists.decode(in, () -> Entry.decode(in)), in.readString());
-            case Accounts.KIND ->
-                new Accounts(in.readVarint(), Lists.decode(in, () -> Account.decode(in)), in.readSignedVarint());
+            case Accounts.KIND -> Accounts.decodeBody(in);
             case Totals.KIND -> new Totals(in.readVarint(), Lists.decode(in, () -> LedgerTotal.decode(in)));
             case Nodes.KIND -> new Nodes(Lists.decode(in, () -> NodeInfo.decode(in)));
             case CreatedToken.KIND -> new CreatedToken(TokenInfo.decode(in), in.readString());
@@ -67,13 +65,14 @@ public sealed interface Reply {
     }
 
     /** The requested accounts, in the request's order. */
-    record Balances(long position, List<Account> accounts) implements Reply {
+    record Balances(long position, List<AccountRecord> accounts) implements Reply {
         private static final int KIND = 2;
 
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeVarint(position);
-            Lists.encode(accounts, out, account -> account.encode(out));
+            AccountLists.encodeRows(accounts, out);
+            AccountLists.encodeHolds(accounts, out);
         }
     }
 
@@ -107,14 +106,21 @@ public sealed interface Reply {
     }
 
     /** A page of accounts in number order. nextAccount is the next page's firstAccount, or -1 after the last page. */
-    record Accounts(long position, List<Account> accounts, long nextAccount) implements Reply {
+    record Accounts(long position, List<AccountRecord> accounts, long nextAccount) implements Reply {
         private static final int KIND = 5;
 
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeVarint(position);
-            Lists.encode(accounts, out, account -> account.encode(out));
-            out.writeSignedVarint(nextAccount);
+            AccountLists.encodeRows(accounts, out);
+            AccountLists.encodeHolds(accounts, out.writeSignedVarint(nextAccount));
+        }
+
+        private static Accounts decodeBody(ByteReader in) {
+            long position = in.readVarint();
+            List<AccountRecord> rows = AccountLists.decodeRows(in);
+            long nextAccount = in.readSignedVarint();
+            return new Accounts(position, AccountLists.decodeHolds(rows, in), nextAccount);
         }
     }
 
@@ -205,20 +211,6 @@ public sealed interface Reply {
                 tokens.replaceAll(token -> token.withRole(TokenRole.decode(in)));
             }
             return new Tokens(List.copyOf(tokens));
-        }
-    }
-
-    /** An account's values at the reply's position. */
-    record Account(long number, long balance, long overdraftLimit, int state) {
-        void encode(ByteWriter out) {
-            out.writeVarint(number)
-                    .writeSignedVarint(balance)
-                    .writeVarint(overdraftLimit)
-                    .writeByte(state);
-        }
-
-        static Account decode(ByteReader in) {
-            return new Account(in.readVarint(), in.readSignedVarint(), in.readVarint(), in.readByte());
         }
     }
 

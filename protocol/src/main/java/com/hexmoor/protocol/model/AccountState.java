@@ -1,5 +1,6 @@
 package com.hexmoor.protocol.model;
 
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Texts;
 import java.util.List;
 import java.util.Locale;
@@ -21,8 +22,11 @@ public enum AccountState {
         this.number = number;
     }
 
-    /** Returns the state for one of Operation's STATE constants. */
+    /** Returns the state for one of Operation's STATE constants. Throws MalformedDataException if it is newer than this library. */
     public static AccountState fromNumber(int number) {
+        if (number < 0 || number >= BY_NUMBER.size()) {
+            throw new MalformedDataException("unknown account state=" + number);
+        }
         return BY_NUMBER.get(number);
     }
 

@@ -69,7 +69,7 @@ public record RestorePoint(
         long decidedPosition = 0;
         if (entry != null) {
             var snapshot = new ArchivedSnapshot(entry, reader);
-            snapshot.visitAccounts((number, _, _, _) -> numbers.add(number));
+            snapshot.visitAccounts(account -> numbers.add(account.number()));
             decidedPosition = snapshot.getManifest().decidedPosition();
         }
         var operation = new Operation();

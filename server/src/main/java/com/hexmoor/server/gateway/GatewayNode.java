@@ -1,5 +1,6 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.cluster.ClusterConfig;
@@ -286,8 +287,8 @@ public final class GatewayNode implements Node {
         }
 
         @Override
-        public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
-            balanceReads.onBalance(itemId, position, state, balance, overdraftLimit);
+        public void onBalance(long itemId, long position, AccountRecord account) {
+            balanceReads.onBalance(itemId, position, account);
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.messages;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
@@ -12,10 +13,11 @@ import java.util.function.Consumer;
  * position relative to the previous record's.
  */
 public final class ResultStream {
-    /** The state in a balance record of an account that does not exist. */
-    public static final int STATE_NOT_FOUND = 3;
     /** The state in a balance record when the read must be repeated, at a higher position or on another relay. */
-    public static final int STATE_RETRY = 4;
+    public static final int STATE_RETRY = AccountRecord.MAX_STATE;
+
+    /** Such a record from a sender that does not keep the account's number. */
+    public static final AccountRecord RETRY = new AccountRecord(0, 0, 0, STATE_RETRY);
 
     /** The participant index in a relay's merge of every ledger's passing reads. */
     public static final int ALL_PARTICIPANTS = 0xFF;
@@ -67,7 +69,7 @@ public final class ResultStream {
         /** The batch time of the outcomes that follow, in a stream that comes from a history. */
         default void onBatchTime(long timeMillis) {}
 
-        default void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {}
+        default void onBalance(long itemId, long position, AccountRecord account) {}
 
         /** What ledger read for the operation at position: pairs of a check's rank byte and its signed varint read. */
         default void onReads(long position, int ledger, byte[] bytes, int offset, int length) {}
@@ -143,9 +145,8 @@ public final class ResultStream {
         addPlacement(NO_CHUNK, lastPosition, timeMillis);
     }
 
-    public void addBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
-        writeHeader(BALANCE, position).writeVarint(itemId).writeByte(state);
-        out.writeSignedVarint(balance).writeVarint(overdraftLimit);
+    public void addBalance(long itemId, long position, AccountRecord account) {
+        account.encode(writeHeader(BALANCE, position).writeVarint(itemId));
     }
 
     public void addReads(long position, int ledger, byte[] bytes, int offset, int length) {
@@ -292,8 +293,7 @@ public final class ResultStream {
                     handler.onPlacement(sequenceNumber, position, in.readVarint());
                 }
             }
-            case BALANCE ->
-                handler.onBalance(in.readVarint(), position, in.readByte(), in.readSignedVarint(), in.readVarint());
+            case BALANCE -> handler.onBalance(in.readVarint(), position, AccountRecord.decode(in));
             default -> throw new MalformedDataException("unknown result record kind=" + kind);
         }
     }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.relay.gateways.Gateways;
 import com.hexmoor.server.rpc.Quorum;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BalanceVotes {
 
-    private record Answer(long position, int state, long balance, long overdraftLimit) {}
+    private record Answer(long position, AccountRecord account) {}
 
     private static final class Vote {
         final Link gateway;
@@ -32,7 +33,7 @@ public final class BalanceVotes {
         }
     }
 
-    private static final Answer REFUSAL = new Answer(0, ResultStream.STATE_RETRY, 0, 0);
+    private static final Answer REFUSAL = new Answer(0, ResultStream.RETRY);
 
     private final Gateways gateways;
     private final IntConsumer onTie;
@@ -64,8 +65,8 @@ public final class BalanceVotes {
     ResultStream.Handler createHandler(int peer) {
         return new ResultStream.Handler() {
             @Override
-            public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
-                addAnswer(itemId, peer, new Answer(position, state, balance, overdraftLimit));
+            public void onBalance(long itemId, long position, AccountRecord account) {
+                addAnswer(itemId, peer, new Answer(position, account));
             }
         };
     }
@@ -77,7 +78,8 @@ public final class BalanceVotes {
             return;
         }
         vote.pendingCount--;
-        Answer agreedAnswer = answer.state == ResultStream.STATE_RETRY ? null : vote.answers.addVote(peer, answer);
+        Answer agreedAnswer =
+                answer.account.state() == ResultStream.STATE_RETRY ? null : vote.answers.addVote(peer, answer);
         if (agreedAnswer != null) {
             finishVote(index, vote, agreedAnswer);
         } else if (vote.pendingCount == 0) {
@@ -92,8 +94,7 @@ public final class BalanceVotes {
         votes[index] = null;
         ResultStream results = gateways.findResults(vote.gateway);
         if (results != null) {
-            results.addBalance(
-                    vote.gatewayItemId, answer.position, answer.state, answer.balance, answer.overdraftLimit);
+            results.addBalance(vote.gatewayItemId, answer.position, answer.account);
         }
     }
 

@@ -3,6 +3,7 @@ package com.hexmoor.server.scheduling;
 import static com.hexmoor.server.scheduling.IdAllocator.NONE;
 import static java.util.Objects.requireNonNull;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -257,7 +258,9 @@ public final class AccountQueue extends Bounds {
             Entry entry = sentinel.next;
             Entry.Detail detail = entry.getDetail();
             requireNonNull(detail.observer)
-                    .onBalance(detail.itemId, account, entry.delta, detail.overdraftLimit, detail.state);
+                    .onBalance(
+                            detail.itemId,
+                            new AccountRecord(account, entry.delta, detail.overdraftLimit, detail.state));
             removeRead(entry);
         }
         if (tracker != null) {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.scheduling;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.runtime.Padded;
 import java.util.ArrayList;
@@ -117,7 +118,8 @@ public final class QueuePool extends Padded {
     public void cancelRead(int handle, BalanceObserver observer) {
         Entry entry = handle < entries.length ? entries[handle] : null;
         if (entry != null && entry.isBalanceRead && observer.equals(entry.getDetail().observer)) {
-            observer.onBalance(entry.getDetail().itemId, entry.queue.account, 0, 0, ResultStream.STATE_RETRY);
+            observer.onBalance(
+                    entry.getDetail().itemId, new AccountRecord(entry.queue.account, 0, 0, ResultStream.STATE_RETRY));
             markDirty(entry.queue);
             entry.queue.removeRead(entry);
         }

@@ -3,6 +3,7 @@ package com.hexmoor.server.bootstrap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.FrameType;
@@ -193,7 +194,7 @@ class HttpServerTest {
         String head = formatHead(TestNodes.VALID_TOKEN, "Connection: close\r\nContent-Length: " + body.length());
         try (Socket socket = sendText(TestNodes.GATEWAY, head.replace("transfers", "balances") + body)) {
             TestNodes.Event read = takeRequest(gateway);
-            var accounts = Collections.nCopies(accountCount, new Reply.Account(1, -Long.MAX_VALUE, Long.MAX_VALUE, 0));
+            var accounts = Collections.nCopies(accountCount, new AccountRecord(1, -Long.MAX_VALUE, Long.MAX_VALUE, 0));
             var reply = new ByteWriter();
             new ReplyFrame(decodeRequest(read).requestId(), new Reply.Balances(1, accounts)).encode(reply);
             gateway.process.getLoop().post(() -> read.link().send(reply));

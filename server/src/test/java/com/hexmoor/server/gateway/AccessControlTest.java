@@ -8,6 +8,7 @@ import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static com.hexmoor.server.gateway.Operations.createUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
@@ -197,7 +198,7 @@ class AccessControlTest {
                 .allMatch(request -> client.getFailureCode(request) == ErrorCode.FORBIDDEN);
         Reply.Accounts page =
                 client.callGateway(new Request.ListAccounts(Request.LATEST, USD, 0, 3, ""), Reply.Accounts.class);
-        assertThat(page.accounts()).extracting(Reply.Account::number).containsExactly(2L, 3L, 4L);
+        assertThat(page.accounts()).extracting(AccountRecord::number).containsExactly(2L, 3L, 4L);
         assertThat(page.nextAccount()).isEqualTo(-1);
     }
 

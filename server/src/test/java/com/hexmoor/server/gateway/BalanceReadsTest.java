@@ -5,6 +5,7 @@ import static com.hexmoor.server.gateway.Operations.createBalanceRead;
 import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
@@ -44,15 +45,15 @@ class BalanceReadsTest {
         torn.sendItem(1, 6, Operation.STATE_OPEN, 200);
         waitForRead(1).sendItem(0, 6, ResultStream.STATE_RETRY, 0);
         ScriptedRelay.BalanceRead whole = waitForRead(2);
-        whole.sendItem(1, 7, ResultStream.STATE_NOT_FOUND, 0);
+        whole.sendItem(1, 7, AccountRecord.STATE_NOT_FOUND, 0);
         whole.sendItem(0, 7, Operation.STATE_FROZEN, 101);
 
         assertThat(client.waitForReply(requestId))
                 .isEqualTo(new Reply.Balances(
                         7,
                         List.of(
-                                new Reply.Account(1, 101, 0, Operation.STATE_FROZEN),
-                                new Reply.Account(2, 0, 0, Reply.STATE_NOT_FOUND))));
+                                new AccountRecord(1, 101, 0, Operation.STATE_FROZEN),
+                                new AccountRecord(2, 0, 0, AccountRecord.STATE_NOT_FOUND))));
     }
 
     @Test

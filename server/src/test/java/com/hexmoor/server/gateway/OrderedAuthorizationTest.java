@@ -4,6 +4,7 @@ import static com.hexmoor.server.gateway.Operations.USD;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
@@ -71,7 +72,7 @@ class OrderedAuthorizationTest {
         }
         assertThat(other.callGateway(Operations.createBalanceRead(Request.LATEST, USD, 1, 3), Reply.Balances.class)
                         .accounts())
-                .extracting(Reply.Account::balance)
+                .extracting(AccountRecord::balance)
                 .containsExactly(GatewayFixture.OPENING_BALANCE, GatewayFixture.OPENING_BALANCE - 5);
     }
 

@@ -9,6 +9,7 @@ import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static com.hexmoor.server.gateway.Operations.createUpdate;
 import static com.hexmoor.server.gateway.Operations.setReference;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
@@ -69,7 +70,7 @@ final class SampleFrames {
     }
 
     static List<Reply> listReplies() {
-        var account = new Reply.Account(1, Long.MIN_VALUE, 7, Operation.STATE_FROZEN);
+        var account = new AccountRecord(1, Long.MIN_VALUE, 7, Operation.STATE_FROZEN);
         var token = new Reply.TokenInfo("2", "bank", TokenRole.READ, List.of(new ScopeRange(EUR, 0, Long.MAX_VALUE)));
         var page = new RecordPage.Builder();
         for (Operation operation : listOperations()) {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
@@ -43,10 +44,10 @@ final class ScriptedRelay implements Node {
             long session, long firstPosition, int operationCount, long arrivalNanos, long doneNanos) {}
 
     /** A READ_BALANCES message that the test answers. */
-    record BalanceRead(Link gateway, long minPosition, List<Long> tokens) {
+    record BalanceRead(Link gateway, long minPosition, List<Long> tokens, List<Long> accounts) {
         void sendItem(int index, long position, int state, long balance) {
             var results = new ResultStream();
-            results.addBalance(tokens.get(index), position, state, balance, 0);
+            results.addBalance(tokens.get(index), position, new AccountRecord(accounts.get(index), balance, 0, state));
             sendResults(gateway, results);
         }
     }
@@ -101,13 +102,13 @@ final class ScriptedRelay implements Node {
                 }
             }
             case READ_BALANCES -> {
-                var read = new BalanceRead(link, message.readVarint(), new ArrayList<>());
+                var read = new BalanceRead(link, message.readVarint(), new ArrayList<>(), new ArrayList<>());
                 message.readVarint();
                 message.readVarint();
                 while (message.hasRemaining()) {
                     read.tokens.add(message.readVarint());
                     message.readVarint();
-                    message.readVarint();
+                    read.accounts.add(message.readVarint());
                 }
                 balanceReads.add(read);
             }

@@ -1,6 +1,7 @@
 package com.hexmoor.server.messages;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
@@ -28,7 +29,7 @@ class WireFuzzTest {
         var results = new ResultStream();
         results.addPlacement(1, 1, 1000);
         results.addOutcome(2, Outcome.markDuplicate(Outcome.COMMITTED), 1, 1000);
-        results.addBalance(3, 2, Operation.STATE_OPEN, -5, 10);
+        results.addBalance(3, 2, new AccountRecord(1, -5, 10, Operation.STATE_OPEN));
         results.addReads(4, 1, new byte[] {1, 2}, 0, 2);
         results.addChainLink(5, 1, 2, 3, 0, Outcome.INSUFFICIENT_FUNDS, 0, Long.MAX_VALUE);
         results.addChainEnd(1);

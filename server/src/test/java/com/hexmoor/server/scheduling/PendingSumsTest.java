@@ -119,7 +119,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     void balanceReadWaitsForEarlierLegsAndExcludesLaterOnes() {
         var observed = new ArrayList<Long>();
         addPassedTransfer(1, 0, -60);
-        getQueue(0).observe((token, account, balance, overdraftLimit, state) -> observed.add(balance), 0, 0, 0);
+        getQueue(0).observe((_, account) -> observed.add(account.balance()), 0, 0, 0);
         addPassedTransfer(2, 0, 7);
         decideTransfer(2, true);
         assertThat(observed).isEmpty();

@@ -3,6 +3,7 @@ package com.hexmoor.testing.audit;
 import com.hexmoor.cli.verify.LogRecord;
 import com.hexmoor.cli.verify.SerialExecutor;
 import com.hexmoor.cli.verify.SerialLedger;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -35,7 +36,7 @@ final class AccountPageChecker {
         String subject = request + " at position " + page.position();
         Iterator<Long> numbers =
                 getNumbers(request.ledger()).tailSet(request.firstAccount()).iterator();
-        for (Reply.Account actual : page.accounts()) {
+        for (AccountRecord actual : page.accounts()) {
             long number = numbers.hasNext() ? numbers.next() : -1;
             SerialLedger.Account expected = executor.getLedger(request.ledger()).findAccount(actual.number());
             if (actual.number() != number

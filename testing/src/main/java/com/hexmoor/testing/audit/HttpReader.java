@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.AccountState;
@@ -109,7 +110,7 @@ final class HttpReader {
         String target = getLedgerPath(read.ledger()) + "/accounts" + formatQuery(read.position());
         // The cursor is opaque, so the reply has the lowest number at which the next page can start.
         return gateways.sendRequest(gateway, target + "limit=" + read.limit() + "&", null, json -> {
-            List<Reply.Account> accounts = parseAccounts(json.required("accounts"));
+            List<AccountRecord> accounts = parseAccounts(json.required("accounts"));
             long nextAccount = json.has("next_cursor") ? accounts.getLast().number() + 1 : -1;
             return new Reply.Accounts(parseLong(json, "position"), accounts, nextAccount);
         });
@@ -135,11 +136,11 @@ final class HttpReader {
         return position == Request.LATEST ? "?" : "?position=" + position + "&";
     }
 
-    private static List<Reply.Account> parseAccounts(JsonNode accounts) {
+    private static List<AccountRecord> parseAccounts(JsonNode accounts) {
         return accounts.valueStream()
                 .map(json -> json.has("code")
-                        ? new Reply.Account(parseLong(json, "account"), 0, 0, Reply.STATE_NOT_FOUND)
-                        : new Reply.Account(
+                        ? new AccountRecord(parseLong(json, "account"), 0, 0, AccountRecord.STATE_NOT_FOUND)
+                        : new AccountRecord(
                                 parseLong(json, "account"),
                                 parseLong(json, "balance"),
                                 parseLong(json, "overdraft_limit"),

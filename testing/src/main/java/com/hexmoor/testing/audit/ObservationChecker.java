@@ -4,6 +4,7 @@ import com.hexmoor.cli.verify.Fingerprints;
 import com.hexmoor.cli.verify.LogRecord;
 import com.hexmoor.cli.verify.SerialExecutor;
 import com.hexmoor.cli.verify.SerialLedger;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.RecordPage;
@@ -138,10 +139,10 @@ final class ObservationChecker {
         report.addChecks(Promise.PREFIX_READS, request.accounts().size());
         for (int index = 0; index < request.accounts().size(); index++) {
             Request.AccountKey key = request.accounts().get(index);
-            Reply.Account actual = balances.accounts().get(index);
+            AccountRecord actual = balances.accounts().get(index);
             SerialLedger.Account expected = executor.getLedger(key.ledger()).findAccount(key.account());
             boolean isEqual = expected == null
-                    ? actual.state() == Reply.STATE_NOT_FOUND
+                    ? actual.state() == AccountRecord.STATE_NOT_FOUND
                     : expected.equals(
                             new SerialLedger.Account(actual.balance(), actual.overdraftLimit(), actual.state()));
             if (!isEqual) {

@@ -49,7 +49,7 @@ public final class AccountTableBenchmark {
         }
 
         startNanos = System.nanoTime();
-        table.startSnapshot(true, true, (number, balance, limit, state) -> {}).advance(Integer.MAX_VALUE);
+        table.startSnapshot(true, true, _ -> {}).advance(Integer.MAX_VALUE);
         printTime("snapshot scan", startNanos, accountCount);
         var runtime = new BenchmarkRuntime(Path.of(arguments[0]), 1, Map.of());
         startNanos = System.nanoTime();

@@ -3,6 +3,7 @@ package com.hexmoor.testing.benchmark;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.LogReader;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.FrameLimits;
@@ -110,7 +111,7 @@ public final class QueryBenchmark {
             Reply.Accounts page = sendRequest(
                     new Request.ListAccounts(position, LEDGER, next, FrameLimits.MAX_ITEMS, ""), Reply.Accounts.class);
             count += page.accounts().size();
-            sum += page.accounts().stream().mapToLong(Reply.Account::balance).sum();
+            sum += page.accounts().stream().mapToLong(AccountRecord::balance).sum();
             next = page.nextAccount();
         }
         checkEqual("account count", count, total.accountCount());

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.hexmoor.cli.verify.LogRecord;
 import com.hexmoor.cli.verify.SerialExecutor;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
@@ -207,10 +208,10 @@ class CheckersTest {
 
     @Test
     void findsATransferThatIsVisibleOnOneLedgerOnly() {
-        List<Reply.Account> accounts = new ArrayList<>(readWitnesses().accounts());
+        List<AccountRecord> accounts = new ArrayList<>(readWitnesses().accounts());
         for (int index = 0; index < 2; index++) {
-            Reply.Account account = accounts.get(index);
-            accounts.set(index, new Reply.Account(account.number(), account.balance() + (index == 0 ? -5 : 5), 0, 0));
+            AccountRecord account = accounts.get(index);
+            accounts.set(index, new AccountRecord(account.number(), account.balance() + (index == 0 ? -5 : 5), 0, 0));
         }
         addRead(Request.LATEST, new Reply.Balances(log.size(), accounts));
         assertViolations(Promise.ALL_LEGS_OR_NONE, Promise.PREFIX_READS);
@@ -281,7 +282,7 @@ class CheckersTest {
     @Test
     void findsAWrongBalanceInAnAccountPage() {
         addAccountPage(accounts ->
-                accounts.set(0, new Reply.Account(accounts.getFirst().number(), -1, 0, 0)));
+                accounts.set(0, new AccountRecord(accounts.getFirst().number(), -1, 0, 0)));
         assertViolations(Promise.ACCOUNT_PAGES);
     }
 
@@ -409,12 +410,12 @@ class CheckersTest {
     }
 
     /** Records the last page of ledger 0, which has its six witness accounts, after plantDefect has changed it. */
-    private void addAccountPage(Consumer<List<Reply.Account>> plantDefect) {
+    private void addAccountPage(Consumer<List<AccountRecord>> plantDefect) {
         long firstAccount = workload.listWitnessAccounts(0).getFirst().account();
-        List<Reply.Account> accounts = new ArrayList<>();
+        List<AccountRecord> accounts = new ArrayList<>();
         for (long number = firstAccount; number < firstAccount + 6; number++) {
             var account = Objects.requireNonNull(model.getLedger(0).findAccount(number));
-            accounts.add(new Reply.Account(number, account.balance(), 0, account.state()));
+            accounts.add(new AccountRecord(number, account.balance(), 0, account.state()));
         }
         plantDefect.accept(accounts);
         var request = new Request.ListAccounts(log.size(), 0, firstAccount, 10, "");
@@ -467,10 +468,10 @@ class CheckersTest {
     }
 
     private Reply.Balances readWitnesses() {
-        List<Reply.Account> accounts = new ArrayList<>();
+        List<AccountRecord> accounts = new ArrayList<>();
         for (Request.AccountKey key : workload.listWitnessAccounts(0)) {
             var account = Objects.requireNonNull(model.getLedger(key.ledger()).findAccount(key.account()));
-            accounts.add(new Reply.Account(key.account(), account.balance(), 0, account.state()));
+            accounts.add(new AccountRecord(key.account(), account.balance(), 0, account.state()));
         }
         return new Reply.Balances(log.size(), accounts);
     }

@@ -32,8 +32,12 @@ final class CommonCheckpointReader {
                 try {
                     issued = checkpoints.readAccounts(
                             position,
-                            (number, balance, overdraftLimit, state) -> accounts.add(new Account(
-                                    ledger, number, balance, overdraftLimit, AccountState.fromNumber(state))));
+                            account -> accounts.add(new Account(
+                                    ledger,
+                                    account.number(),
+                                    account.balance(),
+                                    account.overdraftLimit(),
+                                    AccountState.fromNumber(account.state()))));
                 } catch (ArchiveException damaged) {
                     context.getStatistics().addCount("common_checkpoints.damaged", 1);
                     continue;

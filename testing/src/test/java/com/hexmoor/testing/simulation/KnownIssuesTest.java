@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.AccountOpening;
@@ -173,13 +174,13 @@ class KnownIssuesTest {
         scheduler.runFor(SECOND);
         assertThat(uninvolved).as("the page without waiting transfers").hasSize(1);
         assertThat(((Reply.Accounts) uninvolved.getFirst()).accounts())
-                .containsExactly(new Reply.Account(NEW_ACCOUNT + 1, 7, 0, 0));
+                .containsExactly(new AccountRecord(NEW_ACCOUNT + 1, 7, 0, 0));
         assertThat(involved).isEmpty();
 
         cluster.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::resume);
         assertThat(scheduler.runUntil(() -> !involved.isEmpty(), 30 * SECOND)).isTrue();
         assertThat(((Reply.Accounts) involved.getFirst()).accounts())
-                .containsExactly(new Reply.Account(NEW_ACCOUNT, 5, 0, 0));
+                .containsExactly(new AccountRecord(NEW_ACCOUNT, 5, 0, 0));
     }
 
     private List<Reply> requestAccount(long account) {

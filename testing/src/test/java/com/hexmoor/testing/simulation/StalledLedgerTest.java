@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -114,8 +115,8 @@ class StalledLedgerTest {
         for (RecordedMessage message : publications) {
             var collector = new ResultStream.Handler() {
                 @Override
-                public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
-                    if (state != ResultStream.STATE_RETRY) {
+                public void onBalance(long itemId, long position, AccountRecord account) {
+                    if (account.state() != ResultStream.STATE_RETRY) {
                         answerCounts.merge(List.of((long) message.nodeIndex, itemId), 1, Integer::sum);
                     }
                 }

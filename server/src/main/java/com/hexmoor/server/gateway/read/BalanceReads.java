@@ -2,6 +2,7 @@ package com.hexmoor.server.gateway.read;
 
 import static com.hexmoor.server.cluster.ClusterConfig.ZONE_COUNT;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
@@ -75,7 +76,7 @@ public final class BalanceReads {
         final long number;
         final int zone;
         final long startNanos;
-        final Reply.Account[] items;
+        final AccountRecord[] items;
         int itemCount;
         long position;
 
@@ -84,7 +85,7 @@ public final class BalanceReads {
             this.number = number;
             this.zone = zone;
             this.startNanos = startNanos;
-            items = new Reply.Account[read.accounts.size()];
+            items = new AccountRecord[read.accounts.size()];
         }
     }
 
@@ -130,21 +131,21 @@ public final class BalanceReads {
                         : runtime.getSelf().zone());
     }
 
-    public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
+    public void onBalance(long itemId, long position, AccountRecord account) {
         Attempt attempt = attempts.get(itemId >>> INDEX_BITS);
         int index = (int) itemId & ((1 << INDEX_BITS) - 1);
         if (attempt == null || attempt.items[index] != null) {
             return;
         }
         Read read = attempt.read;
-        if (state == ResultStream.STATE_RETRY
+        if (account.state() == ResultStream.STATE_RETRY
                 || position < read.minPosition
                 || (attempt.itemCount > 0 && position != attempt.position)) {
             abandonAttempt(attempt);
             return;
         }
         attempt.position = position;
-        attempt.items[index] = new Reply.Account(read.accounts.get(index).account(), balance, overdraftLimit, state);
+        attempt.items[index] = account;
         if (++attempt.itemCount == attempt.items.length) {
             finishRead(attempt);
         }

@@ -9,6 +9,7 @@ import static com.hexmoor.server.ledger.accounts.AccountSegment.RECORD_LONGS;
 import static com.hexmoor.server.ledger.accounts.AccountSegment.setField;
 import static com.hexmoor.server.ledger.accounts.AccountSegment.verifyRecord;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -19,10 +20,15 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ledger's accounts, for one thread at a time. It is an extendible hash table: a directory maps the leading bits of
  * an account's hash to an {@link AccountSegment}, and segments grow and split one at a time.
+ *
+ * <p>A slot's balance is the {@link AccountRecord#available} amount. The amounts of open holds are in a map beside the slots,
+ * so other accounts take no memory for them.
  *
  * <p>A slot handle is a directory index in the high half and an array offset in the low half. It is valid until the
  * next {@link #insert}. Lookups and scans throw {@link CorruptDataException} at a record that fails its checksum.
@@ -32,7 +38,7 @@ public final class AccountTable extends Padded {
     private static final int STATE_SHIFT = 24;
     private static final int EPOCH_SHIFT = 28;
     private static final int TAG_MASK = (1 << STATE_SHIFT) - 1;
-    private static final int STATE_MASK = (1 << (EPOCH_SHIFT - STATE_SHIFT)) - 1;
+    private static final int STATE_MASK = AccountRecord.MAX_STATE;
     static final int MAX_EPOCH = (1 << (AccountSegment.CHECKSUM_SHIFT - EPOCH_SHIFT)) - 1;
 
     private static final int MAX_DEPTH = AccountPlacement.PREFIX_BITS;
@@ -40,10 +46,13 @@ public final class AccountTable extends Padded {
     private static final double MIN_LOAD = 0.66;
     private static final int SCAN_GROUP_LONGS = 8 * RECORD_LONGS;
 
+    private record Holds(long held, long incoming) {}
+
     private final int maxSegmentAccounts;
     private final int maxSegmentSlots;
 
     private final List<Snapshot> activeSnapshots = new ArrayList<>();
+    private final Long2ObjectHashMap<Holds> holdsByNumber = new Long2ObjectHashMap<>();
     private long stateHash;
     private long balanceSum;
     /** Keeps the prefetching loads from being optimized away. */
@@ -197,14 +206,21 @@ public final class AccountTable extends Padded {
     }
 
     /** Inserts the account or overwrites it. This is the visitor for {@link CheckpointStore#load}. */
-    public void put(long number, long balance, long overdraftLimit, int state) {
-        long slot = find(number);
+    public void put(AccountRecord account) {
+        long slot = find(account.number());
         if (slot < 0) {
-            insert(number, balance, overdraftLimit, state);
+            slot = insert(account.number(), account.available(), account.overdraftLimit(), account.state());
         } else {
-            setBalance(slot, balance);
-            setTerms(slot, overdraftLimit, state);
+            setBalance(slot, account.available());
+            setTerms(slot, account.overdraftLimit(), account.state());
         }
+        if (account.hasHolds() || findHolds(account.number()) != null) {
+            setHolds(slot, account.held(), account.incoming());
+        }
+    }
+
+    public AccountRecord readAccount(long slot) {
+        return readRecord(getRecords(slot), (int) slot);
     }
 
     public long getBalance(long slot) {
@@ -281,6 +297,19 @@ public final class AccountTable extends Padded {
         stateHash += hashRecord(records, offset) - previousHash;
     }
 
+    /** Leaves the available amount as it is. */
+    private void setHolds(long slot, long held, long incoming) {
+        prepareWrite(getRecords(slot), (int) slot);
+        AccountRecord previous = readAccount(slot);
+        if ((held | incoming) == 0) {
+            holdsByNumber.remove(previous.number());
+        } else {
+            holdsByNumber.put(previous.number(), new Holds(held, incoming));
+        }
+        balanceSum += held - previous.held();
+        stateHash += getHash(slot) - hashValues(previous);
+    }
+
     public int getTag(long slot) {
         return (int) getRecords(slot)[(int) slot + METADATA] & TAG_MASK;
     }
@@ -305,7 +334,7 @@ public final class AccountTable extends Padded {
         return accountCount;
     }
 
-    /** Returns the sum of the balances, modulo 2^64. */
+    /** Returns the sum of the balances, including their held amounts, modulo 2^64. */
     public long getBalanceSum() {
         return balanceSum;
     }
@@ -320,10 +349,14 @@ public final class AccountTable extends Padded {
         return hashRecord(getRecords(slot), (int) slot);
     }
 
-    /** Returns the term that an account with these values has in {@link #getHash()}. */
-    public static long hashValues(long number, long balance, long overdraftLimit, int state) {
-        long weight = getBalanceWeight(~number);
-        return weight * balance + hashAccount((weight + overdraftLimit) * (2L * state + 1));
+    /** Returns the term of account in {@link #getHash()}. It is linear in each of the three amounts. */
+    public static long hashValues(AccountRecord account) {
+        long weight = getBalanceWeight(~account.number());
+        long hash = weight * account.available()
+                + hashAccount((weight + account.overdraftLimit()) * (2L * account.state() + 1));
+        return account.hasHolds()
+                ? hash + getBalanceWeight(weight) * account.held() + getBalanceWeight(~weight) * account.incoming()
+                : hash;
     }
 
     /** Declares the current content checkpointed, so that the next increment omits what was just loaded. */
@@ -461,11 +494,7 @@ public final class AccountTable extends Padded {
             if (writeEpoch < startEpoch && (visitedKeys.isEmpty() || !visitedKeys.contains(records[offset + KEY]))) {
                 recomputedHash += hashRecord(records, offset);
                 if (writeEpoch >= firstVisitedEpoch) {
-                    visitor.visitAccount(
-                            ~records[offset],
-                            records[offset + BALANCE],
-                            records[offset + LIMIT],
-                            decodeState(metadata));
+                    visitor.visitAccount(readRecord(records, offset));
                 }
             }
         }
@@ -586,11 +615,23 @@ public final class AccountTable extends Padded {
         return hashAccount(key) | 1;
     }
 
-    private static long hashRecord(long[] records, int offset) {
-        return hashValues(
-                ~records[offset + KEY],
+    private long hashRecord(long[] records, int offset) {
+        return hashValues(readRecord(records, offset));
+    }
+
+    private AccountRecord readRecord(long[] records, int offset) {
+        long number = ~records[offset + KEY];
+        Holds holds = findHolds(number);
+        return new AccountRecord(
+                number,
                 records[offset + BALANCE],
                 records[offset + LIMIT],
-                decodeState(records[offset + METADATA]));
+                decodeState(records[offset + METADATA]),
+                holds == null ? 0 : holds.held,
+                holds == null ? 0 : holds.incoming);
+    }
+
+    private @Nullable Holds findHolds(long number) {
+        return holdsByNumber.isEmpty() ? null : holdsByNumber.get(number);
     }
 }

@@ -1,7 +1,9 @@
 package com.hexmoor.server.ledger.accounts;
 
+import com.hexmoor.protocol.codec.AccountRecord;
+
 /** Receives accounts one at a time, in no particular order. */
 @FunctionalInterface
 public interface AccountVisitor {
-    void visitAccount(long number, long balance, long overdraftLimit, int state);
+    void visitAccount(AccountRecord account);
 }

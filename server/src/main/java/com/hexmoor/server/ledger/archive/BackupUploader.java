@@ -132,9 +132,9 @@ final class BackupUploader {
             writer = store.startCheckpoint(true);
             AccountVisitor encoder = writer.createVisitor();
             engine.captureAccounts(
-                    (number, balance, overdraftLimit, state) -> {
-                        accountHash += AccountTable.hashValues(number, balance, overdraftLimit, state);
-                        encoder.visitAccount(number, balance, overdraftLimit, state);
+                    account -> {
+                        accountHash += AccountTable.hashValues(account);
+                        encoder.visitAccount(account);
                     },
                     _ -> writer.commit(new byte[0], () -> step = Step.UPLOADING_CHECKPOINT));
         }
@@ -205,7 +205,7 @@ final class BackupUploader {
             }
             TreeEntry entry;
             try (DiskFile file = files.getFirst().file()) {
-                CheckpointStore.readFile(file, files.getFirst().name(), 1, (_, _, _, _) -> {});
+                CheckpointStore.readFile(file, files.getFirst().name(), 1, _ -> {});
                 entry = CommonCheckpoints.storeCheckpoint(
                         context.objects.getStore(),
                         context.objects.getKeys(),

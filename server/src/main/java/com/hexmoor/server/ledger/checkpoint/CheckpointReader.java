@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.checkpoint;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.MalformedDataException;
@@ -141,10 +142,7 @@ public final class CheckpointReader {
 
     private void decodeAccounts(ByteReader reader) {
         while (reader.hasRemaining()) {
-            long number = reader.readVarint();
-            long balance = reader.readSignedVarint();
-            int flags = reader.readByte();
-            visitor.visitAccount(number, balance, (flags & 1) == 0 ? 0 : reader.readVarint(), flags >>> 1);
+            visitor.visitAccount(AccountRecord.decode(reader));
         }
     }
 }

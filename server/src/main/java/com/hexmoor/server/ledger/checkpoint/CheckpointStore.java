@@ -8,6 +8,7 @@ import static com.hexmoor.server.ledger.checkpoint.CheckpointReader.METADATA_BLO
 import static com.hexmoor.server.ledger.checkpoint.CheckpointReader.parseSequence;
 import static com.hexmoor.server.ledger.checkpoint.CheckpointReader.readHeader;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.ChecksummedBlock;
@@ -269,7 +270,7 @@ public final class CheckpointStore {
     }
 
     private static final class AccountEncoder extends Padded implements AccountVisitor {
-        private static final int MAX_ACCOUNT_BYTES = 64;
+        private static final int MAX_ACCOUNT_BYTES = AccountRecord.MAX_ENCODED_BYTES;
 
         private final int blockBytes;
         private final List<ByteWriter> filledBlocks = new ArrayList<>();
@@ -280,11 +281,8 @@ public final class CheckpointStore {
         }
 
         @Override
-        public void visitAccount(long number, long balance, long overdraftLimit, int state) {
-            block.writeVarint(number).writeSignedVarint(balance).writeByte(state << 1 | (overdraftLimit == 0 ? 0 : 1));
-            if (overdraftLimit != 0) {
-                block.writeVarint(overdraftLimit);
-            }
+        public void visitAccount(AccountRecord account) {
+            account.encode(block);
             if (block.getLength() >= blockBytes) {
                 filledBlocks.add(block);
                 block = beginBlock(ACCOUNT_BLOCK, blockBytes + MAX_ACCOUNT_BYTES);

@@ -71,7 +71,7 @@ public final class CommonCheckpoints {
         TreeEntry entry = tree.findFloor(EntryKind.CHECKPOINT, position);
         while (entry != null && entry.ordinal() != intactPosition) {
             try {
-                readAccounts(entry, (_, _, _, _) -> {});
+                readAccounts(entry, _ -> {});
                 break;
             } catch (ArchiveException failure) {
                 ArchiveException.rethrowIfUnavailable(failure);
@@ -103,9 +103,9 @@ public final class CommonCheckpoints {
         var metadata = new ByteReader(entry.metadata().toByteArray());
         var accountHash = new MutableLong();
         try (DiskFile file = reader.open(ref)) {
-            CheckpointStore.readFile(file, ref.key(), 1, (number, balance, overdraftLimit, state) -> {
-                accountHash.value += AccountTable.hashValues(number, balance, overdraftLimit, state);
-                visitor.visitAccount(number, balance, overdraftLimit, state);
+            CheckpointStore.readFile(file, ref.key(), 1, account -> {
+                accountHash.value += AccountTable.hashValues(account);
+                visitor.visitAccount(account);
             });
             if (accountHash.value != metadata.readLong()) {
                 throw new CorruptDataException("the accounts do not have the hash on which two zones agreed");

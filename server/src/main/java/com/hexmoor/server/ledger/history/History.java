@@ -11,6 +11,7 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.rules.AccountTerms;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -223,13 +224,16 @@ public final class History {
     }
 
     /** Sets {@link HistoryRecord#previousTerms} of a record that is undecided or follows the last mark. */
-    public void setPreviousTermsAt(long position, long previousTerms) {
+    public void setPreviousTermsAt(long position, AccountTerms previousTerms) {
         tail.update(position, Outcome.UNDECIDED, new RecordDetails(previousTerms, 0, 0));
     }
 
     /** Sets the first use of the id of a record that is undecided or follows the last mark. */
     public void setOriginalAt(long position, long originalPosition, long originalTimeMillis) {
-        tail.update(position, Outcome.UNDECIDED, new RecordDetails(0, originalPosition, originalTimeMillis));
+        tail.update(
+                position,
+                Outcome.UNDECIDED,
+                new RecordDetails(AccountTerms.DEFAULT, originalPosition, originalTimeMillis));
     }
 
     /** States that every operation through cursor has been appended. An earlier cursor than the last is ignored. */

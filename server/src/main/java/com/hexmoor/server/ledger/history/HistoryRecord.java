@@ -9,6 +9,7 @@ import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.ids.IdRecords.Original;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.scheduling.rules.AccountTerms;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,8 @@ public final class HistoryRecord {
     public long timeMillis;
     public int outcome;
 
-    /** For a committed account update, the overdraft limit that it replaced, with the frozen flag in the sign bit. */
-    public long previousTerms;
+    /** For a committed account update, the terms that it replaced. */
+    public AccountTerms previousTerms = AccountTerms.DEFAULT;
 
     /** The position of the operation that first used this record's id, or 0. */
     public long originalPosition;

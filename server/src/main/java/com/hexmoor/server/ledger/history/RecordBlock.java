@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.scheduling.rules.AccountTerms;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -252,9 +253,9 @@ final class RecordBlock {
             return RecordDetails.NONE;
         }
         boolean mayBeApplied = outcomes[index] == Outcome.COMMITTED || outcomes[index] == Outcome.UNDECIDED;
-        return mayBeApplied || stored.previousTerms() == 0
+        return mayBeApplied || !stored.hasPreviousTerms()
                 ? stored
-                : new RecordDetails(0, stored.originalPosition(), stored.originalTimeMillis());
+                : new RecordDetails(AccountTerms.DEFAULT, stored.originalPosition(), stored.originalTimeMillis());
     }
 
     private void encodePositionsAndLengths(int limit, ByteWriter out) {

@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.server.messages.InputHash;
+import com.hexmoor.server.scheduling.rules.AccountTerms;
 import com.hexmoor.server.scheduling.rules.IdKeys;
 
 /**
@@ -17,8 +18,11 @@ public final class RecordDigest {
     }
 
     /** Returns the term of {@link HistoryRecord#previousTerms}. */
-    public static long hashPreviousTerms(long position, long previousTerms) {
-        return previousTerms == 0 ? 0 : IdKeys.mix(IdKeys.mix(position) + previousTerms);
+    public static long hashPreviousTerms(long position, AccountTerms previousTerms) {
+        return previousTerms.equals(AccountTerms.DEFAULT)
+                ? 0
+                : IdKeys.mix(
+                        IdKeys.mix(position * MULTIPLIER + previousTerms.state()) + previousTerms.overdraftLimit());
     }
 
     /** Returns the term of {@link HistoryRecord#originalPosition} and its time. */

@@ -29,9 +29,7 @@ record SegmentVote(long number, @Nullable Sha256 hash, boolean isCopied) {
         for (; isFound && record.position <= endPosition; isFound = scanner.next()) {
             out.clear();
             record.encode(out);
-            out.writeLong(record.previousTerms)
-                    .writeLong(record.originalPosition)
-                    .writeLong(record.originalTimeMillis);
+            new RecordDetails(record.previousTerms, record.originalPosition, record.originalTimeMillis).encode(out);
             digest.update(out.getArray(), 0, out.getLength());
         }
         boolean hasVote = copies.hasVotesFrom(scanner.store.findSegment(afterPosition + 1));

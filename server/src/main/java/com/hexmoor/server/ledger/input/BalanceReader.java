@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.input;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.History;
@@ -45,7 +46,7 @@ public final class BalanceReader {
     /** The reads of one message; their answers go to out. */
     public record Request(long position, ByteReader items, ResultStream out, long receivedNanos) {}
 
-    private record Balance(long itemId, long account, long balance, long overdraftLimit, int state) {}
+    private record Balance(long itemId, AccountRecord account) {}
 
     private final int ledger;
     private final LedgerEngine engine;
@@ -180,18 +181,18 @@ public final class BalanceReader {
         }
 
         @Override
-        public void onBalance(long itemId, long account, long balance, long overdraftLimit, int state) {
+        public void onBalance(long itemId, AccountRecord account) {
             waitingCount--;
-            stallStartNanos.remove(account);
+            stallStartNanos.remove(account.number());
             if (--unansweredCount == 0 && !handles.isEmpty()) {
                 handleCount -= handles.size();
                 handles.clear();
                 waitingRequests.remove(this);
             }
-            if (state == ResultStream.STATE_RETRY) {
+            if (account.state() == ResultStream.STATE_RETRY) {
                 refuseRead(itemId);
             } else {
-                answerRead(new Balance(itemId, account, balance, overdraftLimit, state));
+                answerRead(new Balance(itemId, account));
             }
         }
 
@@ -211,11 +212,11 @@ public final class BalanceReader {
         }
 
         void answerRead(Balance read) {
-            out.addBalance(read.itemId, position, read.state, read.balance, read.overdraftLimit);
+            out.addBalance(read.itemId, position, read.account);
         }
 
         void refuseRead(long itemId) {
-            out.addBalance(itemId, position, ResultStream.STATE_RETRY, 0, 0);
+            out.addBalance(itemId, position, ResultStream.RETRY);
         }
     }
 
@@ -246,7 +247,7 @@ public final class BalanceReader {
             }
             correctionCount++;
             var accounts = new HashSet<Long>();
-            balances.forEach(read -> accounts.add(read.account));
+            balances.forEach(read -> accounts.add(read.account.number()));
             history.scan(
                     correctionQueue,
                     scanner -> Optional.ofNullable(UndoLog.readForAccounts(
@@ -263,13 +264,7 @@ public final class BalanceReader {
 
         private void answerReads(List<Balance> balances, UndoLog undoLog) {
             for (Balance read : balances) {
-                if (undoLog.isOpenedLater(read.account)) {
-                    out.addBalance(read.itemId, position, ResultStream.STATE_NOT_FOUND, 0, 0);
-                } else {
-                    undoLog.createVisitor((_, balance, overdraftLimit, state) ->
-                                    out.addBalance(read.itemId, position, state, balance, overdraftLimit))
-                            .visitAccount(read.account, read.balance, read.overdraftLimit, read.state);
-                }
+                out.addBalance(read.itemId, position, undoLog.undoChanges(read.account));
             }
         }
 

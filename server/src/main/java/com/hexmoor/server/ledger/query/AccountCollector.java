@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.query;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ScopeRange;
@@ -43,10 +44,10 @@ final class AccountCollector implements AccountVisitor {
     }
 
     @Override
-    public void visitAccount(long number, long balance, long overdraftLimit, int state) {
-        if (isSelected(number)) {
+    public void visitAccount(AccountRecord account) {
+        if (isSelected(account.number())) {
             selectedCount++;
-            addRow(number, balance, overdraftLimit, state);
+            addRow(account);
             if (bufferRowCount == maxBufferRows) {
                 finishBuffer();
                 limitRows();
@@ -85,10 +86,9 @@ final class AccountCollector implements AccountVisitor {
         buffers.forEach(bytes -> decodeRows(bytes, Integer.MAX_VALUE, visitor));
     }
 
-    private void addRow(long number, long balance, long overdraftLimit, int state) {
-        if (number <= lastAccount) {
-            buffer.writeVarint(number).writeSignedVarint(balance);
-            buffer.writeVarint(overdraftLimit).writeByte(state);
+    private void addRow(AccountRecord account) {
+        if (account.number() <= lastAccount) {
+            account.encode(buffer);
             bufferRowCount++;
         }
     }
@@ -115,7 +115,7 @@ final class AccountCollector implements AccountVisitor {
     private long estimateUpperQuartile() {
         var samples = new LongArrayList();
         int bufferSampleCount = Math.ceilDiv(SAMPLE_COUNT, buffers.size());
-        buffers.forEach(bytes -> decodeRows(bytes, bufferSampleCount, (number, _, _, _) -> samples.addLong(number)));
+        buffers.forEach(bytes -> decodeRows(bytes, bufferSampleCount, account -> samples.addLong(account.number())));
         long[] numbers = samples.toLongArray();
         Arrays.sort(numbers);
         return numbers[(numbers.length - 1) * 3 / 4];
@@ -130,7 +130,7 @@ final class AccountCollector implements AccountVisitor {
     private static int decodeRows(byte[] bytes, int maxCount, AccountVisitor visitor) {
         int count = 0;
         for (var in = new ByteReader(bytes); count < maxCount && in.hasRemaining(); count++) {
-            visitor.visitAccount(in.readVarint(), in.readSignedVarint(), in.readVarint(), in.readByte());
+            visitor.visitAccount(AccountRecord.decode(in));
         }
         return count;
     }

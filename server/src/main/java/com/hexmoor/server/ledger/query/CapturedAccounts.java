@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.query;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ScopeRange;
@@ -9,7 +10,9 @@ import com.hexmoor.server.scheduling.rules.AccountTerms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,9 @@ final class CapturedAccounts {
     private final long[] balances;
     private final long[] overdraftLimits;
     private final byte[] states;
+
+    /** The source of the held and incoming amounts, which few rows have. */
+    private final Map<Long, AccountRecord> accountsWithHolds;
     /** The rows before this index come from an earlier pass, and are already at the position. */
     private final int firstCollectedRow;
 
@@ -48,14 +54,18 @@ final class CapturedAccounts {
         balances = earlier == null ? new long[capacity] : Arrays.copyOf(earlier.balances, capacity);
         overdraftLimits = earlier == null ? new long[capacity] : Arrays.copyOf(earlier.overdraftLimits, capacity);
         states = earlier == null ? new byte[capacity] : Arrays.copyOf(earlier.states, capacity);
+        accountsWithHolds = new HashMap<>(earlier == null ? Map.of() : earlier.accountsWithHolds);
         lastAccount = collector.getLastAccount();
         rowCount = firstCollectedRow;
-        collector.visitRows((number, _, _, _) -> numbers[rowCount++] = number);
+        collector.visitRows(account -> numbers[rowCount++] = account.number());
         Arrays.sort(numbers, firstCollectedRow, rowCount);
-        collector.visitRows((number, balance, overdraftLimit, state) -> {
-            int row = findCollectedRow(number);
-            balances[row] = balance;
-            setTerms(row, overdraftLimit, state);
+        collector.visitRows(account -> {
+            int row = findCollectedRow(account.number());
+            balances[row] = account.available();
+            setTerms(row, account.overdraftLimit(), account.state());
+            if (account.hasHolds()) {
+                accountsWithHolds.put(account.number(), account);
+            }
         });
     }
 
@@ -77,8 +87,7 @@ final class CapturedAccounts {
                 int row = findCollectedRow(operation.account);
                 if (row >= 0 && !updatedRows.get(row)) {
                     updatedRows.set(row);
-                    AccountTerms terms = AccountTerms.decode(record.previousTerms);
-                    setTerms(row, terms.overdraftLimit(), terms.state());
+                    setTerms(row, record.previousTerms.overdraftLimit(), record.previousTerms.state());
                 }
             }
         });
@@ -163,14 +172,14 @@ final class CapturedAccounts {
 
     /** Returns the first limit accounts in pageRanges, which ascend and do not overlap. */
     Reply.Accounts readPage(List<ScopeRange> pageRanges, int limit) {
-        var accounts = new ArrayList<Reply.Account>();
+        var accounts = new ArrayList<AccountRecord>();
         for (ScopeRange range : pageRanges) {
             int endRow = findRowAfter(range.lastAccount());
             for (int row = findRowAfter(range.firstAccount() - 1); row < endRow; row++) {
                 if (accounts.size() == limit) {
                     return new Reply.Accounts(position, accounts, numbers[row]);
                 }
-                accounts.add(new Reply.Account(numbers[row], balances[row], overdraftLimits[row], states[row]));
+                accounts.add(readRow(row));
             }
         }
         return new Reply.Accounts(position, accounts, -1);
@@ -204,6 +213,13 @@ final class CapturedAccounts {
             states[row] = UNDECIDED;
             balances[row] = undecidedPosition;
         }
+    }
+
+    private AccountRecord readRow(int row) {
+        AccountRecord collected = accountsWithHolds.get(numbers[row]);
+        return collected == null
+                ? new AccountRecord(numbers[row], balances[row], overdraftLimits[row], states[row])
+                : collected.withAvailable(balances[row]).withTerms(overdraftLimits[row], states[row]);
     }
 
     private void setTerms(int row, long overdraftLimit, int state) {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.query;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.history.HistoryScanner;
@@ -20,8 +21,8 @@ final class CapturedTotals implements AccountVisitor {
     }
 
     @Override
-    public void visitAccount(long number, long balance, long overdraftLimit, int state) {
-        balances.add(balance);
+    public void visitAccount(AccountRecord account) {
+        balances.add(account.balance());
     }
 
     /** Returns the totals at position. A transfer's legs on a ledger sum to zero, so only openings are undone. */

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.query;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
@@ -68,8 +69,8 @@ final class PastAccounts {
                 scanner,
                 checkpointPosition,
                 position,
-                opening -> collector.visitAccount(
-                        opening.account, opening.openingBalance, opening.overdraftLimit, opening.state));
+                opening -> collector.visitAccount(new AccountRecord(
+                        opening.account, opening.openingBalance, opening.overdraftLimit, opening.state)));
         var captured = new CapturedAccounts(position, collector, earlier);
         captured.redoOperations(scanner, ledger, checkpointPosition);
         return captured;
@@ -79,7 +80,7 @@ final class PastAccounts {
     Reply computeTotals(HistoryScanner scanner, long position) {
         long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
         var balances = new BalanceSum();
-        BigInteger issued = checkpoints.readAccounts(checkpointPosition, (_, balance, _, _) -> balances.add(balance));
+        BigInteger issued = checkpoints.readAccounts(checkpointPosition, account -> balances.add(account.balance()));
         var openings = new BalanceSum();
         visitOpenings(scanner, checkpointPosition, position, opening -> {
             openings.add(opening.openingBalance);
@@ -108,9 +109,9 @@ final class PastAccounts {
         try {
             long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
             var start = new AtomicReference<>(new StatementCursor(checkpointPosition, false, 0));
-            checkpoints.readAccounts(checkpointPosition, (number, balance, _, _) -> {
-                if (number == query.account()) {
-                    start.set(new StatementCursor(checkpointPosition, true, balance));
+            checkpoints.readAccounts(checkpointPosition, account -> {
+                if (account.number() == query.account()) {
+                    start.set(new StatementCursor(checkpointPosition, true, account.balance()));
                 }
             });
             return Objects.requireNonNull(start.get());

@@ -1,8 +1,8 @@
 package com.hexmoor.server.ledger.query;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.scheduling.rules.AccountTerms;
@@ -55,11 +55,6 @@ public final class UndoLog {
         return scanner.getEndPosition() >= toPosition ? log : null;
     }
 
-    /** Returns whether the account was opened between the two positions, and so has no earlier state. */
-    public boolean isOpenedLater(long account) {
-        return openedAccounts.contains(account);
-    }
-
     /** Visits the operations in (afterPosition, toPosition] that changed the ledger. */
     static void visitAppliedOperations(
             HistoryScanner scanner, long afterPosition, long toPosition, BiConsumer<HistoryRecord, Operation> visitor) {
@@ -82,18 +77,15 @@ public final class UndoLog {
         }
     }
 
-    /** Returns a visitor of the later state that passes the earlier state to target. */
-    public AccountVisitor createVisitor(AccountVisitor target) {
-        return (number, balance, overdraftLimit, state) -> {
-            if (!isOpenedLater(number)) {
-                AccountTerms terms = earlierTerms.get(number);
-                target.visitAccount(
-                        number,
-                        balance - netAmounts.getAmount(number),
-                        terms == null ? overdraftLimit : terms.overdraftLimit(),
-                        terms == null ? state : terms.state());
-            }
-        };
+    /** Returns the earlier values of account, given its later ones. Its state is STATE_NOT_FOUND if it was opened in between. */
+    public AccountRecord undoChanges(AccountRecord account) {
+        long number = account.number();
+        if (openedAccounts.contains(number)) {
+            return AccountRecord.createNotFound(number);
+        }
+        AccountRecord earlier = account.withAvailable(account.available() - netAmounts.getAmount(number));
+        AccountTerms terms = earlierTerms.get(number);
+        return terms == null ? earlier : earlier.withTerms(terms.overdraftLimit(), terms.state());
     }
 
     private static boolean mayChangeAccounts(Operation operation, int ledger, LongPredicate accounts) {
@@ -108,7 +100,7 @@ public final class UndoLog {
         if (operation.opensAccount()) {
             openedAccounts.add(operation.account);
         } else if (operation.updatesAccount() && !earlierTerms.containsKey(operation.account)) {
-            earlierTerms.put(operation.account, AccountTerms.decode(record.previousTerms));
+            earlierTerms.put(operation.account, record.previousTerms);
         }
         netAmounts.addLegs(operation, ledger, accounts);
     }

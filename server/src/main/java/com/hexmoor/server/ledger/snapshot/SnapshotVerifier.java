@@ -61,7 +61,7 @@ public final class SnapshotVerifier {
 
     private static CheckpointMetadata readMetadata(
             String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
-        return readCheckpoint(location, owner, manifest, openFile, (_, _, _, _) -> {});
+        return readCheckpoint(location, owner, manifest, openFile, _ -> {});
     }
 
     private static CheckpointMetadata readCheckpoint(

@@ -3,6 +3,8 @@ package com.hexmoor.server.ledger.accounts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.codec.AccountRecord;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
@@ -29,10 +31,8 @@ class AccountTableTest {
 
     private static final SipHash HASHER = new SipHash(1, 2);
 
-    private record Account(long balance, long overdraftLimit, int state) {}
-
     private record PendingSnapshot(
-            AccountTable.Snapshot snapshot, Map<Long, Account> expected, Map<Long, Account> visited) {}
+            AccountTable.Snapshot snapshot, Map<Long, AccountRecord> expected, Map<Long, AccountRecord> visited) {}
 
     static LongStream listSeeds() {
         return LongStream.range(0, 30);
@@ -44,19 +44,22 @@ class AccountTableTest {
         var random = new Random(seed);
         long stride = STRIDES[(int) (seed % STRIDES.length)];
         var table = new AccountTable(HASHER, 4 << (seed % 6));
-        var model = new HashMap<Long, Account>();
+        var model = new HashMap<Long, AccountRecord>();
         var tags = new HashMap<Long, Integer>();
         Set<Long> changed = new HashSet<>();
         var snapshots = new ArrayList<PendingSnapshot>();
         for (int step = 0; step < 6000; step++) {
             long number = (random.nextInt(1500) * stride) & Long.MAX_VALUE;
-            var account = new Account(random.nextLong(), random.nextLong() >>> 1, random.nextInt(3));
+            var account = new AccountRecord(number, random.nextLong(), random.nextLong() >>> 1, random.nextInt(3));
+            if (step % 4 == 0) {
+                account = account.withHolds(step % 3, step % 5).withTerms(step, Operation.STATE_BLOCKED);
+            }
             long[] numbers = {0, number, random.nextLong() >>> 1};
             var slots = new long[3];
             table.findAll(numbers, slots, 1, 3);
             long slot = table.find(number);
             assertThat(slots).containsExactly(0, slot, table.find(numbers[2]));
-            assertThat(slot < 0 ? null : readAccount(table, slot)).isEqualTo(model.get(number));
+            assertThat(slot < 0 ? null : table.readAccount(slot)).isEqualTo(model.get(number));
             assertThat(slot < 0 ? 0 : table.getTag(slot)).isEqualTo(tags.getOrDefault(number, 0));
             int action = random.nextInt(200);
             if (action == 0) {
@@ -64,7 +67,7 @@ class AccountTableTest {
                 boolean isCheckpoint = random.nextBoolean();
                 var expected = new HashMap<>(model);
                 expected.keySet().removeIf(key -> onlyChanged && !changed.contains(key));
-                var visited = new HashMap<Long, Account>();
+                var visited = new HashMap<Long, AccountRecord>();
                 var snapshot = table.startSnapshot(onlyChanged, isCheckpoint, collectOnce(visited));
                 snapshots.add(new PendingSnapshot(snapshot, expected, visited));
                 changed.removeIf(key -> isCheckpoint);
@@ -74,7 +77,7 @@ class AccountTableTest {
                 tags.put(number, random.nextInt(1 << 24));
                 table.setTag(slot, tags.get(number));
             } else {
-                table.put(number, account.balance, account.overdraftLimit, account.state);
+                table.put(account);
                 model.put(number, account);
                 changed.add(number);
             }
@@ -82,6 +85,10 @@ class AccountTableTest {
         snapshots.forEach(pending ->
                 assertThat(advanceAndCheck(pending, Integer.MAX_VALUE)).isTrue());
         assertThat(table.getAccountCount()).isEqualTo(model.size());
+        assertThat(table.getBalanceSum())
+                .isEqualTo(model.values().stream()
+                        .mapToLong(AccountRecord::balance)
+                        .sum());
         assertThat(table.getHash()).isEqualTo(hashInRandomTables(model, random));
     }
 
@@ -126,7 +133,7 @@ class AccountTableTest {
                 .toArray();
         Arrays.stream(colliding, 0, 4000).forEach(number -> table.insert(number, 1, 0, 0));
         var visited = new ArrayList<Long>();
-        AccountTable.Snapshot snapshot = table.startSnapshot(false, false, (number, _, _, _) -> visited.add(number));
+        AccountTable.Snapshot snapshot = table.startSnapshot(false, false, account -> visited.add(account.number()));
         assertThat(snapshot.advance(100_000)).isFalse();
         int scannedCount = visited.size();
 
@@ -150,12 +157,18 @@ class AccountTableTest {
 
     @Test
     void hashDependsOnEveryField() {
-        long[][] variants = {{1, 5, 7, 0}, {2, 5, 7, 0}, {1, 6, 7, 0}, {1, 5, 8, 0}, {1, 5, 7, 1}, {1, 5, 7, 2}};
+        long[][] variants = {
+            {1, 5, 7, 0}, {2, 5, 7, 0}, {1, 6, 7, 0}, {1, 5, 8, 0}, {1, 5, 7, 1}, {1, 5, 7, 2}, {1, 5, 7, 4}
+        };
         var hashes = new ArrayList<Long>();
         for (long[] fields : variants) {
             var table = new AccountTable(HASHER);
             table.insert(fields[0], fields[1], fields[2], (int) fields[3]);
             hashes.add(table.getHash());
+        }
+        // The last two move one unit from available to another amount.
+        for (long[] amounts : new long[][] {{5, 1, 0}, {5, 0, 1}, {4, 1, 0}, {4, 0, 1}}) {
+            hashes.add(AccountTable.hashValues(new AccountRecord(1, amounts[0], 7, 0, amounts[1], amounts[2])));
         }
         assertThat(hashes).doesNotHaveDuplicates();
     }
@@ -167,9 +180,9 @@ class AccountTableTest {
         table.insert(2, 20, 0, 0);
         table.markCheckpointed();
         table.setBalance(table.find(2), 21);
-        var visited = new HashMap<Long, Account>();
+        var visited = new HashMap<Long, AccountRecord>();
         table.startSnapshot(true, true, collectOnce(visited)).advance(Integer.MAX_VALUE);
-        assertThat(visited).isEqualTo(Map.of(2L, new Account(21, 0, 0)));
+        assertThat(visited).isEqualTo(Map.of(2L, new AccountRecord(2, 21, 0, 0)));
     }
 
     @Test
@@ -217,17 +230,17 @@ class AccountTableTest {
         LongStream.rangeClosed(1, 3).forEach(number -> table.insert(number, 10, 0, 0));
         table.markCheckpointed();
         table.setBalance(table.find(2), 20);
-        var early = new HashMap<Long, Account>();
+        var early = new HashMap<Long, AccountRecord>();
         var earlySnapshot = table.startSnapshot(true, false, collectOnce(early));
         for (int count = 0; count < 2 * AccountTable.MAX_EPOCH; count++) {
-            table.startSnapshot(true, false, (_, _, _, _) -> {}).advance(Integer.MAX_VALUE);
+            table.startSnapshot(true, false, _ -> {}).advance(Integer.MAX_VALUE);
         }
         table.setBalance(table.find(3), 30);
         earlySnapshot.advance(Integer.MAX_VALUE);
-        var changed = new HashMap<Long, Account>();
+        var changed = new HashMap<Long, AccountRecord>();
         table.startSnapshot(true, true, collectOnce(changed)).advance(Integer.MAX_VALUE);
-        assertThat(early).isEqualTo(Map.of(2L, new Account(20, 0, 0)));
-        assertThat(changed).isEqualTo(Map.of(2L, new Account(20, 0, 0), 3L, new Account(30, 0, 0)));
+        assertThat(early).isEqualTo(Map.of(2L, new AccountRecord(2, 20, 0, 0)));
+        assertThat(changed).isEqualTo(Map.of(2L, new AccountRecord(2, 20, 0, 0), 3L, new AccountRecord(3, 30, 0, 0)));
     }
 
     @Test
@@ -245,13 +258,8 @@ class AccountTableTest {
         records[(int) (slot >>> 32)][(int) slot + bit / Long.SIZE] ^= 1L << (bit % Long.SIZE);
     }
 
-    private static Account readAccount(AccountTable table, long slot) {
-        return new Account(table.getBalance(slot), table.getOverdraftLimit(slot), table.getState(slot));
-    }
-
-    private static AccountVisitor collectOnce(Map<Long, Account> visited) {
-        return (number, balance, limit, state) -> assertThat(visited.put(number, new Account(balance, limit, state)))
-                .isNull();
+    private static AccountVisitor collectOnce(Map<Long, AccountRecord> visited) {
+        return account -> assertThat(visited.put(account.number(), account)).isNull();
     }
 
     private static boolean advanceAndCheck(PendingSnapshot pending, int slotBudget) {
@@ -262,14 +270,13 @@ class AccountTableTest {
         return isComplete;
     }
 
-    private static long hashInRandomTables(Map<Long, Account> model, Random random) {
+    private static long hashInRandomTables(Map<Long, AccountRecord> model, Random random) {
         List<AccountTable> tables =
                 List.of(new AccountTable(HASHER), new AccountTable(HASHER), new AccountTable(HASHER));
         var numbers = new ArrayList<>(model.keySet());
         Collections.shuffle(numbers, random);
         for (long number : numbers) {
-            Account account = model.get(number);
-            tables.get(random.nextInt(3)).insert(number, account.balance, account.overdraftLimit, account.state);
+            tables.get(random.nextInt(3)).put(model.get(number));
         }
         return tables.stream().mapToLong(AccountTable::getHash).sum();
     }

@@ -3,6 +3,8 @@ package com.hexmoor.server.ledger.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.codec.AccountRecord;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.simulation.ComponentHarness;
@@ -21,13 +23,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CheckpointStoreTest {
     private static final String DIRECTORY = "USD/checkpoints";
 
-    private record Account(long balance, long overdraftLimit, int state) {}
-
     /** A store and the expected accounts of each checkpoint, whose metadata is its index. */
     private static final class Fixture {
         final ComponentHarness harness;
         final Random random;
-        final List<Map<Long, Account>> versions = new ArrayList<>();
+        final List<Map<Long, AccountRecord>> versions = new ArrayList<>();
         CheckpointStore store;
         int durableCount;
 
@@ -38,21 +38,25 @@ class CheckpointStoreTest {
         }
 
         void startCheckpoint(boolean isFull, int changeCount) {
-            var changes = new HashMap<Long, Account>();
+            var changes = new HashMap<Long, AccountRecord>();
             for (int index = 0; index < changeCount; index++) {
                 long limit = random.nextBoolean() ? 0 : random.nextLong() >>> 1;
+                long number = Long.MAX_VALUE / 399 * random.nextInt(400);
+                var account =
+                        new AccountRecord(number, random.nextLong() >> random.nextInt(64), limit, random.nextInt(3));
                 changes.put(
-                        Long.MAX_VALUE / 399 * random.nextInt(400),
-                        new Account(random.nextLong() >> random.nextInt(64), limit, random.nextInt(3)));
+                        number,
+                        index % 5 != 1
+                                ? account
+                                : account.withHolds(limit, number).withTerms(limit, Operation.STATE_BLOCKED));
             }
-            var accounts = new HashMap<>(versions.isEmpty() ? Map.<Long, Account>of() : versions.getLast());
+            var accounts = new HashMap<>(versions.isEmpty() ? Map.<Long, AccountRecord>of() : versions.getLast());
             accounts.putAll(changes);
             versions.add(accounts);
             CheckpointStore.Writer writer = store.startCheckpoint(isFull, accounts.size());
             List<AccountVisitor> visitors = List.of(writer.createVisitor(), writer.createVisitor());
-            (isFull ? accounts : changes).forEach((number, account) -> {
-                visitors.get(random.nextInt(2))
-                        .visitAccount(number, account.balance, account.overdraftLimit, account.state);
+            (isFull ? accounts : changes).forEach((_, account) -> {
+                visitors.get(random.nextInt(2)).visitAccount(account);
                 writer.flush();
             });
             writer.commit(new byte[] {(byte) (versions.size() - 1)}, () -> durableCount = versions.size());
@@ -66,9 +70,8 @@ class CheckpointStoreTest {
         /** Checks that the disk holds the last durable checkpoint or the one in progress, and continues from it. */
         void reloadAndCheck() {
             store = new CheckpointStore(harness.getRuntime(), DIRECTORY);
-            var loaded = new HashMap<Long, Account>();
-            byte[] metadata = store.load(
-                    (number, balance, limit, state) -> loaded.put(number, new Account(balance, limit, state)));
+            var loaded = new HashMap<Long, AccountRecord>();
+            byte[] metadata = store.load(account -> loaded.put(account.number(), account));
             int loadedCount = metadata == null ? 0 : metadata[0] + 1;
             assertThat(loadedCount).isBetween(durableCount, versions.size());
             assertThat(loaded).isEqualTo(loadedCount == 0 ? Map.of() : versions.get(loadedCount - 1));
@@ -156,7 +159,7 @@ class CheckpointStoreTest {
         String path = disk.listPaths().getFirst();
         disk.link(path, path.replace("USD", "EUR"));
         var other = new CheckpointStore(fixture.harness.getRuntime(), DIRECTORY.replace("USD", "EUR"));
-        assertThatThrownBy(() -> other.load((_, _, _, _) -> {})).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> other.load(_ -> {})).isInstanceOf(CorruptDataException.class);
     }
 
     @ParameterizedTest
@@ -207,7 +210,7 @@ class CheckpointStoreTest {
         var fixture = new Fixture(5);
         CheckpointStore.Writer writer = fixture.store.startCheckpoint(true);
         AccountVisitor visitor = writer.createVisitor();
-        LongStream.range(0, 10_000).forEach(number -> visitor.visitAccount(number, number, 0, 0));
+        LongStream.range(0, 10_000).forEach(number -> visitor.visitAccount(new AccountRecord(number, number, 0, 0)));
         writer.flush();
         assertThat(writer.isBacklogged()).isTrue();
         fixture.harness.runUntil(() -> !writer.isBacklogged());

@@ -4,6 +4,7 @@ import static com.hexmoor.server.ledger.engine.EngineHarness.createExchange;
 import static com.hexmoor.server.ledger.engine.EngineHarness.createOpening;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.messages.ReplicaReport;
@@ -34,8 +35,8 @@ class AccountHashTest {
         var prefix = new EngineHarness(Map.of());
         prefix.executeSlice(operations.subList(0, 3));
         long expected = prefix.idIndex.getStateHash()
-                + AccountTable.hashValues(1, openingBalance - 10, 0, Operation.STATE_OPEN)
-                + AccountTable.hashValues(2, 60, 0, Operation.STATE_OPEN);
+                + AccountTable.hashValues(new AccountRecord(1, openingBalance - 10, 0, Operation.STATE_OPEN))
+                + AccountTable.hashValues(new AccountRecord(2, 60, 0, Operation.STATE_OPEN));
         assertThat(engine.getUndecidedCount()).isEqualTo(1);
         assertThat(engine.collectHashes()).contains(new ReplicaReport.Hash(4, ReplicaReport.Scope.ACCOUNTS, expected));
     }

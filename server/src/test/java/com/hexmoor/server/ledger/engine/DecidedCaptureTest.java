@@ -30,7 +30,7 @@ class DecidedCaptureTest {
         var undecidedPositions = new ArrayList<long[]>();
 
         harness.engine.captureDecidedAccounts(
-                (number, balance, _, _) -> balances.put(number, balance), undecidedPositions::add);
+                account -> balances.put(account.number(), account.balance()), undecidedPositions::add);
         harness.executeSlice(List.of(createExchange(9, 50), createPayment(10, 1, 3, 4)), 4);
         harness.engine.doWork(0);
 

@@ -4,6 +4,7 @@ import static com.hexmoor.server.ledger.engine.EngineHarness.createExchange;
 import static com.hexmoor.server.ledger.engine.EngineHarness.createOpening;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
@@ -116,8 +117,8 @@ class LedgerEngineTest {
         assertThat(harness.engine.getUndecidedCount()).isZero();
         assertThat(List.of(3, 4, 6)).map(id -> harness.readStoredOutcome(id)).containsOnly(Outcome.COMMITTED);
         assertThat(harness.accounts.getHash())
-                .isEqualTo(AccountTable.hashValues(1, 0, 0, Operation.STATE_OPEN)
-                        + AccountTable.hashValues(2, 100, 0, Operation.STATE_OPEN));
+                .isEqualTo(AccountTable.hashValues(new AccountRecord(1, 0, 0, Operation.STATE_OPEN))
+                        + AccountTable.hashValues(new AccountRecord(2, 100, 0, Operation.STATE_OPEN)));
     }
 
     @Test

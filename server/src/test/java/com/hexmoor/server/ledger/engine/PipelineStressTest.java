@@ -74,7 +74,7 @@ class PipelineStressTest {
                     committedPositions,
                     () -> engine.observeAccount(
                             2,
-                            (_, _, balance, _, _) -> observations.put("balance after " + startPosition, balance),
+                            (_, account) -> observations.put("balance after " + startPosition, account.balance()),
                             0));
             boolean comesAlone = engine.crossesBoundary(slice.end());
             if (comesAlone) {

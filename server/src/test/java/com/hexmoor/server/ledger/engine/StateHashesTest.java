@@ -5,6 +5,7 @@ import static com.hexmoor.server.ledger.engine.EngineHarness.createOpening;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
@@ -44,8 +45,8 @@ class StateHashesTest {
         var state = new ByteWriter();
         source.engine.encodeState(state);
         var loader = new EngineHarness(Map.of());
-        loader.accounts.restoreAccount(1, source.accounts.getBalance(1), 0, Operation.STATE_OPEN);
-        loader.accounts.restoreAccount(2, source.accounts.getBalance(2), 1000, Operation.STATE_OPEN);
+        loader.accounts.restoreAccount(new AccountRecord(1, source.accounts.getBalance(1), 0, Operation.STATE_OPEN));
+        loader.accounts.restoreAccount(new AccountRecord(2, source.accounts.getBalance(2), 1000, Operation.STATE_OPEN));
 
         assertThatThrownBy(() -> loader.engine.restoreState(new ByteReader(state.toByteArray())))
                 .isInstanceOf(CorruptDataException.class)

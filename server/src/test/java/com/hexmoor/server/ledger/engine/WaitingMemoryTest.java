@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.engine;
 import static com.hexmoor.server.ledger.engine.EngineHarness.createOpening;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
@@ -52,7 +53,7 @@ class WaitingMemoryTest {
 
         var accounts = new Accounts(new ComponentHarness(1, Map.of()).getRuntime());
         LongStream.rangeClosed(0, PAYEE_COUNT)
-                .forEach(account -> accounts.restoreAccount(account, 0, 0, Operation.STATE_OPEN));
+                .forEach(account -> accounts.restoreAccount(new AccountRecord(account, 0, 0, Operation.STATE_OPEN)));
         var graph = new DependencyGraph(accounts.queues, (_, _) -> {});
         var in = new ByteReader(state.toByteArray());
         LogCursor.decodeWithInputHash(in);
@@ -72,7 +73,7 @@ class WaitingMemoryTest {
     void capturesKeepTheSizeAndExcludeRejectedAndLaterLegs() {
         var balances = new HashMap<Long, Long>();
         var hashes = new ArrayList<Long>();
-        engine.captureAccounts((number, balance, _, _) -> balances.put(number, balance), _ -> {});
+        engine.captureAccounts(account -> balances.put(account.number(), account.balance()), _ -> {});
         engine.captureAccountHash(hashes::add);
 
         assertThat(engine.estimateUndecidedBytes()).isEqualTo(waitingBytes);
@@ -101,7 +102,7 @@ class WaitingMemoryTest {
                 .toList());
         long admittedBytes = engine.estimateUndecidedBytes();
 
-        engine.captureAccounts((_, _, _, _) -> {}, _ -> {});
+        engine.captureAccounts(_ -> {}, _ -> {});
         engine.captureAccountHash(_ -> {});
 
         assertThat(engine.estimateUndecidedBytes()).isEqualTo(admittedBytes);
@@ -140,7 +141,8 @@ class WaitingMemoryTest {
 
     private static long hashExpectedBalances() {
         return computeExpectedBalances().entrySet().stream()
-                .mapToLong(entry -> AccountTable.hashValues(entry.getKey(), entry.getValue(), 0, Operation.STATE_OPEN))
+                .mapToLong(entry -> AccountTable.hashValues(
+                        new AccountRecord(entry.getKey(), entry.getValue(), 0, Operation.STATE_OPEN)))
                 .sum();
     }
 }

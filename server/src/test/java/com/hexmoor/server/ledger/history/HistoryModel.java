@@ -2,8 +2,10 @@ package com.hexmoor.server.ledger.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.scheduling.rules.AccountTerms;
 import com.hexmoor.server.simulation.ComponentHarness;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +22,7 @@ final class HistoryModel {
     static final class Entry {
         long position;
         long timeMillis;
-        long previousTerms;
+        AccountTerms previousTerms = AccountTerms.DEFAULT;
         byte[] payload;
         int outcome;
         int durableOutcome;
@@ -72,7 +74,8 @@ final class HistoryModel {
             if (!entries.isEmpty() && random.nextInt(10) == 0) {
                 entry.original = entries.get(random.nextInt(entries.size()));
             } else if (random.nextInt(10) == 0) {
-                entry.previousTerms = random.nextLong();
+                long bits = random.nextLong();
+                entry.previousTerms = new AccountTerms(bits >>> 1, (int) bits & AccountRecord.MAX_STATE);
                 history.setPreviousTermsAt(entry.position, entry.previousTerms);
             }
             entries.add(entry);

@@ -110,7 +110,7 @@ class MisplacedMetadataTest {
             harness.getDisk().replaceFile(path, harness.getDisk().readFile(EUR + "/" + source));
             var store = new CheckpointStore(harness.getRuntime(), "USD/checkpoints");
             assertThatThrownBy(store::readAccountCount).isInstanceOf(CorruptDataException.class);
-            assertThatThrownBy(() -> store.load((_, _, _, _) -> {})).isInstanceOf(CorruptDataException.class);
+            assertThatThrownBy(() -> store.load(_ -> {})).isInstanceOf(CorruptDataException.class);
         }
     }
 

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
@@ -151,7 +152,7 @@ class BalanceReaderTest {
         long expectedBytes = estimateOperationBytes();
         readAccounts(POSITION, 1, 10_000);
         harness.engine.captureAccountHash(_ -> {});
-        harness.engine.captureAccounts((_, _, _, _) -> {}, _ -> {});
+        harness.engine.captureAccounts(_ -> {}, _ -> {});
         readAccounts(POSITION, 10_001, 10_000);
 
         assertThat(estimateOperationBytes()).isEqualTo(expectedBytes);
@@ -168,7 +169,7 @@ class BalanceReaderTest {
         var hashes = new ArrayList<Long>();
         var balances = new long[PAYEE_COUNT + 1];
         harness.engine.captureAccountHash(hashes::add);
-        harness.engine.captureAccounts((account, balance, _, _) -> balances[(int) account] = balance, _ -> {});
+        harness.engine.captureAccounts(account -> balances[(int) account.number()] = account.balance(), _ -> {});
         commitTransfers();
         for (long nowNanos = 0; nowNanos < 1_000_000_000; nowNanos += 10_000_000) {
             harness.engine.doWork(nowNanos);
@@ -243,8 +244,8 @@ class BalanceReaderTest {
         out.drainTo(encoded);
         ResultStream.decode(new ByteReader(encoded.toByteArray()), new ResultStream.Handler() {
             @Override
-            public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
-                if (state != ResultStream.STATE_RETRY) {
+            public void onBalance(long itemId, long position, AccountRecord account) {
+                if (account.state() != ResultStream.STATE_RETRY) {
                     itemIds.add(itemId);
                 }
             }

@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.input;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
@@ -85,8 +86,8 @@ class CorrectedReadTest {
         out.drainTo(encoded);
         ResultStream.decode(new ByteReader(encoded.toByteArray()), new ResultStream.Handler() {
             @Override
-            public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
-                balances.add(state == ResultStream.STATE_RETRY ? REFUSED : balance);
+            public void onBalance(long itemId, long position, AccountRecord account) {
+                balances.add(account.state() == ResultStream.STATE_RETRY ? REFUSED : account.balance());
             }
         });
         return balances;

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.frame.Reply;
 import java.math.BigInteger;
 import java.util.List;
@@ -17,8 +18,8 @@ class CapturedTotalsTest {
     void wrappedBalanceLeavesOnlyTheRealImbalance(long imbalance) {
         BigInteger issued = BigInteger.valueOf(AMOUNT).multiply(BigInteger.TWO);
         var totals = new CapturedTotals(0, issued, 12);
-        totals.visitAccount(1, issued.longValue(), 0, 0);
-        totals.visitAccount(2, imbalance, 0, 0);
+        totals.visitAccount(new AccountRecord(1, issued.longValue(), 0, 0));
+        totals.visitAccount(new AccountRecord(2, imbalance, 0, 0));
 
         Reply reply = totals.computeTotals(null, 12, new CaptureExtent(12, new long[] {11}));
 

@@ -1,10 +1,12 @@
 package com.hexmoor.server.ledger.query;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.scheduling.rules.AccountTerms;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -19,9 +21,13 @@ import java.util.function.LongPredicate;
 final class ModelLog {
     static final long PRINCIPAL = 2;
 
-    /** auxiliary holds an update's previous terms. */
     record Item(
-            long position, long timeMillis, Operation operation, int outcome, long originalPosition, long auxiliary) {
+            long position,
+            long timeMillis,
+            Operation operation,
+            int outcome,
+            long originalPosition,
+            AccountTerms previousTerms) {
         ByteWriter encodePayload() {
             var out = new ByteWriter().writeVarint(PRINCIPAL);
             OperationCodec.encode(operation, out);
@@ -32,7 +38,7 @@ final class ModelLog {
     final List<Item> items = new ArrayList<>();
 
     private final Random random;
-    private final List<TreeMap<Long, Reply.Account>> ledgers = new ArrayList<>();
+    private final List<TreeMap<Long, AccountRecord>> ledgers = new ArrayList<>();
     private final List<List<Long>> accountNumbers = new ArrayList<>();
 
     ModelLog(long seed, int ledgerCount, int itemCount) {
@@ -40,20 +46,20 @@ final class ModelLog {
         for (int ledger = 0; ledger < ledgerCount; ledger++) {
             ledgers.add(new TreeMap<>());
             accountNumbers.add(new ArrayList<>());
-            addItem(createOpening(ledger), Outcome.COMMITTED, 0, 0);
+            addItem(createOpening(ledger), Outcome.COMMITTED, 0, AccountTerms.DEFAULT);
         }
         while (items.size() < itemCount) {
             addRandomItem(random.nextInt(ledgerCount));
         }
     }
 
-    Map<Long, Reply.Account> computeAccounts(int ledger, long position) {
+    Map<Long, AccountRecord> computeAccounts(int ledger, long position) {
         return computeAccounts(ledger, position, _ -> true);
     }
 
     /** Applies only the items whose positions satisfy isSelected. */
-    Map<Long, Reply.Account> computeAccounts(int ledger, long position, LongPredicate isSelected) {
-        var accounts = new TreeMap<Long, Reply.Account>();
+    Map<Long, AccountRecord> computeAccounts(int ledger, long position, LongPredicate isSelected) {
+        var accounts = new TreeMap<Long, AccountRecord>();
         items.subList(0, (int) position).stream()
                 .filter(item -> isSelected.test(item.position))
                 .forEach(item -> applyItem(item, ledger, accounts));
@@ -69,12 +75,12 @@ final class ModelLog {
     }
 
     List<Reply.Entry> computeStatement(int ledger, long account) {
-        var accounts = new TreeMap<Long, Reply.Account>();
+        var accounts = new TreeMap<Long, AccountRecord>();
         var entries = new ArrayList<Reply.Entry>();
         for (Item item : items) {
-            Reply.Account before = accounts.get(account);
+            AccountRecord before = accounts.get(account);
             applyItem(item, ledger, accounts);
-            Reply.Account after = accounts.get(account);
+            AccountRecord after = accounts.get(account);
             Operation operation = item.operation;
             // Every leg replaces the account's record, even where the net amount is zero.
             if (operation.type == Operation.TRANSFER && !isSameInstance(before, after)) {
@@ -109,11 +115,15 @@ final class ModelLog {
         int outcome = random.nextInt(8) == 0 ? Outcome.encodeLegFailure(Outcome.ACCOUNT_FROZEN, 1) : Outcome.COMMITTED;
         var operation = new Operation().resetTransfer(0, items.size() + 1L);
         switch (random.nextInt(12)) {
-            case 0 -> addItem(createOpening(ledger), Outcome.COMMITTED, 0, 0);
+            case 0 -> addItem(createOpening(ledger), Outcome.COMMITTED, 0, AccountTerms.DEFAULT);
             case 1 -> {
                 Item repeated = items.get(random.nextInt(items.size()));
                 long originalPosition = repeated.originalPosition == 0 ? repeated.position : repeated.originalPosition;
-                addItem(repeated.operation, Outcome.markDuplicate(repeated.outcome), originalPosition, 0);
+                addItem(
+                        repeated.operation,
+                        Outcome.markDuplicate(repeated.outcome),
+                        originalPosition,
+                        AccountTerms.DEFAULT);
             }
             case 2 -> {
                 operation.type = Operation.UPDATE_ACCOUNT;
@@ -121,8 +131,8 @@ final class ModelLog {
                 operation.account = chooseAccount(ledger);
                 operation.overdraftLimit = random.nextInt(1000);
                 operation.state = random.nextInt(2);
-                Reply.Account previous = ledgers.get(ledger).get(operation.account);
-                addItem(operation, outcome, 0, previous.overdraftLimit() | (long) previous.state() << 63);
+                AccountRecord previous = ledgers.get(ledger).get(operation.account);
+                addItem(operation, outcome, 0, new AccountTerms(previous.overdraftLimit(), previous.state()));
             }
             default -> {
                 for (int pairCount = random.nextInt(4) == 0 ? 3 : 1; pairCount > 0; pairCount--) {
@@ -135,7 +145,7 @@ final class ModelLog {
                     operation.text[0] = (byte) ('a' + random.nextInt(26));
                     operation.textLength = 1;
                 }
-                addItem(operation, outcome, 0, 0);
+                addItem(operation, outcome, 0, AccountTerms.DEFAULT);
             }
         }
     }
@@ -150,17 +160,17 @@ final class ModelLog {
         return operation;
     }
 
-    private void addItem(Operation operation, int outcome, long originalPosition, long auxiliary) {
+    private void addItem(Operation operation, int outcome, long originalPosition, AccountTerms previousTerms) {
         operation.collectParticipants();
-        var item =
-                new Item(items.size() + 1L, 1000L + items.size() / 5, operation, outcome, originalPosition, auxiliary);
+        var item = new Item(
+                items.size() + 1L, 1000L + items.size() / 5, operation, outcome, originalPosition, previousTerms);
         items.add(item);
         for (int ledger = 0; ledger < ledgers.size(); ledger++) {
             applyItem(item, ledger, ledgers.get(ledger));
         }
     }
 
-    private static void applyItem(Item item, int ledger, Map<Long, Reply.Account> accounts) {
+    private static void applyItem(Item item, int ledger, Map<Long, AccountRecord> accounts) {
         Operation operation = item.operation;
         if (item.outcome != Outcome.COMMITTED || operation.findParticipant(ledger) < 0) {
             return;
@@ -168,13 +178,13 @@ final class ModelLog {
         if (operation.type != Operation.TRANSFER) {
             long number = operation.account;
             long balance = accounts.containsKey(number) ? accounts.get(number).balance() : operation.openingBalance;
-            accounts.put(number, new Reply.Account(number, balance, operation.overdraftLimit, operation.state));
+            accounts.put(number, new AccountRecord(number, balance, operation.overdraftLimit, operation.state));
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
             if (operation.legLedgers[leg] == ledger) {
-                Reply.Account old = accounts.get(operation.legAccounts[leg]);
+                AccountRecord old = accounts.get(operation.legAccounts[leg]);
                 long balance = old.balance() + operation.legAmounts[leg];
-                accounts.put(old.number(), new Reply.Account(old.number(), balance, old.overdraftLimit(), old.state()));
+                accounts.put(old.number(), new AccountRecord(old.number(), balance, old.overdraftLimit(), old.state()));
             }
         }
     }

@@ -1,8 +1,8 @@
 package com.hexmoor.server.ledger.query;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.ids.IdIndex;
@@ -64,7 +64,7 @@ final class ModelReplica implements ReplicaView {
                         history.reserve(item.position(), item.timeMillis(), payload.getLength()),
                         payload.getArray(),
                         0);
-                history.setPreviousTermsAt(item.position(), item.auxiliary());
+                history.setPreviousTermsAt(item.position(), item.previousTerms());
                 history.setOriginalAt(item.position(), item.originalPosition(), 0);
                 positions.add(item.position());
             }
@@ -133,8 +133,8 @@ final class ModelReplica implements ReplicaView {
         var accounts = new ArrayList<>(log.computeAccounts(ledger, executedPosition, position -> !isUndecided(position))
                 .values());
         Collections.shuffle(accounts, new Random(++captureCount));
-        for (Reply.Account account : accounts) {
-            visitor.visitAccount(account.number(), account.balance(), account.overdraftLimit(), account.state());
+        for (AccountRecord account : accounts) {
+            visitor.visitAccount(account);
         }
         onCaptured.accept(new CaptureExtent(
                 executedPosition,

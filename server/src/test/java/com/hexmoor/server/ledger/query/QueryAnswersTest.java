@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
@@ -93,7 +94,7 @@ class QueryAnswersTest {
                 new ScopeRange(0, 500, 1500),
                 new ScopeRange(1, 0, 5000),
                 new ScopeRange(0, 100, 900));
-        List<Reply.Account> expected = cluster.log.computeAccounts(0, 2000).values().stream()
+        List<AccountRecord> expected = cluster.log.computeAccounts(0, 2000).values().stream()
                 .filter(account ->
                         (account.number() >= 100 && account.number() <= 1500) || account.number() >= 1L << 62)
                 .toList();
@@ -189,7 +190,7 @@ class QueryAnswersTest {
         var cluster = new QueryCluster(1, 1, ITEM_COUNT, settings);
         cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
         ModelReplica replica = cluster.replicas.getFirst().getFirst();
-        List<Reply.Account> expected = listAccounts(cluster, 0, position, List.of(), 1000);
+        List<AccountRecord> expected = listAccounts(cluster, 0, position, List.of(), 1000);
         assertThat(replica.captureCount).isZero();
 
         var request = new Request.ListAccounts(
@@ -245,12 +246,13 @@ class QueryAnswersTest {
     private static void checkCapturePages(int maxRowCount, boolean reusesCapture) {
         CapturedAccounts captured = null;
         long[] numbers = new Random(1).longs(200_000, 0, Long.MAX_VALUE).toArray();
-        var actual = new ArrayList<Reply.Account>();
+        var actual = new ArrayList<AccountRecord>();
         for (long next = 0; next >= 0; ) {
             var query = new Query.Accounts(0, List.of(new ScopeRange(0, next, Long.MAX_VALUE)), 9999, false);
             if (captured == null || !reusesCapture) {
                 var collector = new AccountCollector(query.ranges(), 0, maxRowCount);
-                LongStream.of(numbers).forEach(number -> collector.visitAccount(number, -number, number / 2, 1));
+                LongStream.of(numbers)
+                        .forEach(number -> collector.visitAccount(new AccountRecord(number, -number, number / 2, 1)));
                 assertThat(collector.finishRows()).isLessThanOrEqualTo(maxRowCount);
                 captured = new CapturedAccounts(0, collector, null);
             }
@@ -262,7 +264,7 @@ class QueryAnswersTest {
         assertThat(actual)
                 .isEqualTo(LongStream.of(numbers)
                         .sorted()
-                        .mapToObj(number -> new Reply.Account(number, -number, number / 2, 1))
+                        .mapToObj(number -> new AccountRecord(number, -number, number / 2, 1))
                         .toList());
     }
 
@@ -315,7 +317,7 @@ class QueryAnswersTest {
                         expected.operation(),
                         cursor.getOutcome(),
                         cursor.getOriginalPosition(),
-                        expected.auxiliary());
+                        expected.previousTerms());
                 assertThat(actual).isEqualTo(expected);
                 assertThat(new long[] {operation.type.getTag(), operation.idLow, operation.legCount})
                         .containsExactly(
@@ -326,9 +328,9 @@ class QueryAnswersTest {
         }
     }
 
-    private static List<Reply.Account> listAccounts(
+    private static List<AccountRecord> listAccounts(
             QueryCluster cluster, int ledger, long position, List<ScopeRange> scope, int limit) {
-        var accounts = new ArrayList<Reply.Account>();
+        var accounts = new ArrayList<AccountRecord>();
         for (long next = 0; next >= 0; ) {
             var request = new Request.ListAccounts(position, ledger, next, limit, "");
             Reply.Accounts page = cluster.call(
@@ -357,5 +359,17 @@ class QueryAnswersTest {
             cursor = page.nextCursor();
         } while (!cursor.isEmpty());
         return entries;
+    }
+
+    @Test
+    void pageKeepsTheHoldsOfItsAccounts() {
+        List<ScopeRange> ranges = List.of(new ScopeRange(0, 0, Long.MAX_VALUE));
+        var collector = new AccountCollector(ranges, 0, 100);
+        var plain = new AccountRecord(1, 5, 0, Operation.STATE_OPEN);
+        var withHolds = new AccountRecord(2, 5, 3, Operation.STATE_BLOCKED, 7, 9);
+        collector.visitAccount(withHolds);
+        collector.visitAccount(plain);
+        assertThat(new CapturedAccounts(1, collector, null).readPage(ranges, 10).accounts())
+                .containsExactly(plain, withHolds);
     }
 }

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
@@ -34,8 +35,8 @@ class StalledPageTest {
         cluster.replicas.forEach(zone -> zone.getFirst().captureBytes = captureBytes);
         Operation stalled = stallOperation(isTransfer ? Operation.TRANSFER : Operation.UPDATE_ACCOUNT)
                 .operation();
-        var waitingReplies = new HashMap<Reply.Account, List<Reply>>();
-        for (Reply.Account expected : listAccounts(PAGE_POSITION)) {
+        var waitingReplies = new HashMap<AccountRecord, List<Reply>>();
+        for (AccountRecord expected : listAccounts(PAGE_POSITION)) {
             List<Reply> replies = startPage(PAGE_POSITION, expected.number(), 1);
             if (hasAccount(stalled, expected.number())) {
                 waitingReplies.put(expected, replies);
@@ -71,7 +72,7 @@ class StalledPageTest {
         }
         cluster.cluster.getScheduler().runFor(3 * Scheduler.SECOND);
 
-        Reply.Account other = listAccounts(ITEM_COUNT).stream()
+        AccountRecord other = listAccounts(ITEM_COUNT).stream()
                 .filter(account -> !hasAccount(stalled, account.number()))
                 .findFirst()
                 .orElseThrow();
@@ -106,11 +107,11 @@ class StalledPageTest {
                 : operation.account == account;
     }
 
-    private List<Reply.Account> listAccounts(long position) {
+    private List<AccountRecord> listAccounts(long position) {
         return List.copyOf(cluster.log.computeAccounts(0, position).values());
     }
 
-    private List<Reply.Account> awaitAccounts(List<Reply> replies) {
+    private List<AccountRecord> awaitAccounts(List<Reply> replies) {
         Reply reply = cluster.awaitReply(replies);
         assertThat(reply).isInstanceOf(Reply.Accounts.class);
         return ((Reply.Accounts) reply).accounts();

@@ -13,6 +13,7 @@ import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.rules.AccountTerms;
 import java.util.Arrays;
 
 /** Takes every outcome to the history, the outcome hash and the publication. */
@@ -81,7 +82,7 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
 
     @Override
     public void onUpdateCommitted(long position, long account) {
-        long previousTerms = accounts.getTerms(account).encode();
+        AccountTerms previousTerms = accounts.getTerms(account);
         history.setPreviousTermsAt(position, previousTerms);
         countDetails(position, RecordDigest.hashPreviousTerms(position, previousTerms));
     }

@@ -1,5 +1,8 @@
 package com.hexmoor.server.ledger.engine.state;
 
+import com.hexmoor.protocol.codec.AccountRecord;
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.scheduling.DependencyGraph;
@@ -14,9 +17,9 @@ public final class AccountCapture extends UndecidedAccounts {
     private final AccountTable.Snapshot scan;
     // The accounts that have unordered legs but no queue, sorted by number.
     private final long[] numbers;
-    private final long[] balances;
-    private final long[] overdraftLimits;
-    private final byte[] states;
+    private final long[] rejectedAmounts;
+    /** The encodings of those accounts, as the scan found them. */
+    private final ByteWriter scannedAccounts = new ByteWriter();
 
     private boolean scanned;
     private boolean isDecided;
@@ -26,21 +29,19 @@ public final class AccountCapture extends UndecidedAccounts {
         this.visitor = visitor;
         this.onCaptured = onCaptured;
         numbers = accounts.sums.listAccounts(false);
-        balances = new long[numbers.length];
-        overdraftLimits = new long[numbers.length];
-        states = new byte[numbers.length];
+        rejectedAmounts = new long[numbers.length];
         startObserving(accounts, graph);
         scan = accounts.table.startSnapshot(false, false, this::onScannedAccount);
     }
 
     @Override
-    void onQueuedAccount(long account, long balance, long overdraftLimit, int state) {
-        visitor.visitAccount(account, balance, overdraftLimit, state);
+    void onQueuedAccount(AccountRecord account) {
+        visitor.visitAccount(account);
     }
 
     @Override
     void onRejectedLeg(long account, long amount) {
-        balances[Arrays.binarySearch(numbers, account)] -= amount;
+        rejectedAmounts[Arrays.binarySearch(numbers, account)] += amount;
     }
 
     @Override
@@ -58,8 +59,11 @@ public final class AccountCapture extends UndecidedAccounts {
             scanned = true;
         }
         if (scanned && isDecided) {
-            for (int index = 0; index < numbers.length; index++) {
-                visitor.visitAccount(numbers[index], balances[index], overdraftLimits[index], states[index]);
+            ByteReader in = new ByteReader().wrap(scannedAccounts.getArray(), 0, scannedAccounts.getLength());
+            while (in.hasRemaining()) {
+                AccountRecord account = AccountRecord.decode(in);
+                long rejectedAmount = rejectedAmounts[Arrays.binarySearch(numbers, account.number())];
+                visitor.visitAccount(account.withAvailable(account.available() - rejectedAmount));
             }
             onCaptured.run();
             return true;
@@ -67,14 +71,11 @@ public final class AccountCapture extends UndecidedAccounts {
         return false;
     }
 
-    private void onScannedAccount(long number, long balance, long overdraftLimit, int state) {
-        int index = Arrays.binarySearch(numbers, number);
-        if (index >= 0) {
-            balances[index] += balance;
-            overdraftLimits[index] = overdraftLimit;
-            states[index] = (byte) state;
-        } else if (!isQueued(number)) {
-            visitor.visitAccount(number, balance, overdraftLimit, state);
+    private void onScannedAccount(AccountRecord account) {
+        if (Arrays.binarySearch(numbers, account.number()) >= 0) {
+            account.encode(scannedAccounts);
+        } else if (!isQueued(account.number())) {
+            visitor.visitAccount(account);
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.engine.state;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import java.util.function.LongConsumer;
@@ -27,8 +28,8 @@ public final class AccountHash extends UndecidedAccounts {
     }
 
     @Override
-    void onQueuedAccount(long account, long balance, long overdraftLimit, int state) {
-        sum += AccountTable.hashValues(account, balance, overdraftLimit, state);
+    void onQueuedAccount(AccountRecord account) {
+        sum += AccountTable.hashValues(account);
     }
 
     @Override

@@ -1,10 +1,10 @@
 package com.hexmoor.server.ledger.engine.state;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.ledger.accounts.AccountTable;
-import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.scheduling.AccountQueue;
@@ -79,8 +79,8 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         table.reserveCapacity(accountCount);
     }
 
-    public void restoreAccount(long account, long balance, long overdraftLimit, int state) {
-        table.put(account, balance, overdraftLimit, state);
+    public void restoreAccount(AccountRecord account) {
+        table.put(account);
     }
 
     public void restoreIssued(BigInteger issued) {
@@ -213,10 +213,9 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     public int observe(long account, BalanceObserver observer, long itemId) {
         long slot = table.find(account);
         if (slot < 0) {
-            observer.onBalance(itemId, account, 0, 0, ResultStream.STATE_NOT_FOUND);
+            observer.onBalance(itemId, AccountRecord.createNotFound(account));
         } else if (getTag(account, slot) == 0) {
-            observer.onBalance(
-                    itemId, account, table.getBalance(slot), table.getOverdraftLimit(slot), table.getState(slot));
+            observer.onBalance(itemId, table.readAccount(slot));
         } else {
             return getOrCreateQueue(account, slot)
                     .observe(observer, itemId, table.getOverdraftLimit(slot), table.getState(slot));

@@ -19,9 +19,9 @@ final class DecidedCapture {
         long[] numbers = accounts.sums.listAllAccounts();
         long[] balances =
                 Arrays.stream(numbers).map(accounts::computeDecidedBalance).toArray();
-        scan = accounts.table.startSnapshot(false, false, (number, balance, overdraftLimit, state) -> {
-            int index = Arrays.binarySearch(numbers, number);
-            visitor.visitAccount(number, index >= 0 ? balances[index] : balance, overdraftLimit, state);
+        scan = accounts.table.startSnapshot(false, false, account -> {
+            int index = Arrays.binarySearch(numbers, account.number());
+            visitor.visitAccount(index >= 0 ? account.withAvailable(balances[index]) : account);
         });
     }
 

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.engine.state;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.history.RecordDigest;
@@ -134,6 +135,7 @@ public final class StateHashes {
 
     /** An account's term in the table's hash is linear in its balance. */
     static long hashAmount(long account, long amount) {
-        return AccountTable.hashValues(account, amount, 0, 0) - AccountTable.hashValues(account, 0, 0, 0);
+        return AccountTable.hashValues(new AccountRecord(account, amount, 0, 0))
+                - AccountTable.hashValues(new AccountRecord(account, 0, 0, 0));
     }
 }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.engine.state;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.server.scheduling.BalanceObserver;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import java.util.Arrays;
@@ -25,7 +26,7 @@ abstract class UndecidedAccounts implements BalanceObserver, DependencyGraph.Leg
     }
 
     /** Receives the exact values of one of queuedAccounts. */
-    abstract void onQueuedAccount(long account, long balance, long overdraftLimit, int state);
+    abstract void onQueuedAccount(AccountRecord account);
 
     /** The table's balance of account, which is not in queuedAccounts, included an amount that does not commit. */
     abstract void onRejectedLeg(long account, long amount);
@@ -53,8 +54,8 @@ abstract class UndecidedAccounts implements BalanceObserver, DependencyGraph.Leg
     }
 
     @Override
-    public final void onBalance(long itemId, long account, long balance, long overdraftLimit, int state) {
-        onQueuedAccount(account, balance, overdraftLimit, state);
+    public final void onBalance(long itemId, AccountRecord account) {
+        onQueuedAccount(account);
         waitingAccountCount--;
         completeIfDecided();
     }
