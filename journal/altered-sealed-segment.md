@@ -5,7 +5,7 @@ Without one, replacing the other two disks spread the segment to every replica i
 
 **Cause.** The scrub checked a file only against its own checksums. State hashes are computed during execution, so they do not cover a file that changes later.
 
-**Fix.** Sealed segments have the same bytes on every replica, so the replicas [compare their hashes](../docs/internals/history.md#comparing-segments). An outvoted file is no longer read, and is replaced by one with the agreed hash.
+**Fix.** Sealed segments have the same bytes on every replica, so the replicas compare their hashes. An outvoted file is no longer read, and is replaced by one with the agreed hash.
 
 A plain majority would have been worse than the bug: after one disk replacement, the altered file and its copy would overwrite the last correct one. So a copied segment has no vote until it is verified, and its replica
 compares it before it reports ready.

@@ -77,13 +77,18 @@ If every copy of a node is lost, the hashes of the deleted segments are gone. Th
 | Commit a tree with a gap | Archiving resumes, and a loss of a minute becomes permanent. |
 | Commit a gap, and keep the lost root's reference in each successor | Chosen. The chain of hashes still leads to the lost nodes, garbage collection spares them, and the replicas merge them if they return (`LostTreeTest`). |
 
-A replica that still has a segment of the gap adds it. A verifier that has neither the file nor its hash checks only the range; the alternative is to discard the only copy.
+A replica that still has a segment of the gap adds it. A verifier that has neither the file nor its hash reads the object, and compares it with the digest that it has kept.
 
 ## An undecided operation
 
 Roots ended at a mark that was known to be decided. After a restart during a stall the last mark never becomes decided, so nothing was archived, not even the sealed segments before the stalled operation. They now need only the decided position.
 
 The segments *after* that operation still stay on disk (`UndecidedHistoryTest`). Sealing, the id partitions, the checkpoint's replay and the gateways' lookups all treat the deleted history as one prefix, and an undecided record is not equal on all replicas.
+
+## No votes on segments
+
+Replicas used to exchange the hashes of their sealed files, and to track which were copies without a vote. Certified digests and the committed tree answer the same question locally, so those five classes are gone,
+with the tie that only an operator could end. One of their rules was still needed: a snapshot can hold sealed segments after its checkpoint, and its receiver proposes none until it has computed their outcomes.
 
 ## Replaced tests
 

@@ -28,7 +28,6 @@ import com.hexmoor.server.schema.FetchLogSegment;
 import com.hexmoor.server.schema.FetchOutcomeDigest;
 import com.hexmoor.server.schema.FetchOutcomes;
 import com.hexmoor.server.schema.FetchPosition;
-import com.hexmoor.server.schema.FetchSegmentVotes;
 import com.hexmoor.server.schema.FetchSlice;
 import com.hexmoor.server.schema.FetchSnapshotRange;
 import com.hexmoor.server.schema.FilePiece;
@@ -44,7 +43,6 @@ import com.hexmoor.server.schema.Ping;
 import com.hexmoor.server.schema.Pong;
 import com.hexmoor.server.schema.RelayHealthProto;
 import com.hexmoor.server.schema.SecretVerdict;
-import com.hexmoor.server.schema.SegmentVotes;
 import com.hexmoor.server.schema.ShadowEndpoints;
 import com.hexmoor.server.schema.SiblingStatusProto;
 import com.hexmoor.server.schema.SnapshotOffer;
@@ -185,9 +183,6 @@ public enum MessageType {
     FETCH_FILE_PIECE(77, FetchFilePiece.class),
 
     FILE_PIECE(78, FilePiece.class),
-
-    FETCH_SEGMENT_VOTES(144, FetchSegmentVotes.class),
-    SEGMENT_VOTES(145, SegmentVotes.class),
 
     /** Gateway to follower or root relay, and the reply to FETCH_CHUNKS: the set of recipients, then a chunk. */
     CHUNK_COPY(80),

@@ -35,22 +35,9 @@ public final class ArchiveCache {
         maxCachedBytes = (long) pageBytes * maxPageCount;
     }
 
-    /** Opens an object for one reader that reads it in order. */
-    public static DiskFile openSequential(Archive archive, String key) {
-        return createSequential(archive).open(key);
-    }
-
     /** Returns a cache for one reader that reads its files in order. */
     public static ArchiveCache createSequential(Archive archive) {
         return new ArchiveCache(archive, SEQUENTIAL_PAGE_BYTES, 2);
-    }
-
-    public DiskFile open(String key) {
-        long size = archive.getSize(key);
-        if (size == Archive.ABSENT) {
-            throw new ArchiveException(ArchiveException.Kind.MISSING, key, null);
-        }
-        return open(new SplitObject(archive, key, size));
     }
 
     public DiskFile open(SplitObject object) {

@@ -18,12 +18,12 @@ public final class ChecksummedObjects {
     private ChecksummedObjects() {}
 
     public static void write(Archive archive, String key, ByteWriter payload) {
-        writeBlock(archive, key, beginBlock(new ByteWriter()).writeBytes(payload));
+        archive.replace(key, encodeBlock(payload));
     }
 
     /** Like {@link #write}, but keeps an existing object. */
     public static void create(Archive archive, String key, ByteWriter payload) {
-        archive.create(key, sealBlock(beginBlock(new ByteWriter()).writeBytes(payload)));
+        archive.create(key, encodeBlock(payload));
     }
 
     /** Writes an object that nothing can derive again, and throws CorruptDataException unless it can be read back. */
@@ -34,39 +34,20 @@ public final class ChecksummedObjects {
         });
     }
 
-    /** Empties buffer for a payload that {@link #writeBlock} stores without a copy. */
-    public static ByteWriter beginBlock(ByteWriter buffer) {
-        ChecksummedBlock.begin(buffer.clear());
-        return buffer;
-    }
-
-    public static void writeBlock(Archive archive, String key, ByteWriter block) {
-        archive.replace(key, sealBlock(block));
-    }
-
-    private static ArchiveContent sealBlock(ByteWriter block) {
-        ChecksummedBlock.seal(block, 0, 0);
+    private static ArchiveContent encodeBlock(ByteWriter payload) {
+        var block = new ByteWriter();
+        ChecksummedBlock.begin(block);
+        ChecksummedBlock.seal(block.writeBytes(payload), 0, 0);
         return ArchiveContent.of(block.getArray(), 0, block.getLength());
     }
 
     /** Returns the payload, or null if the object is missing or damaged. Only for objects that can be derived again. */
     public static @Nullable ByteReader read(Archive archive, String key) {
         try {
-            return readIfPresent(archive, key);
-        } catch (CorruptDataException damaged) {
-            return null;
-        }
-    }
-
-    /** Returns the payload, or null if the object is missing. Throws CorruptDataException if repeated reads are damaged. */
-    public static @Nullable ByteReader readIfPresent(Archive archive, String key) {
-        try {
             return retryIfDamaged(() -> readPayload(archive, key));
-        } catch (ArchiveException failure) {
-            if (failure.getKind() == ArchiveException.Kind.MISSING) {
-                return null;
-            }
-            throw failure;
+        } catch (ArchiveException | CorruptDataException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+            return null;
         }
     }
 

@@ -3,11 +3,13 @@ package com.hexmoor.server.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.hexmoor.server.objects.ArchiveCache;
+import com.hexmoor.server.objects.ObjectReader;
+import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +48,7 @@ class OnDemandFileTest {
     void archiveFailureFailsOnlyTheSnapshot() {
         var archive = new SimulatedArchive(new Random(1));
         archive.getObjects().put("segment", new byte[10]);
-        DiskFile object = ArchiveCache.openSequential(archive, "segment");
+        DiskFile object = new ObjectReader(List.of(archive)).open(ObjectRef.compute("segment", new byte[10]));
         archive.setFailureProbability(1);
         var file = new OnDemandFile(() -> object, () -> {});
         assertThatThrownBy(() -> file.read(0, new byte[10], 0, 10)).isInstanceOf(CorruptDataException.class);

@@ -221,7 +221,8 @@ final class RootAgreement {
     private long getProposalNanos(
             TreeAdopter.Adoption adopted, LedgerRoots roots, DecidedPrefix decided, long storeId) {
         long committedPosition = adopted.tree().getEnd().position();
-        if (decided.position() < committedPosition) {
+        // A snapshot can have sealed segments whose outcomes this replica has yet to compute itself.
+        if (decided.position() < Math.max(committedPosition, context.history.getSealedPosition())) {
             return Long.MAX_VALUE;
         }
         if (proposal == null ? backups.hasEntry() : backups.hasUnproposedEntry()) {
@@ -258,14 +259,13 @@ final class RootAgreement {
                     roundStartNanos = runtime.getNanoTime();
                     long endPosition = result.tree().getEnd().position();
                     recordProposal(endPosition);
-                    if (result.isIndependent()) {
-                        reportRoot.accept(new RootReport(
-                                result.tree().getRoot(),
-                                parent.findRootHash(),
-                                endPosition,
-                                runtime.getSelf().index(),
-                                result.storeId()));
-                    }
+
+                    reportRoot.accept(new RootReport(
+                            result.tree().getRoot(),
+                            parent.findRootHash(),
+                            endPosition,
+                            runtime.getSelf().index(),
+                            result.storeId()));
                 });
     }
 

@@ -38,15 +38,8 @@ final class RootProposer {
     /**
      * @param history has the segments, id files and tails of tree, and is the start of the next proposal with the same parent
      * @param repairCount see {@link SegmentObjects#getRepairCount}
-     * @param isIndependent whether the records are this replica's own computation, so that it may report the root
      */
-    record Proposal(
-            LedgerTree history,
-            LedgerTree tree,
-            long segmentCount,
-            long repairCount,
-            boolean isIndependent,
-            long storeId) {}
+    record Proposal(LedgerTree history, LedgerTree tree, long segmentCount, long repairCount, long storeId) {}
 
     private final ArchiveContext context;
     private final LedgerObjects objects;
@@ -77,11 +70,10 @@ final class RootProposer {
             List<String> idNames,
             List<TreeEntry> backups) {
         long storeId = roots.verifyStore(objects.getStore());
-        boolean isIndependent = context.segments.isIndependentFrom(parent.getSegmentCount());
+
         long repairCount = context.segments.getRepairCount();
         LedgerTree start = previous != null
                         && previous.repairCount == repairCount
-                        && previous.isIndependent == isIndependent
                         && Reconciler.isPresent(objects.getStore(), previous.tree.getRoot())
                 ? previous.history
                 : parent;
@@ -103,7 +95,12 @@ final class RootProposer {
             addTails(scanner, start, segmentsEnd, through.position(), builder);
             end = through;
         }
-        LedgerTree history = builder.build(end, roots.branchId(), parent);
+        // A proposal that waits for a second zone would otherwise leave another root in each interval.
+        boolean isRepeated = !start.equals(parent)
+                && !builder.hasChanges()
+                && end.equals(start.getEnd())
+                && start.getBranch() == roots.branchId();
+        LedgerTree history = isRepeated ? start : builder.build(end, roots.branchId(), parent);
         ObjectRef lostRoot = history.findLostRoot();
         if (lostRoot != null && history.coversLostRoot(lostRoot)) {
             history = history.toBuilder().clearLostRoot().build(end, roots.branchId(), parent);
@@ -111,7 +108,7 @@ final class RootProposer {
         LedgerTree tree = addBackups(history, backups, roots, parent);
         tree.writeNodes(objects.getStore());
         objects.getLocalTree().writeNodes(parent, tree);
-        return new Proposal(history, tree, segmentCount, repairCount, isIndependent, storeId);
+        return new Proposal(history, tree, segmentCount, repairCount, storeId);
     }
 
     /** Returns the last segment of the new tree, or null. */
@@ -188,6 +185,8 @@ final class RootProposer {
     private LedgerTree addBackups(LedgerTree history, List<TreeEntry> backups, LedgerRoots roots, LedgerTree parent) {
         List<TreeEntry> added = backups.stream()
                 .filter(entry -> TreeGarbage.isAddable(parent, entry))
+                .filter(entry ->
+                        entry.objects().stream().allMatch(ref -> Reconciler.isPresent(objects.getStore(), ref)))
                 .toList();
         if (added.isEmpty()) {
             return history;

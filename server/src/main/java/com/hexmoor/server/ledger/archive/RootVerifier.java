@@ -52,9 +52,7 @@ final class RootVerifier {
             LedgerTree parent,
             RootReport candidate,
             Map<Long, ByteString> checkpointMetadata) {
-        if (!context.segments.isIndependentFrom(parent.getSegmentCount())) {
-            return new Result(Verdict.UNKNOWN, "this replica's records are a sibling's copy");
-        }
+
         if (roots.verifyStore(objects.getStore()) != candidate.storeId()) {
             return new Result(Verdict.UNKNOWN, "it was uploaded to another store");
         }
@@ -77,7 +75,7 @@ final class RootVerifier {
             if ((entry.kind() == EntryKind.CHECKPOINT || entry.kind() == EntryKind.SNAPSHOT) && !isPresent(entry)) {
                 return new Result(Verdict.UNKNOWN, "the store lacks an object of entry=" + entry.getKey());
             }
-            if (!verifyEntry(scanner, parent, entry, checkpointMetadata)) {
+            if (!verifyEntry(scanner, entry, checkpointMetadata)) {
                 return new Result(Verdict.REJECTED, "entry=" + entry.getKey() + " differs from this replica's");
             }
         }
@@ -112,14 +110,9 @@ final class RootVerifier {
                         tree.getSegmentCount(), Math.max(tailsStart, tree.getLastPosition(EntryKind.SEGMENT)));
     }
 
-    private boolean verifyEntry(
-            HistoryScanner scanner, LedgerTree parent, TreeEntry entry, Map<Long, ByteString> checkpointMetadata) {
+    private boolean verifyEntry(HistoryScanner scanner, TreeEntry entry, Map<Long, ByteString> checkpointMetadata) {
         return switch (entry.kind()) {
-            // The proposer has compared its file with the lost tree, and nothing else remains to compare it with.
-            case SEGMENT ->
-                parent.findLostRoot() != null && context.segments.isForgotten(entry.ordinal())
-                        ? context.segments.matchesCatalog(entry)
-                        : context.segments.verifyEntry(scanner, entry);
+            case SEGMENT -> context.segments.verifyEntry(scanner, entry);
             case TAIL ->
                 Reconciler.storeIfEqual(
                         objects.getStore(), entry.objects().getFirst(), TailObjects.encodeTail(scanner, entry));

@@ -9,12 +9,10 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.DoubleSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The background jobs of one replica's history: scrub, comparison and repair, and with an archive, deletion and backfill. */
+/** The background jobs of one replica's history: scrub and repair, and with an archive, deletion and backfill. */
 public final class HistoryMaintenance {
     /** Writes the statement summary of a sealed segment, on a background thread. */
     @FunctionalInterface
@@ -32,9 +30,7 @@ public final class HistoryMaintenance {
     private final SealedFileServer server;
     private final SealedFileFetcher fetcher;
     private final SegmentRepair repair;
-    private final CopiedSegments copies;
-    private final SegmentVoteExchange exchange;
-    private final SegmentComparer comparer;
+
     private final @Nullable ArchiveJobs archiveJobs;
     private final @Nullable Backfill backfill;
 
@@ -54,10 +50,8 @@ public final class HistoryMaintenance {
         scrubber = new HistoryScrubber(runtime, history);
         server = new SealedFileServer(runtime, ledger, history, idFiles);
         fetcher = new SealedFileFetcher(runtime, ledger, history, volume, peers);
-        copies = new CopiedSegments(history.store, history.getEndPosition());
-        exchange = new SegmentVoteExchange(runtime, ledger, history, copies, peers);
-        comparer = new SegmentComparer(runtime, ledgerCode, history, copies, exchange);
-        repair = new SegmentRepair(runtime, ledgerCode, history.store, fetcher, copies);
+
+        repair = new SegmentRepair(runtime, ledgerCode, history.store, fetcher);
         volume.histories.add(history);
         LedgerObjects archive = history.store.archive;
         if (archive == null) {
@@ -74,8 +68,7 @@ public final class HistoryMaintenance {
                             ledger,
                             runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION),
                             archive,
-                            summaryBuilder,
-                            copies));
+                            summaryBuilder));
             archiveJobs = startArchiveJobs(context);
             backfill = idFiles == null ? null : new Backfill(context, volume, archiveJobs.deleter, fetcher, idFiles);
         }
@@ -94,8 +87,7 @@ public final class HistoryMaintenance {
     /** Returns when to call again. It must also be called while the disk is full, because it frees space. */
     public long doWork(long nowNanos, long decidedPosition) {
         volume.sampleIfDue(nowNanos);
-        long deadline = Math.min(scrubber.doWork(nowNanos, decidedPosition), comparer.doWork(nowNanos));
-        deadline = Math.min(deadline, repair.doWork(nowNanos));
+        long deadline = Math.min(scrubber.doWork(nowNanos, decidedPosition), repair.doWork(nowNanos));
         if (archiveJobs != null) {
             deadline = Math.min(deadline, archiveJobs.updater.doWork(nowNanos));
             deadline = Math.min(deadline, archiveJobs.deleter.doWork(nowNanos));
@@ -109,31 +101,12 @@ public final class HistoryMaintenance {
         return Math.min(deadline, fetcher.doWork(nowNanos));
     }
 
-    /** Records durably that the whole history may be a sibling's snapshot. */
-    public void markSnapshotCopied() {
-        copies.addRange(0, history.getEndPosition());
-    }
-
-    /** Records durably that the next records, through endPosition, may be from a sibling's history. */
-    public void markRecordsCopied(long endPosition) {
-        copies.addRange(history.tail.getWritten().fullCount(), endPosition);
-    }
-
-    /** Returns whether the siblings have yet to be asked about a sealed segment that was copied from one of them. */
-    public boolean hasUncomparedCopy() {
-        return !copies.uncomparedNumbers.isEmpty();
-    }
-
-    /** See {@link SegmentComparer#hasTiedCopy}. */
-    public boolean hasTiedCopy() {
-        return comparer.hasTiedCopy();
-    }
-
     /** Adds the problems that do not keep the replica from serving. */
     public void addProblems(List<String> problems, long nowNanos) {
-        Stream.of(history.tail.syncTimer.getProblem(nowNanos), comparer.getProblem())
-                .filter(Objects::nonNull)
-                .forEach(problem -> problems.add(ledgerCode + " " + problem));
+        String problem = history.tail.syncTimer.getProblem(nowNanos);
+        if (problem != null) {
+            problems.add(ledgerCode + " " + problem);
+        }
     }
 
     /** Returns whether the replica lacks archived files that its siblings had on disk at its last snapshot. */
@@ -175,13 +148,12 @@ public final class HistoryMaintenance {
         return archiveJobs == null ? 0 : archiveJobs.context.damagedObjectCount;
     }
 
-    /** Handles a message about files or their votes, after its ledger. */
+    /** Handles a message about files, after its ledger. */
     public void onMessage(Link link, MessageType type, ByteReader message) {
         switch (type) {
             case FETCH_FILE_PIECE -> server.onRequest(link, message);
             case FILE_PIECE -> fetcher.onReply(message);
-            case FETCH_SEGMENT_VOTES -> exchange.onRequest(link, message);
-            case SEGMENT_VOTES -> exchange.onReply(link, message);
+
             default -> throw new IllegalArgumentException("unexpected message type=" + type);
         }
     }
@@ -189,7 +161,7 @@ public final class HistoryMaintenance {
     /** Closing the history abandons the background tasks. */
     public void close() {
         volume.histories.remove(history);
-        exchange.close();
+
         if (backfill != null) {
             backfill.releasePermit();
         }

@@ -24,21 +24,18 @@ public final class SegmentObjects {
     private final long restoredPosition;
     private final LedgerObjects objects;
     private final HistoryMaintenance.SummaryBuilder summaryBuilder;
-    private final CopiedSegments copies;
 
     SegmentObjects(
             SegmentStore store,
             int ledger,
             long restoredPosition,
             LedgerObjects objects,
-            HistoryMaintenance.SummaryBuilder summaryBuilder,
-            CopiedSegments copies) {
+            HistoryMaintenance.SummaryBuilder summaryBuilder) {
         this.store = store;
         this.ledger = ledger;
         this.restoredPosition = restoredPosition;
         this.objects = objects;
         this.summaryBuilder = summaryBuilder;
-        this.copies = copies;
     }
 
     /** It does not block. */
@@ -54,11 +51,6 @@ public final class SegmentObjects {
     /** Returns the number of files that were replaced, each of which may invalidate an uncommitted entry. It does not block. */
     public long getRepairCount() {
         return store.repairCount.get();
-    }
-
-    /** Returns whether no record from segment firstNumber on can repeat a sibling's error. It does not block. */
-    public boolean isIndependentFrom(long firstNumber) {
-        return copies.hasVotesFrom(Math.max(firstNumber, store.deleted.segmentCount()));
     }
 
     /** Stores a sealed local segment with its marks and its summary. */
@@ -91,16 +83,22 @@ public final class SegmentObjects {
         ObjectRef summary = entry.findObject(HistoryFormat.SUMMARY_SUFFIX);
         ObjectRef marks = entry.findObject(HistoryFormat.MARKS_SUFFIX);
         if (number < store.deleted.segmentCount()) {
-            TreeEntry own = objects.getEntry(entry.getKey());
+            TreeEntry own = objects.getTree().findEntry(entry.getKey());
+            if (own == null) {
+                return matchesDigest(entry);
+            }
             if (!objects.getTree().hasContent(entry) || !getRange(own).equals(getRange(entry))) {
                 return false;
             }
             summary = Objects.equals(summary, own.findObject(HistoryFormat.SUMMARY_SUFFIX)) ? null : summary;
             marks = Objects.equals(marks, own.findObject(HistoryFormat.MARKS_SUFFIX)) ? null : marks;
-        } else if (!readIfEqual(entry, file -> {
-            Reconciler.storeObject(objects.getStore(), entry.objects().getFirst(), file);
-            return true;
-        })) {
+        } else if (!readIfEqual(
+                entry,
+                file -> {
+                    Reconciler.storeObject(objects.getStore(), entry.objects().getFirst(), file);
+                    return true;
+                },
+                () -> store.verifyDigest(number))) {
             return false;
         }
         return (marks == null
@@ -112,17 +110,6 @@ public final class SegmentObjects {
                 && Stream.ofNullable(summary)
                         .allMatch(ref -> readSummary(
                                 scanner, number, file -> Reconciler.storeIfEqual(objects.getStore(), ref, file)));
-    }
-
-    /** Returns whether the replica has neither the file of a segment nor its hash. */
-    public boolean isForgotten(long number) {
-        return number < getDeletedCount() && objects.getTree().findEntry(EntryKind.SEGMENT, number) == null;
-    }
-
-    /** Returns false if the local catalog has another range for the segment of entry. */
-    public boolean matchesCatalog(TreeEntry entry) {
-        SegmentRange range = store.catalog.findRange(entry.ordinal());
-        return range == null || range.equals(getRange(entry));
     }
 
     /** Returns the source of entry's objects that this replica has, or can build from its local segment. */
@@ -137,7 +124,7 @@ public final class SegmentObjects {
             }
             return ref.key().endsWith(HistoryFormat.SUMMARY_SUFFIX)
                     ? readSummary(scanner, number, consumer::test)
-                    : readIfEqual(entry, consumer);
+                    : readCommitted(entry, consumer);
         };
     }
 
@@ -151,7 +138,7 @@ public final class SegmentObjects {
                 file.evict(0, file.getSize());
                 return true;
             };
-            if (entry == null || !readIfEqual(entry, evictPages)) {
+            if (entry == null || !readCommitted(entry, evictPages)) {
                 break;
             }
             prefix = store.readSegment(prefix.segmentCount(), prefix::addSegment);
@@ -168,12 +155,26 @@ public final class SegmentObjects {
         }
     }
 
+    /** Reads the object of a deleted segment that is in no tree of this replica. It has no records to verify marks or a summary with. */
+    private boolean matchesDigest(TreeEntry entry) {
+        ObjectRef ref = entry.objects().getFirst();
+        try (DiskFile object = objects.getReader().open(ref)) {
+            return Segment.verifyCopy(object, ref.key()).range().equals(getRange(entry))
+                    && Segment.computeDigest(object, ref.key()) == store.digests.readSegmentDigest(entry.ordinal());
+        }
+    }
+
+    /** Like {@link #readIfEqual} for an entry of the replica's tree, so a file that differs from it is repaired. */
+    private boolean readCommitted(TreeEntry entry, Predicate<DiskFile> reader) {
+        return readIfEqual(entry, reader, () -> store.damagedNumbers.add(entry.ordinal()));
+    }
+
     private boolean isLocal(long number) {
         return number >= store.deleted.segmentCount() && number < getSealedCount();
     }
 
-    /** Returns reader's result for the local file, or false if that differs from entry. The siblings then compare it. */
-    private boolean readIfEqual(TreeEntry entry, Predicate<DiskFile> reader) {
+    /** Returns reader's result for the local file, or runs onDifference and returns false if that differs from entry. */
+    private boolean readIfEqual(TreeEntry entry, Predicate<DiskFile> reader, Runnable onDifference) {
         ObjectRef ref = entry.objects().getFirst();
         return store.readSegment(entry.ordinal(), segment -> {
             DiskFile file = segment.shared().file;
@@ -181,8 +182,7 @@ public final class SegmentObjects {
                     && segment.readFooter().range().equals(getRange(entry))) {
                 return reader.test(file);
             }
-            segment.verifyBlocks();
-            store.suspectNumbers.add(entry.ordinal());
+            onDifference.run();
             return false;
         });
     }

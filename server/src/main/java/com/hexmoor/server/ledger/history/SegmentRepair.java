@@ -2,7 +2,6 @@ package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.server.ledger.history.SealedFileFetcher.Result;
 import com.hexmoor.server.objects.ObjectRef;
-import com.hexmoor.server.objects.Sha256;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -12,7 +11,7 @@ import java.util.function.Predicate;
 
 /**
  * Replaces a damaged sealed segment with the archive's copy or a sibling's, while the replica keeps running. It installs a
- * copy only if its checksums are valid and its range is the expected one. An outvoted segment needs the agreed hash.
+ * copy only if it has the expected range, and the committed hash or else the digest with which the segment was sealed.
  */
 final class SegmentRepair {
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
@@ -21,17 +20,12 @@ final class SegmentRepair {
     private final String ledgerCode;
     private final SegmentStore store;
     private final SealedFileFetcher fetcher;
-    private final CopiedSegments copies;
+
     private long lastNumber = -1;
     private long nextAttemptNanos;
 
-    SegmentRepair(
-            NodeRuntime runtime,
-            String ledgerCode,
-            SegmentStore store,
-            SealedFileFetcher fetcher,
-            CopiedSegments copies) {
-        this.copies = copies;
+    SegmentRepair(NodeRuntime runtime, String ledgerCode, SegmentStore store, SealedFileFetcher fetcher) {
+
         this.runtime = runtime;
         this.ledgerCode = ledgerCode;
         this.store = store;
@@ -94,7 +88,7 @@ final class SegmentRepair {
 
     private void startAttempt(long number) {
         lastNumber = number;
-        copies.addSegment(number);
+
         var request = new SealedFileFetcher.Request(
                 FileKind.SEALED_SEGMENT,
                 HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX),
@@ -104,7 +98,7 @@ final class SegmentRepair {
             if (result == Result.FROM_ARCHIVE || result == Result.FROM_SIBLING) {
                 store.repairCount.incrementAndGet();
                 store.damagedNumbers.remove(number);
-                store.suspectNumbers.add(number);
+
                 runtime.log(Level.WARNING, "segment_repaired", "ledger", ledgerCode, "segment", number);
             } else {
                 nextAttemptNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
@@ -113,17 +107,10 @@ final class SegmentRepair {
     }
 
     private boolean replaceSegment(long number, SharedFile copy) {
-        Sha256 agreedHash = store.agreedHashes.get(number);
-        if (agreedHash != null && !agreedHash.equals(Sha256.compute(copy.file))) {
-            return false;
-        }
+
         // The summary may have been built from wrong records.
         store.directory.delete(HistoryFormat.getFileName(number, HistoryFormat.SUMMARY_SUFFIX));
-        boolean isInstalled = installCopy(store, copy, range -> acceptRange(number, range));
-        if (isInstalled) {
-            store.agreedHashes.remove(number);
-        }
-        return isInstalled;
+        return installCopy(store, copy, range -> acceptRange(number, range));
     }
 
     /** Corrects the catalog if it is the wrong one: it may be another history's, or have an entry from the damaged file. */

@@ -5,7 +5,6 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.objects.ArchiveCache;
 import com.hexmoor.server.objects.ObjectRef;
-import com.hexmoor.server.objects.Sha256;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.objects.tree.TreeEntry;
@@ -15,11 +14,9 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,12 +58,6 @@ final class SegmentStore {
 
     /** The numbers of the sealed segments whose local files need a repair. */
     final ConcurrentSkipListSet<Long> damagedNumbers = new ConcurrentSkipListSet<>();
-
-    /** The numbers of the sealed segments that the {@link SegmentComparer} must compare until a majority decides. */
-    final ConcurrentSkipListSet<Long> suspectNumbers = new ConcurrentSkipListSet<>();
-
-    /** For each segment whose local file was outvoted, the hash that its replacement must have. */
-    final Map<Long, Sha256> agreedHashes = new ConcurrentHashMap<>();
 
     // Only the node thread writes these. Each is a prefix of the one before.
     volatile SegmentPrefix sealed = SegmentPrefix.EMPTY;
@@ -248,13 +239,6 @@ final class SegmentStore {
         return new HistoryUnavailableException(damage);
     }
 
-    /** Makes a sealed segment count as damaged until its file has agreedHash. */
-    void rejectSegment(long number, Sha256 agreedHash) {
-        agreedHashes.put(number, agreedHash);
-        evictSegment(number);
-        damagedNumbers.add(number);
-    }
-
     /** Returns the marks that are stored with a segment; none if they are lost, which only makes replies longer. */
     MarkList readMarks(long number) {
         synchronized (this) {
@@ -386,9 +370,7 @@ final class SegmentStore {
     private SharedFile openVerifiedFile(long number) {
         // Read first, because the file is rewritten before it counts as sealed.
         boolean isSealed = number < sealed.segmentCount();
-        if (agreedHashes.containsKey(number) && number >= deleted.segmentCount()) {
-            throw new CorruptDataException("the file of segment=" + number + " differs from that of other replicas");
-        }
+
         try (SharedFile shared = openFile(number, HistoryFormat.SEGMENT_SUFFIX)) {
             SegmentFooter footer = SegmentFooter.read(shared.file, shared.path, number);
             if (isSealed) {

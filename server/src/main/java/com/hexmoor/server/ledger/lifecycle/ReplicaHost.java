@@ -69,9 +69,6 @@ public final class ReplicaHost {
     private long nextRecomputeNanos;
     private boolean wasReady;
 
-    /** Stays set, so that readiness does not fail briefly when a copied segment is sealed later. */
-    private boolean hasComparedCopies;
-
     private long rebuildCount;
     private long snapshotCount;
 
@@ -212,7 +209,7 @@ public final class ReplicaHost {
                 return nowNanos;
             }
             current.catchUp.setSuspended(snapshots.isCopyingOrDeciding(nowNanos));
-            hasComparedCopies = hasComparedCopies || (isServing() && !current.maintenance.hasUncomparedCopy());
+
             if (!wasReady && isServing()) {
                 wasReady = true;
                 snapshots.setPrefersExecution(false);
@@ -302,11 +299,7 @@ public final class ReplicaHost {
 
     /** Returns whether a sibling's disk may now be replaced. */
     public boolean isReady() {
-        return isServing()
-                && !isBackfilling()
-                && hasComparedCopies
-                && !getReplica().maintenance.hasTiedCopy()
-                && getReplica().maintenance.getDamagedSegmentCount() == 0;
+        return isServing() && !isBackfilling() && getReplica().maintenance.getDamagedSegmentCount() == 0;
     }
 
     private boolean isBackfilling() {
@@ -333,10 +326,6 @@ public final class ReplicaHost {
 
     public void addProblems(List<String> problems, long nowNanos) {
         new ReplicaProblems(runtime, code, this, conflicts, admission, snapshots).addProblems(problems, nowNanos);
-    }
-
-    boolean hasComparedCopies() {
-        return hasComparedCopies;
     }
 
     boolean knowsLogEnd() {
@@ -389,7 +378,7 @@ public final class ReplicaHost {
         getReplica().close();
         replica = null;
         wasReady = false;
-        hasComparedCopies = false;
+
         feed.reset();
     }
 
@@ -405,11 +394,6 @@ public final class ReplicaHost {
         loader.openSnapshot(
                 next,
                 prepareBackfill,
-                copy -> {
-                    if (snapshots.isFromSibling()) {
-                        copy.maintenance.markSnapshotCopied();
-                    }
-                },
                 installed -> {
                     snapshotCount++;
                     runtime.log(Level.INFO, "snapshot_installed", "ledger", code);

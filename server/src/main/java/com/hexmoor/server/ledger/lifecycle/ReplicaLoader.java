@@ -48,12 +48,10 @@ final class ReplicaLoader {
      * Makes the snapshot in generation the current one, if it passes the checks of a copy.
      *
      * @param prepareFiles runs first, in the background
-     * @param prepareReplica runs before the generation becomes the current one
      */
     void openSnapshot(
             Generation generation,
             Runnable prepareFiles,
-            Consumer<Replica> prepareReplica,
             Consumer<Replica> onOpened,
             Consumer<CorruptDataException> onCorrupt) {
         loadReplica(
@@ -61,11 +59,7 @@ final class ReplicaLoader {
                     prepareFiles.run();
                     return LoadedCheckpoint.load(runtime, generation, true);
                 },
-                loaded -> directory.adoptGeneration(generation, () -> {
-                    Replica copy = createReplica(loaded);
-                    prepareReplica.accept(copy);
-                    return copy;
-                }),
+                loaded -> directory.adoptGeneration(generation, () -> createReplica(loaded)),
                 onOpened,
                 onCorrupt);
     }

@@ -18,8 +18,7 @@ final class ReplicaMessages {
             case OPEN_SNAPSHOT -> replica.snapshotServer.onOpenSnapshot(link, message.readVarint(), nowNanos);
             case FETCH_SNAPSHOT_RANGE -> replica.snapshotServer.onFetchRange(link, message, nowNanos);
             case CLOSE_SNAPSHOT -> replica.snapshotServer.onCloseSnapshot(link);
-            case FETCH_FILE_PIECE, FILE_PIECE, FETCH_SEGMENT_VOTES, SEGMENT_VOTES ->
-                replica.maintenance.onMessage(link, type, message);
+            case FETCH_FILE_PIECE, FILE_PIECE -> replica.maintenance.onMessage(link, type, message);
 
             case RELEASE_DEBITS -> replica.input.onReleaseDebits(message);
             case FIND_ORIGINALS -> replica.retryServer.onFindOriginals(link, message, nowNanos);

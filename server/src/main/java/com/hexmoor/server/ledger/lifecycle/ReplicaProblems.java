@@ -59,8 +59,7 @@ record ReplicaProblems(
         } else if (replica.maintenance.isBackfilling()) {
             problems.add(code + " serves, and is fetching the archived files that its siblings keep: "
                     + replica.maintenance.describeBackfill());
-        } else if (!host.hasComparedCopies()) {
-            problems.add(code + " serves, and is comparing the segments that it has copied with its siblings'");
+
         } else if (replica.maintenance.getDamagedSegmentCount() > 0) {
             problems.add(code + " serves, and is fetching intact copies of "
                     + replica.maintenance.getDamagedSegmentCount() + " damaged segments");

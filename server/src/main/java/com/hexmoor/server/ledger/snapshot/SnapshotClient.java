@@ -82,11 +82,6 @@ public final class SnapshotClient {
         minLagBytes = runtime.getCluster().settings().get(SettingKeys.SNAPSHOT_MIN_LAG_BYTES);
     }
 
-    /** Returns whether the last copy was of a sibling's files, and not of the archive's. */
-    public boolean isFromSibling() {
-        return isFromSibling;
-    }
-
     /** While prefersExecution is set, the replica copies a snapshot only if it can fetch no history. */
     public void setPrefersExecution(boolean prefersExecution) {
         this.prefersExecution = prefersExecution;

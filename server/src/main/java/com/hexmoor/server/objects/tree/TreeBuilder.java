@@ -47,6 +47,10 @@ public final class TreeBuilder {
         return this;
     }
 
+    public boolean hasChanges() {
+        return !changes.isEmpty();
+    }
+
     /** States that the tree has every record of its {@link LedgerTree#findLostRoot}. */
     public TreeBuilder clearLostRoot() {
         lostRoot = null;

@@ -17,11 +17,6 @@ public record TreeKey(EntryKind kind, long ordinal, String name) implements Comp
         return ORDER.compare(this, other);
     }
 
-    /** Returns the smallest key that sorts after this one. */
-    public TreeKey getSuccessor() {
-        return new TreeKey(kind, ordinal, name + Character.MIN_VALUE);
-    }
-
     static TreeKey fromProto(TreeKeyProto proto) {
         return new TreeKey(EntryKind.fromCode(proto.getKind()), proto.getOrdinal(), proto.getName());
     }

@@ -25,18 +25,14 @@ public final class Archives {
 
     /** Returns the archive of cluster, or null if it has no archive_url. A relative path starts at clusterDirectory. */
     public static @Nullable Archive openConfigured(ClusterConfig cluster, Path clusterDirectory) {
-        return openOwnObjects(cluster, clusterDirectory);
-    }
 
-    /** Like {@link #openConfigured}, without the objects that a restore has yet to copy. */
-    public static @Nullable Archive openOwnObjects(ClusterConfig cluster, Path clusterDirectory) {
         String url = cluster.settings().get(SettingKeys.ARCHIVE_URL);
         return url.isEmpty() ? null : openStore(url, cluster.clusterId(), clusterDirectory);
     }
 
-    /** Like {@link #openOwnObjects}, for a command that writes objects and may run as another user than the nodes. */
+    /** Like {@link #openConfigured}, for a command that writes objects and may run as another user than the nodes. */
     public static @Nullable Archive openAsOperator(ClusterConfig cluster, Path clusterDirectory) {
-        Archive archive = openOwnObjects(cluster, clusterDirectory);
+        Archive archive = openConfigured(cluster, clusterDirectory);
         return archive instanceof DirectoryArchive directory ? directory.withRootAccess() : archive;
     }
 
@@ -50,7 +46,7 @@ public final class Archives {
     }
 
     static @Nullable Path prepareStore(ClusterConfig cluster, Path clusterDirectory, MountTable mounts) {
-        if (!(openOwnObjects(cluster, clusterDirectory) instanceof DirectoryArchive archive)) {
+        if (!(openConfigured(cluster, clusterDirectory) instanceof DirectoryArchive archive)) {
             return null;
         }
         try {
@@ -90,7 +86,7 @@ public final class Archives {
 
     /** Returns the cluster's directory in a file: archive, and null for any other archive_url. */
     private static @Nullable Path findStoreDirectory(ClusterConfig cluster, Path clusterDirectory) {
-        return openOwnObjects(cluster, clusterDirectory) instanceof DirectoryArchive archive
+        return openConfigured(cluster, clusterDirectory) instanceof DirectoryArchive archive
                 ? archive.getRoot().normalize()
                 : null;
     }

@@ -52,11 +52,6 @@ final class ManifestPublisher {
         return report;
     }
 
-    @Nullable
-    Manifest getHead() {
-        return head == null ? null : head.manifest;
-    }
-
     /** Returns whether the last poll has found catalog's manifest in the store. */
     boolean hasPublished(LogCatalog catalog) {
         return failure == null

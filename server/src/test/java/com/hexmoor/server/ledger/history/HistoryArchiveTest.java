@@ -63,6 +63,32 @@ class HistoryArchiveTest {
     }
 
     @Test
+    void idleReplicaWithoutSiblingsWritesNoFurtherRoots() {
+        var replicas = new ArchivingReplicas(2, KEEP_NOTHING);
+        replicas.machines.get(0).crash();
+        replicas.machines.get(1).crash();
+        fill(replicas);
+        Set<String> expectedKeys =
+                Set.copyOf(replicas.cluster.getArchive().getObjects().keySet());
+
+        replicas.runFor(30);
+        assertThat(replicas.cluster.getArchive().getObjects().keySet()).isEqualTo(expectedKeys);
+    }
+
+    /** Such segments come from a snapshot, whose source could otherwise confirm its own error. */
+    @Test
+    void segmentsWithOutcomesThatTheReplicaHasNotComputedAreNotProposed() {
+        var replicas = new ArchivingReplicas(2, KEEP_NOTHING);
+        replicas.leader.maxDecidedPosition = RECORDS_PER_SEGMENT / 2;
+        fill(replicas);
+        assertThat(replicas.findNewestTree().getSegmentCount()).isZero();
+
+        replicas.leader.maxDecidedPosition = LAST_POSITION;
+        replicas.runFor(10);
+        assertThat(replicas.loadCommittedTree().getSegmentCount()).isEqualTo(SEGMENT_COUNT);
+    }
+
+    @Test
     void archiveReachesALogThatEndsWithASegment() {
         var replicas = new ArchivingReplicas(2, KEEP_NOTHING);
         for (int segmentCount = 1; segmentCount <= 5; segmentCount++) {

@@ -34,6 +34,9 @@ final class ScriptedLeader {
     private final Map<Integer, Map<Integer, RootReport>> proposals = new HashMap<>();
     private long storeId = StoreId.NONE;
 
+    /** The replicas have computed no outcome after this position themselves. */
+    long maxDecidedPosition = Long.MAX_VALUE;
+
     ScriptedLeader(SimulatedCluster cluster) {
         store = cluster.getArchive();
         cluster.getMachine(
@@ -74,7 +77,9 @@ final class ScriptedLeader {
                 archiver.confirmBranch(roots);
             }
             return Math.min(
-                    nowNanos + POLL_NANOS, archiver.doWork(nowNanos, roots, context.history.getEndPosition(), false));
+                    nowNanos + POLL_NANOS,
+                    archiver.doWork(
+                            nowNanos, roots, Math.min(maxDecidedPosition, context.history.getEndPosition()), false));
         };
     }
 
