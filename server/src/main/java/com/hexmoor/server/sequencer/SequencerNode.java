@@ -84,7 +84,7 @@ public final class SequencerNode implements Node {
         var chunkCache = new ChunkCache(runtime);
         compactSender = new CompactSender(runtime, chunkCache);
         assembler = new MessageAssembler(runtime, chunkCache, this::routeMessage);
-        raft = new Raft(runtime, log, this::applyEntry, this::sendAppend);
+        raft = new Raft(runtime, log, this::applyEntry, hasher::acceptsStartEntry, this::sendAppend);
         catalog = new CatalogService(runtime, log, committedState);
         gateways = new GatewayService(raft, committedState, chunkCache, catalog::mayLogBeLost, this::mayLackRevocation);
         batchFeed = new BatchFeed(runtime, raft, log, hasher, committedState, compactSender);

@@ -71,7 +71,7 @@ final class Election {
     /** Starts a pre-vote if the timer has expired, and returns the next deadline. */
     long checkTimer(long nowNanos) {
         // The election timer restarts, because time spent saving the term is not the peers' silence.
-        if (!state.isTermDurable() || !restartRule.isTermConfirmed()) {
+        if (!state.isTermDurable() || !restartRule.isTermConfirmed() || state.refusal.isAbstaining(nowNanos)) {
             deadlineNanos = state.timeout.drawDeadline();
         } else if (nowNanos >= deadlineNanos) {
             requestVotes(Phase.PRE_VOTE);

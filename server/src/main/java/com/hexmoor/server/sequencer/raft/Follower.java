@@ -62,7 +62,9 @@ final class Follower {
         stream = append.stream();
         matchedIndex = Math.max(matchedIndex, append.previousIndex());
         for (LogEntry entry : append.entries()) {
-            storeEntry(entry);
+            if (!storeEntry(entry)) {
+                break;
+            }
             matchedIndex = Math.max(matchedIndex, entry.getIndex());
         }
         state.commitThrough(Math.min(leaderCommitIndex, matchedIndex));
@@ -116,13 +118,14 @@ final class Follower {
         return localTerm == append.previousTerm();
     }
 
-    private void storeEntry(LogEntry entry) {
+    /** Returns false if this node refuses entry. */
+    private boolean storeEntry(LogEntry entry) {
         long index = entry.getIndex();
         long localTerm = log.findTerm(index);
         boolean isPresent = localTerm == entry.getTerm() && log.hasChecksum(index, entry.getChecksum());
         boolean isDropped = localTerm == SegmentLog.UNKNOWN_TERM && index <= state.getCommitIndex();
         if (isPresent || isDropped) {
-            return;
+            return true;
         }
         checkUncommitted(index);
         // After a gap in the leader's log, the local entries within the gap cannot be compared with anything.
@@ -131,7 +134,11 @@ final class Follower {
         if (keptIndex < log.getLastIndex()) {
             log.truncateAfter(keptIndex);
         }
+        if (followsLocalEntry && index > leaderCommitIndex && state.refusal.refusesEntry(link, entry)) {
+            return false;
+        }
         log.append(entry);
+        return true;
     }
 
     private void checkUncommitted(long index) {

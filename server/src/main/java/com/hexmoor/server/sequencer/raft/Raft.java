@@ -15,6 +15,7 @@ import com.hexmoor.server.sequencer.log.LogWriter;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.raft.RaftMessage.Append;
 import com.hexmoor.server.sequencer.raft.RaftMessage.AppendReply;
+import com.hexmoor.server.sequencer.raft.RaftMessage.StartRefused;
 import com.hexmoor.server.sequencer.raft.RaftMessage.TermQuery;
 import com.hexmoor.server.sequencer.raft.RaftMessage.TermReply;
 import com.hexmoor.server.sequencer.raft.RaftMessage.TimeoutNow;
@@ -40,6 +41,12 @@ public final class Raft {
         void applyEntry(LogEntry entry);
     }
 
+    /** Checks an uncommitted SEGMENT_START, which follows the log's last entry, against this node's own computation. */
+    @FunctionalInterface
+    public interface StartValidator {
+        boolean acceptsStartEntry(LogEntry entry);
+    }
+
     /** Sends the messages that carry entries. */
     @FunctionalInterface
     public interface AppendSender {
@@ -63,9 +70,14 @@ public final class Raft {
     private @Nullable Follower follower;
 
     /** Applies the entries that the recovered log knows to be committed. */
-    public Raft(NodeRuntime runtime, SegmentLog log, StateMachine stateMachine, AppendSender appendSender) {
+    public Raft(
+            NodeRuntime runtime,
+            SegmentLog log,
+            StateMachine stateMachine,
+            StartValidator startValidator,
+            AppendSender appendSender) {
         this.log = log;
-        state = new RaftState(runtime, log, stateMachine, appendSender);
+        state = new RaftState(runtime, log, stateMachine, startValidator, appendSender);
         restartRule = new RestartRule(state);
         lostDiskRule = new LostDiskRule(state);
         election = new Election(state, restartRule, lostDiskRule);
@@ -284,6 +296,7 @@ public final class Raft {
     public void addProblems(List<String> problems) {
         restartRule.addProblems(problems);
         lostDiskRule.addProblems(problems);
+        state.refusal.addProblems(problems);
         if (leader != null && !leader.hasHealthyQuorum()) {
             problems.add("Cannot commit: no follower is connected, trusted since its restart and has disk space.");
         } else if (leader == null && (follower == null || !follower.hasLiveLeader())) {
@@ -337,6 +350,12 @@ public final class Raft {
                     leader.onAppendReply(link, reply);
                 }
             }
+            case StartRefused refusal -> {
+                if (leader != null && isCurrentTerm && state.refusal.onRefused(link.getPeer(), refusal)) {
+                    stepDown("both followers have computed other input hashes");
+                    election.postpone();
+                }
+            }
             case TimeoutNow _ -> {
                 if (isCurrentTerm && isTrusted()) {
                     startElection();
@@ -353,8 +372,10 @@ public final class Raft {
             follower = new Follower(state, restartRule, link, append.lastIndex());
             state.timeout.startDecay();
         }
-        election.postpone();
-        follower.onAppend(link, append);
+        if (!state.refusal.refusesAppend(link, append)) {
+            election.postpone();
+            follower.onAppend(link, append);
+        }
     }
 
     private void startElection() {

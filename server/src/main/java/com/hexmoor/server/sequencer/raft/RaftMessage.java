@@ -19,6 +19,7 @@ public sealed interface RaftMessage {
     int APPEND = 5;
     int APPEND_REPLY = 6;
     int TIMEOUT_NOW = 7;
+    int START_REFUSED = 8;
 
     long term();
 
@@ -53,6 +54,7 @@ public sealed interface RaftMessage {
                         in.readBoolean(),
                         DiskSpace.decode(in));
             case TIMEOUT_NOW -> new TimeoutNow(term);
+            case START_REFUSED -> new StartRefused(term, in.readVarint());
             default -> throw new MalformedDataException("unknown Raft message type=" + type);
         };
     }
@@ -148,6 +150,14 @@ public sealed interface RaftMessage {
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(TIMEOUT_NOW).writeVarint(term);
+        }
+    }
+
+    /** A follower refuses the entry at index; see {@link StartRefusal}. */
+    record StartRefused(long term, long index) implements RaftMessage {
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(START_REFUSED).writeVarint(term).writeVarint(index);
         }
     }
 }

@@ -24,6 +24,7 @@ final class RaftState {
     final PeerLinks links;
     final ElectionTimeout timeout;
     final GroupClock clock;
+    final StartRefusal refusal;
 
     private final Raft.StateMachine stateMachine;
     private final Raft.AppendSender appendSender;
@@ -32,7 +33,13 @@ final class RaftState {
     private long term;
     private long commitIndex;
 
-    RaftState(NodeRuntime runtime, SegmentLog log, Raft.StateMachine stateMachine, Raft.AppendSender appendSender) {
+    RaftState(
+            NodeRuntime runtime,
+            SegmentLog log,
+            Raft.StateMachine stateMachine,
+            Raft.StartValidator startValidator,
+            Raft.AppendSender appendSender) {
+        refusal = new StartRefusal(this, startValidator);
         this.appendSender = appendSender;
         this.runtime = runtime;
         this.log = log;

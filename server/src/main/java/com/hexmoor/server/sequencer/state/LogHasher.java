@@ -108,12 +108,13 @@ public final class LogHasher {
         }
     }
 
-    /** Returns the hashes after the last entry, committed or not. A leader needs them once for each segment. */
+    /** Returns the hashes after the last entry, committed or not. Each sequencer needs them once for each segment. */
     public LedgerHashes computeAtLogEnd() {
         completePendingEntries();
         LedgerHashes hashes = head;
         boolean isHashed = isAppliedSegmentHashed;
         for (long index = appliedIndex + 1; index <= log.getLastIndex(); index++) {
+            index = log.skipGap(index);
             LogEntry entry = log.getUnappliedEntry(index);
             if (entry.getType() == LogEntry.SEGMENT_START) {
                 isHashed = LedgerHashes.isPresent(entry.readPayload());
@@ -123,6 +124,13 @@ public final class LogHasher {
             }
         }
         return hashes;
+    }
+
+    /** Returns whether a SEGMENT_START that follows the log's last entry has the hashes that this node computes. */
+    public boolean acceptsStartEntry(LogEntry entry) {
+        return !LedgerHashes.isPresent(entry.readPayload())
+                || !LedgerHashes.decode(entry.getPosition(), entry.readPayload())
+                        .contradicts(computeAtLogEnd());
     }
 
     /** Returns whether the first retained batch after position, which must exist, adds to the hashes. */
@@ -232,6 +240,8 @@ public final class LogHasher {
             LedgerHashes committed = LedgerHashes.decode(entry.getPosition(), entry.readPayload());
             if (committed.contradicts(head)) {
                 runtime.log(Level.ERROR, "input_hashes_differ", "position", entry.getPosition());
+                recentHashes.clear();
+                readHashes.clear();
             }
             head = committed;
         } else if (entry.getType() == SequencerState.BATCH_ENTRY) {
