@@ -4,9 +4,9 @@ import java.util.Arrays;
 
 /** What happens to the cluster while the workload runs. */
 enum Scenario {
-    /** Nothing fails, and every operation must finish within seconds. */
+    /** Nothing fails, and every operation must finish within seconds. An {@link InheritedErrorFault} follows. */
     NO_FAULTS,
-    /** One replica executes something else than its siblings, and then the workload runs during its rebuild. */
+    /** One replica executes something else than its siblings, and then the workload runs during its rebuild. It ends like NO_FAULTS. */
     DIVERGED_REPLICA,
     /** Overlapping random faults; progress is required only after they heal. */
     RANDOM_FAULTS,

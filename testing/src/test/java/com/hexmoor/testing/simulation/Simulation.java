@@ -145,6 +145,7 @@ final class Simulation {
             archiveFaults.healFaults();
         } else {
             new DeadlineCheck(context, workload).requireFinished(trafficNanos);
+            new InheritedErrorFault(context, supervisor, workload, seed).runRandomFault();
         }
         scheduler.trace(() -> "healing");
         return faults;

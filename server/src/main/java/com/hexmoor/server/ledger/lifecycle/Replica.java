@@ -138,6 +138,10 @@ public final class Replica implements ReplicaView {
             history.close();
             throw exception;
         }
+        if (directory.hasUnverifiedOutcomes()) {
+            // The cause of a recomputation may be an id that its files lack.
+            idIndex.verifyRuns();
+        }
         engine = new LedgerEngine(runtime, ledger, loaded.accounts(), history, idIndex);
         try {
             if (metadata != null) {
@@ -197,7 +201,7 @@ public final class Replica implements ReplicaView {
                     checkpointer::openSnapshot);
         }
         long restoredPosition = runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION);
-        restore = objects == null || restoredPosition == 0
+        restore = objects == null
                 ? null
                 : new RestoreLoader(
                         runtime,

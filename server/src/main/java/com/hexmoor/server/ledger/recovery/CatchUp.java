@@ -114,7 +114,7 @@ public final class CatchUp {
     }
 
     /** Returns whether the replica has received no input since a sequencer reported that the log starts later. */
-    boolean isBehindLog() {
+    public boolean isBehindLog() {
         return isActive() && truncatedPosition == getPosition();
     }
 

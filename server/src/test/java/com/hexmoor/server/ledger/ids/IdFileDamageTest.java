@@ -4,7 +4,9 @@ import static com.hexmoor.server.ledger.ids.IdIndexFixture.DIRECTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
@@ -141,5 +143,40 @@ class IdFileDamageTest {
             file.truncate(0);
             file.write(0, content, 0, content.length);
         }
+    }
+
+    @Test
+    void aRunWithAnotherKeyIsDetectedByASnapshotTheScrubAndTheCheckpointAfterAMerge() {
+        addIds(100);
+        String path = fixture.listFiles(".run").getFirst();
+        var page = new ByteWriter().writeBytes(readFile(path), 0, IdLayout.PAGE_BYTES);
+        page.getArray()[100] ^= 1;
+        ChecksummedBlock.seal(page, 0, 0);
+        try (DiskFile file = disk.open(path)) {
+            file.write(0, page.getArray(), 0, IdLayout.PAGE_BYTES);
+        }
+        verifyCopy(path);
+
+        assertThatThrownBy(this::verifySnapshot).hasMessageContaining(".run");
+        assertThatThrownBy(() -> fixture.harness.runFor(70 * Scheduler.SECOND)).hasMessageContaining(".run");
+
+        fixture.harness.restartAfterCrash();
+        fixture.openIndex(fixture.confirmed);
+        assertThatThrownBy(() -> {
+                    fixture.submitSteadily(IdPattern.COUNTER, 1400);
+                    fixture.completeCheckpoint();
+                    fixture.harness.runFor(5 * Scheduler.SECOND);
+                    fixture.completeCheckpoint();
+                })
+                .hasMessageContaining("but their claims have");
+    }
+
+    @Test
+    void aClaimWithAWrongKeyIsNotFlushed() {
+        IdKey key = IdPattern.createKey(1, 2, 3);
+        fixture.appendToLog(key);
+        fixture.index.claim(key.hash() ^ Long.MIN_VALUE, key.space(), key.high(), key.low(), 1);
+
+        assertThatThrownBy(fixture::completeCheckpoint).hasMessageContaining("fail their checksum");
     }
 }

@@ -336,4 +336,25 @@ class SealedIdsTest {
         assertThat(fixture.listFiles(".partition")).isEmpty();
         return fixture;
     }
+
+    @Test
+    void stateHashDoesNotDependOnTheFilesOrOnPendingChecks() {
+        var small = new IdIndexFixture(1, 64 << 10, Map.of("id_partition_positions", "1000"));
+        var large = new IdIndexFixture(2, 16 << 20, Map.of());
+        for (int step = 0; step < 100; step++) {
+            small.runRandomStep(IdPattern.MIXED, 200);
+        }
+        small.restartAfterPowerLoss();
+        small.log.forEach(large::submit);
+
+        assertThat(small.listFiles(".partition")).isNotEmpty();
+        assertThat(small.pendingPositions).isNotEqualTo(large.pendingPositions);
+        assertThat(small.index.getStateHash()).isEqualTo(large.index.getStateHash());
+
+        small.submit(IdPattern.createKey(9, 0, 1));
+        large.submit(IdPattern.createKey(9, 0, 2));
+        small.awaitChecks();
+
+        assertThat(small.index.getStateHash()).isNotEqualTo(large.index.getStateHash());
+    }
 }

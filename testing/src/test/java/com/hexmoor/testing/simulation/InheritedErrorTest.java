@@ -1,0 +1,84 @@
+package com.hexmoor.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class InheritedErrorTest {
+    @ParameterizedTest
+    @EnumSource
+    void copyOfAWrongReplicaConfirmsNoWrongAnswer(InheritedErrorFault.Kind kind) {
+        var cluster = new DamageCluster(Map.of());
+        cluster.commitTransfers("USD", 1000);
+        cluster.commitTransfers("EUR", 1000);
+
+        new InheritedErrorFault(cluster.context, new Supervisor(cluster.context), cluster.started.workload, 1)
+                .runFault(kind);
+
+        assertThat(cluster.context.getStatistics().getCounts()).containsKey("fault.INHERITED_" + kind);
+        cluster.auditCluster();
+    }
+
+    @Test
+    void replicaThatStoresAWrongOutcomeRebuildsAtItsNextCheckpoint() {
+        var cluster = new DamageCluster(Map.of());
+        SimulatedMachine wrong = cluster.replicas.getFirst();
+        cluster.submitTransfers("USD", 10);
+        long position =
+                cluster.started.workload.getCalls().getLast().getLastResult().position();
+
+        ReplicaMemory.findReplica(wrong, 0)
+                .orElseThrow()
+                .replica()
+                .getHistory()
+                .setOutcomeAt(position, Outcome.EXPIRED);
+        cluster.runFor(5);
+
+        assertThat(cluster.findEvents(wrong, "replica_rebuilding"))
+                .singleElement()
+                .asString()
+                .contains("differs from the certified state");
+        cluster.auditCluster();
+    }
+
+    /** The shadow has started before the alteration, so it has the correct ids. */
+    @Test
+    void lastCopyWithWrongIdsRebuildsFromItsShadow() {
+        var cluster = new DamageCluster(Map.of());
+        Workload workload = cluster.started.workload;
+        cluster.commitTransfers("USD", 2000);
+        LedgerOperation retry = workload.getCalls().getLast().getOperation();
+        SimulatedMachine lastCopy = cluster.replicas.getLast();
+        List<SimulatedMachine> siblings = cluster.replicas.subList(0, 2);
+        siblings.forEach(SimulatedMachine::pause);
+        cluster.runFor(10);
+        assertThat(ReplicaMemory.findShadow(lastCopy, 0)).isPresent();
+
+        assertThat(AlteredFiles.alterIdRuns(lastCopy.getDisk(), "USD")).isTrue();
+        var replies = new ArrayList<Reply>();
+        TransferId id = ((Transfer) retry).id();
+        workload.getAdmin()
+                .sendRequestWithRetries(
+                        new Request.LookupTransfer(Request.LATEST, 0, id.high(), id.low(), ""), replies::add);
+        cluster.waitUntil("the lookup is answered", () -> !replies.isEmpty());
+
+        assertThat(cluster.findEvents(lastCopy, "replica_rebuilding"))
+                .singleElement()
+                .asString()
+                .contains(".run");
+        siblings.forEach(SimulatedMachine::resume);
+        cluster.auditCluster();
+    }
+}
