@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.OutcomeConflictException;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -149,13 +148,16 @@ public final class Decision extends ReadSet {
     }
 
     /**
-     * Returns a hash of the first failure, and of the own checks before it that have passed. Correct replicas converge to one
-     * value while the operation waits. Whether a later check is made at all depends on timing.
+     * Returns the ranks below 64, as a bit set, of the own checks that precede the first failure and have passed. Correct replicas
+     * converge to one value while the operation waits. Whether a later check is made at all depends on timing.
      */
-    public long hashVerdicts() {
-        long hash = IdKeys.mix(IdKeys.mix(position) + failure);
-        hash = IdKeys.mix(hash + (ownLow & getMaskBelow(getFailedRank())));
-        return IdKeys.mix(hash + (ownHigh & getMaskBelow(Math.min(getFailedRank(), Rank.SHAPE) - Long.SIZE)));
+    public long getOwnPassedLow() {
+        return ownLow & getMaskBelow(getFailedRank());
+    }
+
+    /** Like {@link #getOwnPassedLow}, for the ranks from 64 on. */
+    public long getOwnPassedHigh() {
+        return ownHigh & getMaskBelow(Math.min(getFailedRank(), Rank.SHAPE) - Long.SIZE);
     }
 
     static void writeRead(ByteWriter out, int rank, long read) {

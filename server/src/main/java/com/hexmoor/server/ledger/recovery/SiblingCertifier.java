@@ -8,6 +8,7 @@ import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.Decision;
+import com.hexmoor.server.scheduling.rules.IdKeys;
 import com.hexmoor.server.schema.CompareState;
 import com.hexmoor.server.schema.StateMatch;
 import java.util.Set;
@@ -125,7 +126,8 @@ public final class SiblingCertifier implements Certifier {
         for (Decision decision = engine.getOldestUndecided();
                 decision != null && decision.position <= lastPosition;
                 decision = engine.getNextUndecided(decision)) {
-            hash += decision.hashVerdicts();
+            long term = IdKeys.mix(IdKeys.mix(decision.position) + decision.getFailure());
+            hash += IdKeys.mix(IdKeys.mix(term + decision.getOwnPassedLow()) + decision.getOwnPassedHigh());
         }
         return hash;
     }
