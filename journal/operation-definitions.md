@@ -20,12 +20,31 @@ verifier needs its own rule. Exhaustive switches and `OperationKindTest` name ea
 
 The gateway checks legs and conditions for every kind, so a new kind cannot break a ledger's total by omitting a check.
 
-## Several principals
+## The trial
 
-An approved transfer must name its approvers. A header before the operation would change every stored record, and a released
-client would misread it. Released clients ignore the bytes after the operation in a log record, so further principals belong in a
-trailer. Existing records have none, and need no migration. Nothing writes a trailer yet. The id check compares whole payloads,
-and must stop at the end of the operation once something does.
+The commit "Add a trial kind of operation" has a kind with its own codec, the admin's privilege, and legs, conditions or both. The next
+commit removes it. It was completed one error at a time:
+
+| It had | Failed |
+|---|---|
+| The class and the registration | Compiling `OperationMapper` |
+| A value type | Compiling `OperationKindTest` |
+| A sample | Running that test, for the JSON; compiling `OperationKindClusterTest` |
+| The JSON, the mapping and samples | Compiling the verifier |
+| The verifier's rules | Compiling `SerialHistory` |
+
+The server needed no line for it. It then passed the cluster test, and 24 simulations in which half of the transfers were trials.
+Those needed it in `OperationGenerator` and its model of validity, which the build does not ask for.
+
+| Found | Effect on a new kind | Now |
+|---|---|---|
+| `Rank` and `Decider` took an operation without legs for an account's opening or update | One with only conditions was never decided after a wait | `checksBalances`; `LedgerEngineTest.conditionWithoutLegsIsDecidedAfterItsWait` |
+| So did `WaitPredictor` and `WaitProbes` | It was admitted as if it could not wait | `WaitProbeTest.conditionWithoutLegsIsPredictedToWait` |
+| `Fingerprints` and `OrderVerifier` had a default for other kinds | The verifier would ignore its legs as content, and execute its duplicates | Exhaustive switches |
+| `OperationKindTest` compared the counts of legs, but not their values | A codec could drop an amount | It compares every effect |
+| The manual allowed any combination of effects | Legs beside an update would be sliced to the update's ledger alone | One group for each operation, which that test checks |
+
+The cluster test passed before the first fix, because nothing in it waits.
 
 ## A wrong guess
 

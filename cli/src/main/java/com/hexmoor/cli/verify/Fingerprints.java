@@ -21,15 +21,19 @@ public final class Fingerprints {
 
     /** Returns the fingerprint of every value that makes two operations the same or different. */
     public static long hashContent(Operation operation) {
-        long hash = appendValue(appendValue(mixBits(operation.type.getTag()), operation.idHigh), operation.idLow);
-        if (operation.type == Operation.TRANSFER) {
-            return hashTransfer(hash, operation);
-        }
-        if (operation.type == Operation.OPEN_ACCOUNT) {
+        long kindHash = mixBits(operation.type.getTag());
+        long idHash = appendValue(appendValue(kindHash, operation.idHigh), operation.idLow);
+        return switch (operation.type) {
+            case TRANSFER -> hashTransfer(idHash, operation);
             // An open has no id, so whatever the id fields hold is ignored.
-            hash = appendValue(mixBits(operation.type.getTag()), operation.openingBalance);
-        }
-        hash = appendValue(appendValue(hash, operation.ledger), operation.account);
+            case OPEN_ACCOUNT -> hashAccountValues(appendValue(kindHash, operation.openingBalance), operation);
+            case UPDATE_ACCOUNT -> hashAccountValues(idHash, operation);
+            case CREATE_LEDGER -> appendValue(kindHash, operation.ledger);
+        };
+    }
+
+    private static long hashAccountValues(long prefixHash, Operation operation) {
+        long hash = appendValue(appendValue(prefixHash, operation.ledger), operation.account);
         return appendValue(appendValue(hash, operation.overdraftLimit), operation.state);
     }
 

@@ -178,7 +178,10 @@ public final class OrderVerifier {
 
     private void replayRecord(SerialExecutor serial, LogRecord record) {
         Operation operation = record.operation;
-        boolean hasId = operation.type == Operation.TRANSFER || operation.type == Operation.UPDATE_ACCOUNT;
+        boolean hasId = switch (operation.type) {
+            case TRANSFER, UPDATE_ACCOUNT -> true;
+            case OPEN_ACCOUNT, CREATE_LEDGER -> false;
+        };
         if (hasId && (Outcome.isDuplicate(record.outcome) || record.outcome == Outcome.ID_CONFLICT)) {
             serial.skipOperation(record.position, record.timeMillis);
             return;

@@ -105,7 +105,7 @@ public final class SerialExecutor {
     }
 
     private void prefetchOperation(Operation operation) {
-        if (operation.type != Operation.TRANSFER) {
+        if (operation.administersAccount()) {
             getLedger(operation.ledger).prefetchAccount(operation.account, prefetcher);
             return;
         }

@@ -47,4 +47,9 @@ public final class OperationCodec {
     public static int getConditionCount(int shape) {
         return shape >> 13;
     }
+
+    /** Like {@link Operation#checksBalances}, for the operation that has shape. */
+    public static boolean checksBalances(int shape) {
+        return getLegCount(shape) + getConditionCount(shape) > 0;
+    }
 }

@@ -3,6 +3,9 @@ package com.hexmoor.protocol.effect;
 /**
  * A mutable, reusable view of what one operation checks, and of what it changes if it commits. Execution, queries,
  * statements, admission and scopes read this, and never the operation's kind. Ledgers are named by their index.
+ *
+ * <p>An operation does exactly one of these: it has legs, conditions or both, on any ledgers; it opens an account; it updates
+ * an account; it creates a ledger.
  */
 public abstract class Effects {
     public static final int STATE_OPEN = 0;
@@ -58,6 +61,10 @@ public abstract class Effects {
 
     public abstract ClaimedKey getClaimedKey();
 
+    public final boolean checksBalances() {
+        return legCount + conditionCount > 0;
+    }
+
     /** Returns whether a commit creates account, with openingBalance, overdraftLimit and state. */
     public final boolean opensAccount() {
         return getClaimedKey() == ClaimedKey.ACCOUNT;
@@ -85,7 +92,7 @@ public abstract class Effects {
         return -1;
     }
 
-    /** Recomputes participants. An operation that administers an account or creates a ledger has no legs. */
+    /** Recomputes participants. */
     public void collectParticipants() {
         participantCount = 0;
         if (administersAccount() || createsLedger()) {

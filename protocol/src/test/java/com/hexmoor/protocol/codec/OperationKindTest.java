@@ -1,5 +1,7 @@
 package com.hexmoor.protocol.codec;
 
+import com.hexmoor.protocol.effect.Effects;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +72,15 @@ class OperationKindTest {
         }
     }
 
+    /** The engine and the queries rely on this; see {@link Effects}. */
+    @ParameterizedTest
+    @EnumSource
+    void effectsAreOfExactlyOneGroup(OperationKind kind) {
+        Operation operation = createSample(kind).operation();
+        assertThat(List.of(operation.checksBalances(), operation.opensAccount(), operation.updatesAccount(), operation.createsLedger()))
+                .containsOnlyOnce(true);
+    }
+
     @ParameterizedTest
     @EnumSource
     void slicingFindsTheLedgersOfTheEffects(OperationKind kind) {
@@ -121,8 +132,16 @@ class OperationKindTest {
                 operation.idLow,
                 OperationCodec.getShape(operation),
                 operation.participants[0],
+                IntStream.range(0, operation.legCount)
+                        .mapToObj(leg -> List.of(operation.legLedgers[leg], operation.legAccounts[leg], operation.legAmounts[leg]))
+                        .toList(),
+                IntStream.range(0, operation.conditionCount)
+                        .mapToObj(index -> List.of(operation.conditionLedgers[index], operation.conditionAccounts[index], operation.conditionMinimums[index], operation.conditionMaximums[index]))
+                        .toList(),
+                operation.administersAccount() ? List.of(operation.account, operation.overdraftLimit, operation.state) : List.of(),
+                operation.opensAccount() ? operation.openingBalance : 0,
                 operation.expiresAtMicros,
-                operation.textLength);
+                operation.textLength == Operation.NO_REFERENCE ? List.of() : List.of(operation.getText()));
     }
 
     private static byte[] encodeOperation(Operation operation) {

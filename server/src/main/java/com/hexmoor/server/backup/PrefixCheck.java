@@ -1,5 +1,8 @@
 package com.hexmoor.server.backup;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import java.util.Arrays;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.cluster.tokens.TokenTable;
@@ -51,10 +54,11 @@ final class PrefixCheck {
 
     private PrefixCheck addLedger(LedgerSource ledger, long throughPosition) {
         var operation = new Operation();
+        var reader = new ByteReader();
         var checksum = new CRC32C();
         ledger.visitRecords(afterPosition, throughPosition, record -> {
             if (!record.isMark()) {
-                boolean isPrincipalKnown = tokens.findPrincipalName(record.decodeOperation(operation)) != null;
+                boolean isPrincipalKnown = tokens.findPrincipalName(record.decodeOperation(operation)) != null && Arrays.stream(RecordPayload.decodeApprovers(record.wrapPayload(reader), operation)).allMatch(principal -> tokens.findPrincipalName(principal) != null);
                 checksum.reset();
                 checksum.update(record.bytes, record.payloadOffset, record.payloadLength);
                 addRecord(

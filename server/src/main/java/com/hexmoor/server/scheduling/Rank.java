@@ -60,9 +60,9 @@ public final class Rank {
     }
 
     public static long getHighMaskOfShape(int shape) {
-        long legs = getAllLegs(shape);
-        return getHighMask(legs, (1 << OperationCodec.getConditionCount(shape)) - 1)
-                | (legs == 0 ? 1L << (ACCOUNT - Long.SIZE) : 0);
+        return OperationCodec.checksBalances(shape)
+                ? getHighMask(getAllLegs(shape), (1 << OperationCodec.getConditionCount(shape)) - 1)
+                : 1L << (ACCOUNT - Long.SIZE);
     }
 
     private static long getAllLegs(int shape) {

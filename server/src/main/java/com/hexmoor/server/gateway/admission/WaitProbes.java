@@ -171,7 +171,7 @@ public final class WaitProbes {
             ByteReader items = frame.createItemReader();
             for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
                 Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
-                if (operation != null && operation.legCount > 0) {
+                if (operation != null && operation.checksBalances()) {
                     assignReservationId(connection, operation);
                     collectChecks(operation, debits, conditionAccounts);
                 }

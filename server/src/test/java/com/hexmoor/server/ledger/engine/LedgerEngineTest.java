@@ -145,4 +145,19 @@ class LedgerEngineTest {
                 .containsExactly(7, 300, 9, 10);
         assertThat(harness.accounts.getBalance(2)).isEqualTo(60);
     }
+
+    /** The engine executes effects, whichever kinds have them. The gateway refuses a transfer without legs. */
+    @ParameterizedTest
+    @CsvSource({"40, true", "41, false"})
+    void conditionWithoutLegsIsDecidedAfterItsWait(long minBalance, boolean commits) {
+        var harness = new EngineHarness(Map.of());
+        Operation check = new Operation().resetTransfer(0, 4).addCondition(0, 1, minBalance, 99);
+        harness.executeSlice(List.of(createOpening(1, 100), createOpening(2, 0), createExchange(3, 60), check));
+        assertThat(harness.readStoredOutcome(4)).isEqualTo(Outcome.UNDECIDED);
+
+        harness.executeSlice(List.of(), 3);
+
+        assertThat(harness.readStoredOutcome(4))
+                .isEqualTo(commits ? Outcome.COMMITTED : Outcome.encodeConditionFailure(Outcome.CONDITION_FAILED, 0));
+    }
 }

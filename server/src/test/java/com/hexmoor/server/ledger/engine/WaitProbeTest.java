@@ -60,6 +60,11 @@ class WaitProbeTest {
     }
 
     @Test
+    void conditionWithoutLegsIsPredictedToWait() {
+        assertThat(predictWait(new Operation().resetTransfer(0, 99).addCondition(0, 2, 0, 1000))).isTrue();
+    }
+
+    @Test
     void operationThatWaitsForAStalledOneCountsAtOnce() {
         assertThat(predictWait(createPayment(4, 5, 120))).isFalse();
 

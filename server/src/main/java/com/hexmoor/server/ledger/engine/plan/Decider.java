@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.engine.plan;
 
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
@@ -35,7 +36,7 @@ public final class Decider {
     static int decideAlone(Plan plan, int operation) {
         boolean settled = plan.findTightestRead(operation) != LegRead.UNSETTLED;
         // Even a known outcome must not let an update overtake an undecided one.
-        if (plan.isPending[operation] || (!settled && !plan.isTransfer(operation))) {
+        if (plan.isPending[operation] || (!settled && !plan.checksBalances(operation))) {
             return Outcome.UNDECIDED;
         }
         int failure = findFailure(plan, operation);
@@ -89,8 +90,7 @@ public final class Decider {
         boolean passed = !plan.isExpired(operation) && tightestRead >= 0;
         if (plan.isMultiLedger(operation)) {
             ByteReader reader = plan.wrapPayload(operation, new ByteReader());
-            reader.readVarint();
-            decision.setParticipants(participants, OperationCodec.decodeParticipants(reader, participants));
+            decision.setParticipants(participants, RecordPayload.decodeParticipants(reader, participants));
         } else if (!passed) {
             graph.addOwnRead(decision, Rank.SHAPE, plan.getShape(operation));
         }

@@ -112,8 +112,8 @@ public final class Plan extends Padded {
         return OperationCodec.getParticipantCount(getShape(operation)) > 1;
     }
 
-    boolean isTransfer(int operation) {
-        return OperationCodec.getLegCount(getShape(operation)) > 0;
+    boolean checksBalances(int operation) {
+        return OperationCodec.checksBalances(getShape(operation));
     }
 
     /** Returns whether the operation's record says that it had no effect. */

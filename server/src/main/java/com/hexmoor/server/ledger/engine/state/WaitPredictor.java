@@ -109,7 +109,7 @@ public final class WaitPredictor {
                     && mayWait(
                             operation.account, slot, rule.setForUpdate(accounts.table.getState(slot), operation.state));
         }
-        return operation.legCount > 0 && (hasWaitingCondition(operation) || !tryReserveLegs(operation));
+        return operation.checksBalances() && (hasWaitingCondition(operation) || !tryReserveLegs(operation));
     }
 
     /** The account's opening, and an operation on it that will stall, may be in flight. */
