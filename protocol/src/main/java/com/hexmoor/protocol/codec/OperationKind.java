@@ -8,7 +8,8 @@ public enum OperationKind {
     TRANSFER(new TransferDefinition()),
     OPEN_ACCOUNT(new AccountOpeningDefinition()),
     UPDATE_ACCOUNT(new AccountUpdateDefinition()),
-    CREATE_LEDGER(new LedgerCreationDefinition());
+    CREATE_LEDGER(new LedgerCreationDefinition()),
+    TRIAL(new TrialDefinition());
 
     private static final @Nullable OperationKind[] KINDS_BY_TAG = new OperationKind[256];
 

@@ -1,5 +1,6 @@
 package com.hexmoor.protocol.model;
 
+import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Operation;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -21,6 +22,9 @@ public final class OperationMapper {
     public static void fillOperation(LedgerOperation source, LedgerCodes ledgers, Operation target) {
         if (source instanceof Transfer transfer) {
             fillTransfer(transfer, ledgers, target);
+        } else if (source instanceof Trial trial) {
+            fillTransfer(trial.content(), ledgers, target);
+            target.type = OperationKind.TRIAL;
         } else if (source instanceof AccountOpening opening) {
             target.resetOpening(
                     ledgers.getIndex(opening.ledger()),
@@ -44,6 +48,9 @@ public final class OperationMapper {
             transfer.conditions().forEach(condition -> codes.add(condition.ledger()));
             return codes;
         }
+        if (source instanceof Trial trial) {
+            return listLedgerCodes(trial.content());
+        }
         if (source instanceof AccountOpening opening) {
             return List.of(opening.ledger());
         }
@@ -53,6 +60,7 @@ public final class OperationMapper {
     public static LedgerOperation createValue(Operation source, LedgerCodes ledgers) {
         return switch (source.type) {
             case TRANSFER -> createTransfer(source, ledgers);
+            case TRIAL -> new Trial(createTransfer(source, ledgers));
             case OPEN_ACCOUNT ->
                 new AccountOpening(
                         ledgers.getCode(source.ledger),
