@@ -24,7 +24,7 @@ public final class Fingerprints {
         long kindHash = mixBits(operation.type.getTag());
         long idHash = appendValue(appendValue(kindHash, operation.idHigh), operation.idLow);
         return switch (operation.type) {
-            case TRANSFER, TRIAL -> hashTransfer(idHash, operation);
+            case TRANSFER -> hashTransfer(idHash, operation);
             // An open has no id, so whatever the id fields hold is ignored.
             case OPEN_ACCOUNT -> hashAccountValues(appendValue(kindHash, operation.openingBalance), operation);
             case UPDATE_ACCOUNT -> hashAccountValues(idHash, operation);

@@ -130,7 +130,7 @@ public final class SerialExecutor {
         return switch (operation.type) {
             case CREATE_LEDGER -> Outcome.COMMITTED;
             case OPEN_ACCOUNT -> openAccount(operation);
-            case TRANSFER, TRIAL -> executeTransfer(operation);
+            case TRANSFER -> executeTransfer(operation);
             case UPDATE_ACCOUNT -> updateAccount(operation);
         };
     }

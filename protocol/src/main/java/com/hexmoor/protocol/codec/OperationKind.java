@@ -8,8 +8,7 @@ public enum OperationKind {
     TRANSFER(new TransferDefinition()),
     OPEN_ACCOUNT(new AccountOpeningDefinition()),
     UPDATE_ACCOUNT(new AccountUpdateDefinition()),
-    CREATE_LEDGER(new LedgerCreationDefinition()),
-    TRIAL(new TrialDefinition());
+    CREATE_LEDGER(new LedgerCreationDefinition());
 
     private static final @Nullable OperationKind[] KINDS_BY_TAG = new OperationKind[256];
 

@@ -1,6 +1,5 @@
 package com.hexmoor.protocol.json;
 
-import com.hexmoor.protocol.model.Trial;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.hexmoor.protocol.model.AccessToken;
@@ -220,9 +219,6 @@ public final class JsonOutput implements Closeable, Flushable {
         if (operation instanceof Transfer transfer) {
             out.writeStringField("type", "transfer");
             writeTransferFields(transfer);
-        } else if (operation instanceof Trial trial) {
-            out.writeStringField("type", "trial");
-            writeTransferFields(trial.content());
         } else if (operation instanceof AccountOpening opening) {
             out.writeStringField("type", "open_account");
             writeKeyFields(opening.ledger(), opening.account());

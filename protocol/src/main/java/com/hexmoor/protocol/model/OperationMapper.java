@@ -1,6 +1,5 @@
 package com.hexmoor.protocol.model;
 
-import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Operation;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -22,9 +21,6 @@ public final class OperationMapper {
     public static void fillOperation(LedgerOperation source, LedgerCodes ledgers, Operation target) {
         if (source instanceof Transfer transfer) {
             fillTransfer(transfer, ledgers, target);
-        } else if (source instanceof Trial trial) {
-            fillTransfer(trial.content(), ledgers, target);
-            target.type = OperationKind.TRIAL;
         } else if (source instanceof AccountOpening opening) {
             target.resetOpening(
                     ledgers.getIndex(opening.ledger()),
@@ -48,9 +44,6 @@ public final class OperationMapper {
             transfer.conditions().forEach(condition -> codes.add(condition.ledger()));
             return codes;
         }
-        if (source instanceof Trial trial) {
-            return listLedgerCodes(trial.content());
-        }
         if (source instanceof AccountOpening opening) {
             return List.of(opening.ledger());
         }
@@ -60,7 +53,6 @@ public final class OperationMapper {
     public static LedgerOperation createValue(Operation source, LedgerCodes ledgers) {
         return switch (source.type) {
             case TRANSFER -> createTransfer(source, ledgers);
-            case TRIAL -> new Trial(createTransfer(source, ledgers));
             case OPEN_ACCOUNT ->
                 new AccountOpening(
                         ledgers.getCode(source.ledger),

@@ -40,10 +40,6 @@ class OperationKindTest {
                                 .addLeg(1, 8, 5)
                                 .addCondition(2, 9, 0, 3),
                         "01020102" + ID_HEX + "0201000709800801090006");
-            case TRIAL -> {
-                operation.resetTransfer(1, 2).addLeg(1, 7, -5).addLeg(1, 8, 5).addCondition(2, 9, 0, 3).type = kind;
-                yield new Sample(operation, "63020102010202040209000601070901080a");
-            }
             case OPEN_ACCOUNT -> new Sample(operation.resetOpening(1, 7, 5, 3, Operation.STATE_FROZEN), "0201070a0301");
             case UPDATE_ACCOUNT ->
                 new Sample(operation.resetUpdate(1, 2, 2, 8, 3, Operation.UNCHANGED), "0302" + ID_HEX + "080601");

@@ -45,12 +45,6 @@ class OperationKindClusterTest {
                 Stream.of(
                         Operations.createTransfer(1, USD, 1, 2, 10),
                         Operations.createTransfer(1, USD, 1, 2, 10).addLeg(EUR, 3, -7).addLeg(EUR, 4, 7).addCondition(GBP, 5, 1, 1000));
-            case TRIAL -> Stream.of(
-                        Operations.createTransfer(1, USD, 1, 2, 10),
-                        Operations.createTransfer(1, USD, 1, 2, 10).addLeg(EUR, 3, -7).addLeg(EUR, 4, 7).addCondition(GBP, 5, 1, 1000),
-                        new Operation().resetTransfer(0, 1).addCondition(GBP, 5, 1, 1000),
-                        new Operation().resetTransfer(0, 1).addCondition(GBP, 5, 1, 1000).addCondition(USD, 5, 1, 1000))
-                    .peek(sample -> sample.type = kind);
             case OPEN_ACCOUNT -> Stream.of(new Operation().resetOpening(EUR, 10, 5, 3, Operation.STATE_FROZEN));
             case UPDATE_ACCOUNT -> Stream.of(new Operation().resetUpdate(0, 1, EUR, 2, 3, Operation.STATE_FROZEN));
             // No token may submit it.

@@ -1,6 +1,5 @@
 package com.hexmoor.testing.history;
 
-import com.hexmoor.protocol.model.Trial;
 import static com.hexmoor.testing.history.PromiseViolation.require;
 import static com.hexmoor.testing.history.PromiseViolation.requireEqual;
 
@@ -146,7 +145,6 @@ final class SerialHistory {
                         .map(leg -> new AccountKey(leg.ledger(), leg.account()))
                         .distinct()
                         .toList();
-            case Trial trial -> listWrittenAccounts(trial.content());
             case AccountOpening opening -> List.of(new AccountKey(opening.ledger(), opening.account()));
             case AccountUpdate update -> List.of(new AccountKey(update.ledger(), update.account()));
             case LedgerCreation _, Duplicate _ -> List.of();
@@ -166,7 +164,7 @@ final class SerialHistory {
         getVersions(key.ledger())
                 .computeIfAbsent(key.account(), number -> new TreeMap<>())
                 .put(entry.position(), account);
-        if (previous != null && (entry.operation() instanceof Trial trial ? trial.content() : entry.operation()) instanceof Transfer transfer) {
+        if (previous != null && entry.operation() instanceof Transfer transfer) {
             long amount = account.balance() - previous.balance();
             statements
                     .computeIfAbsent(key, _ -> new ArrayList<>())

@@ -1,6 +1,5 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.protocol.model.Trial;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountOpening;
@@ -74,9 +73,7 @@ final class OperationGenerator {
         } else if (random.drawChance(openingRate)) {
             operation = createOpening();
         } else {
-            Transfer transfer = addOptions(new Transfer(drawId(), createLegs(), List.of(), null, null));
-            List<Leg> legs = !transfer.conditions().isEmpty() && random.drawChance(0.5) ? List.of() : transfer.legs();
-            operation = random.drawChance(0.5) ? transfer : new Trial(new Transfer(transfer.id(), legs, transfer.conditions(), null, null));
+            operation = addOptions(new Transfer(drawId(), createLegs(), List.of(), null, null));
         }
         generated.add(operation);
         return operation;
@@ -221,7 +218,7 @@ final class OperationGenerator {
 
     /** Returns whether a gateway must accept operation, by exact arithmetic. */
     static boolean isValid(LedgerOperation operation) {
-        if (!((operation instanceof Trial trial ? trial.content() : operation) instanceof Transfer transfer)) {
+        if (!(operation instanceof Transfer transfer)) {
             return true;
         }
         var ledgerSums = new HashMap<String, BigInteger>();
