@@ -1,10 +1,9 @@
 package com.hexmoor.protocol.codec;
 
-import com.hexmoor.protocol.effect.Effects;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -77,7 +77,11 @@ class OperationKindTest {
     @EnumSource
     void effectsAreOfExactlyOneGroup(OperationKind kind) {
         Operation operation = createSample(kind).operation();
-        assertThat(List.of(operation.checksBalances(), operation.opensAccount(), operation.updatesAccount(), operation.createsLedger()))
+        assertThat(List.of(
+                        operation.checksBalances(),
+                        operation.opensAccount(),
+                        operation.updatesAccount(),
+                        operation.createsLedger()))
                 .containsOnlyOnce(true);
     }
 
@@ -133,12 +137,19 @@ class OperationKindTest {
                 OperationCodec.getShape(operation),
                 operation.participants[0],
                 IntStream.range(0, operation.legCount)
-                        .mapToObj(leg -> List.of(operation.legLedgers[leg], operation.legAccounts[leg], operation.legAmounts[leg]))
+                        .mapToObj(leg -> List.of(
+                                operation.legLedgers[leg], operation.legAccounts[leg], operation.legAmounts[leg]))
                         .toList(),
                 IntStream.range(0, operation.conditionCount)
-                        .mapToObj(index -> List.of(operation.conditionLedgers[index], operation.conditionAccounts[index], operation.conditionMinimums[index], operation.conditionMaximums[index]))
+                        .mapToObj(index -> List.of(
+                                operation.conditionLedgers[index],
+                                operation.conditionAccounts[index],
+                                operation.conditionMinimums[index],
+                                operation.conditionMaximums[index]))
                         .toList(),
-                operation.administersAccount() ? List.of(operation.account, operation.overdraftLimit, operation.state) : List.of(),
+                operation.administersAccount()
+                        ? List.of(operation.account, operation.overdraftLimit, operation.state)
+                        : List.of(),
                 operation.opensAccount() ? operation.openingBalance : 0,
                 operation.expiresAtMicros,
                 operation.textLength == Operation.NO_REFERENCE ? List.of() : List.of(operation.getText()));

@@ -1,11 +1,11 @@
 package com.hexmoor.server.backup;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import java.util.Arrays;
-import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -58,7 +58,9 @@ final class PrefixCheck {
         var checksum = new CRC32C();
         ledger.visitRecords(afterPosition, throughPosition, record -> {
             if (!record.isMark()) {
-                boolean isPrincipalKnown = tokens.findPrincipalName(record.decodeOperation(operation)) != null && Arrays.stream(RecordPayload.decodeApprovers(record.wrapPayload(reader), operation)).allMatch(principal -> tokens.findPrincipalName(principal) != null);
+                boolean isPrincipalKnown = tokens.findPrincipalName(record.decodeOperation(operation)) != null
+                        && Arrays.stream(RecordPayload.decodeApprovers(record.wrapPayload(reader), operation))
+                                .allMatch(principal -> tokens.findPrincipalName(principal) != null);
                 checksum.reset();
                 checksum.update(record.bytes, record.payloadOffset, record.payloadLength);
                 addRecord(

@@ -44,7 +44,10 @@ class OperationKindClusterTest {
             case TRANSFER ->
                 Stream.of(
                         Operations.createTransfer(1, USD, 1, 2, 10),
-                        Operations.createTransfer(1, USD, 1, 2, 10).addLeg(EUR, 3, -7).addLeg(EUR, 4, 7).addCondition(GBP, 5, 1, 1000));
+                        Operations.createTransfer(1, USD, 1, 2, 10)
+                                .addLeg(EUR, 3, -7)
+                                .addLeg(EUR, 4, 7)
+                                .addCondition(GBP, 5, 1, 1000));
             case OPEN_ACCOUNT -> Stream.of(new Operation().resetOpening(EUR, 10, 5, 3, Operation.STATE_FROZEN));
             case UPDATE_ACCOUNT -> Stream.of(new Operation().resetUpdate(0, 1, EUR, 2, 3, Operation.STATE_FROZEN));
             // No token may submit it.
@@ -54,7 +57,8 @@ class OperationKindClusterTest {
 
     static Stream<Operation> listSamples() {
         return Arrays.stream(OperationKind.values())
-                .flatMap(kind -> createSamples(kind).peek(sample -> assertThat(sample.type).isEqualTo(kind)));
+                .flatMap(kind -> createSamples(kind)
+                        .peek(sample -> assertThat(sample.type).isEqualTo(kind)));
     }
 
     @ParameterizedTest
@@ -62,10 +66,16 @@ class OperationKindClusterTest {
     void roleAndEachAccountOfTheScopeAreNeeded(Operation operation) {
         List<ScopeRange> scope = listRequiredScope(operation);
         TokenRole lowerRole = getRole(operation) == TokenRole.ADMIN ? TokenRole.TRANSFER : TokenRole.READ;
-        assertThat(connectMember(lowerRole, scope).submitOperation(operation).code()).isEqualTo(ErrorCode.FORBIDDEN);
+        assertThat(connectMember(lowerRole, scope).submitOperation(operation).code())
+                .isEqualTo(ErrorCode.FORBIDDEN);
         for (ScopeRange omitted : scope) {
-            List<ScopeRange> others = scope.stream().map(range -> range.equals(omitted) ? UNRELATED_ACCOUNT : range).toList();
-            assertThat(connectMember(getRole(operation), others).submitOperation(operation).code()).isEqualTo(ErrorCode.FORBIDDEN);
+            List<ScopeRange> others = scope.stream()
+                    .map(range -> range.equals(omitted) ? UNRELATED_ACCOUNT : range)
+                    .toList();
+            assertThat(connectMember(getRole(operation), others)
+                            .submitOperation(operation)
+                            .code())
+                    .isEqualTo(ErrorCode.FORBIDDEN);
         }
     }
 
@@ -85,7 +95,8 @@ class OperationKindClusterTest {
         List<List<AccountRecord>> before = listAccounts(result.position() - 1);
         assertThat(before.stream().flatMap(List::stream))
                 .hasSize(27)
-                .allMatch(account -> account.equals(new AccountRecord(account.number(), GatewayFixture.OPENING_BALANCE, 0, Operation.STATE_OPEN)));
+                .allMatch(account -> account.equals(
+                        new AccountRecord(account.number(), GatewayFixture.OPENING_BALANCE, 0, Operation.STATE_OPEN)));
         List<List<AccountRecord>> after = listAccounts(Request.LATEST);
         for (int ledger = 0; ledger < before.size(); ledger++) {
             assertThat(after.get(ledger)).isEqualTo(applyEffects(operation, ledger, before.get(ledger)));
@@ -93,7 +104,10 @@ class OperationKindClusterTest {
                 checkStatement(operation, ledger, account);
             }
             if (operation.getClaimedKey() == ClaimedKey.ID && operation.findParticipant(ledger) >= 0) {
-                checkRecord(member, new Request.LookupTransfer(Request.LATEST, ledger, operation.idHigh, operation.idLow, ""), operation);
+                checkRecord(
+                        member,
+                        new Request.LookupTransfer(Request.LATEST, ledger, operation.idHigh, operation.idLow, ""),
+                        operation);
             }
         }
     }
@@ -111,7 +125,8 @@ class OperationKindClusterTest {
                 .filter(leg -> operation.legAmounts[leg] < 0)
                 .forEach(leg -> scope.add(createRange(operation.legLedgers[leg], operation.legAccounts[leg])));
         IntStream.range(0, operation.conditionCount)
-                .forEach(index -> scope.add(createRange(operation.conditionLedgers[index], operation.conditionAccounts[index])));
+                .forEach(index ->
+                        scope.add(createRange(operation.conditionLedgers[index], operation.conditionAccounts[index])));
         return List.copyOf(scope);
     }
 
@@ -129,13 +144,18 @@ class OperationKindClusterTest {
     private static List<AccountRecord> applyEffects(Operation operation, int ledger, List<AccountRecord> before) {
         var accounts = new TreeMap<Long, AccountRecord>();
         before.forEach(account -> accounts.put(
-                account.number(), account.withAvailable(account.available() + sumLegs(operation, ledger, account.number()))));
+                account.number(),
+                account.withAvailable(account.available() + sumLegs(operation, ledger, account.number()))));
         if (operation.opensAccount() && operation.ledger == ledger) {
-            accounts.put(operation.account, new AccountRecord(operation.account, operation.openingBalance, operation.overdraftLimit, operation.state));
+            accounts.put(
+                    operation.account,
+                    new AccountRecord(
+                            operation.account, operation.openingBalance, operation.overdraftLimit, operation.state));
         }
         if (operation.updatesAccount() && operation.ledger == ledger) {
             AccountRecord account = accounts.get(operation.account);
-            AccountTerms terms = new AccountTerms(account.overdraftLimit(), account.state()).applyUpdate(operation.overdraftLimit, operation.state);
+            AccountTerms terms = new AccountTerms(account.overdraftLimit(), account.state())
+                    .applyUpdate(operation.overdraftLimit, operation.state);
             accounts.put(operation.account, account.withTerms(terms.overdraftLimit(), terms.state()));
         }
         return new ArrayList<>(accounts.values());
@@ -148,7 +168,9 @@ class OperationKindClusterTest {
     /** Returns the accounts of each ledger. */
     private List<List<AccountRecord>> listAccounts(long position) {
         return IntStream.range(0, Operations.LEDGERS.size())
-                .mapToObj(ledger -> fixture.admin.callGateway(new Request.ListAccounts(position, ledger, 0, 100, ""), Reply.Accounts.class).accounts())
+                .mapToObj(ledger -> fixture.admin
+                        .callGateway(new Request.ListAccounts(position, ledger, 0, 100, ""), Reply.Accounts.class)
+                        .accounts())
                 .toList();
     }
 

@@ -61,7 +61,8 @@ class WaitProbeTest {
 
     @Test
     void conditionWithoutLegsIsPredictedToWait() {
-        assertThat(predictWait(new Operation().resetTransfer(0, 99).addCondition(0, 2, 0, 1000))).isTrue();
+        assertThat(predictWait(new Operation().resetTransfer(0, 99).addCondition(0, 2, 0, 1000)))
+                .isTrue();
     }
 
     @Test
