@@ -49,14 +49,35 @@ A stop also loads each ledger's accounts and id filter twice, and links each loc
 - Sequencers now probe clocks without waiting for the handshake. That broke the warm-up, whose nodes have no membership layer.
 - With a load average above 100, a preparation took 78 s and the next 53 s. It needs spare CPU to gain on the node.
 
+## Summaries and common checkpoints
+
+At first, history that was only archived got neither, so a read of an old position executed everything before it. Uploading them during the preparation would write to a store
+that the earlier release lists. The replay therefore adopts each old common checkpoint whose account hash it confirms, and records only the hash of a summary, which readers already rebuild and upload.
+
+The replay sealed segments only at its periodic sync, so up to 512 MiB of each history was stored twice. It now syncs after each segment.
+
+## A lost segment
+
+The replay cannot pass a lost segment. Nothing below was built.
+
+| Needed after the gap | Source |
+|---|---|
+| The accounts | The old checkpoint, less the effects of the later records |
+| The digests in the state hash | Any value that all replicas share, so the operator must declare the gap for the whole cluster |
+| The ids of the lost records | Only the old id files, which have 56 bits of each id's hash |
+
+The last is the obstacle. Without those keys a retry would pay again. With them, the index needs a permanent second kind of entry, whose id and interval are unknown, and gateways must refuse its
+retries before they are sequenced, because their id check never ends.
+
 ## Tests that were replaced
 
 | Removed | Replacement |
 |---|---|
 | `Version2IdsTest`; `IdVerificationTest` | `MigrationTest.idFilesAndCatalogsAreBuiltAgain`, and its five `...StopsTheMigration` tests. A lost archived segment now stops the upgrade, where the old verification skipped it. The scrub assertions of `IdVerificationTest` were not ported. |
+| `ArchiveMigrationTest.upgradedClusterReadsNoOldCheckpointSnapshotOrTail` | `upgradedClusterReadsNoOldSnapshotOrTailAndNoCheckpointWithOtherAccounts` |
 | `Version2RestoreTest` | `FormatVersionTest.restoresFrom...`, now with the old archive down; `ArchiveMigrationTest` |
 | `FormatVersionTest.migrationSurvivesAPowerLossAtAnyStep`, on every replica of format 1 | The same name in `MigrationTest`, on one replica of each of three formats |
-| `MigrationTest.migrationFitsTwoThirdsOfTheOldHistoryAndResumesAfterDeletions` | `migrationResumesAfterAFullDisk`. The disk bound is gone, because old files are now kept. |
+| `MigrationTest.migrationFitsTwoThirdsOfTheOldHistoryAndResumesAfterDeletions` | `migrationResumesAfterAFullDisk`. Old files are now kept; `migrationNeedsNoDiskSpaceForTheHistory` bounds the rest. |
 | `MigrationTest.oldHistorySurvivesSequencersWithEmptyDisks` | `oldFilesAreDeletedOnlyOnceTheReplicaServes` |
 | `StaleLogSegmentTest.keepsASegmentOfTheFirstFormatVersionBeforeAGap` | The same in `LogMigrationTest` |
 | `HistoryArchiveTest`: both cases of a journal without times | `idFilesAndCatalogsAreBuiltAgain`; `migratedReplicaOfAnotherLogDoesNotFollowThisOne` |

@@ -37,6 +37,7 @@ final class HistoryReplay implements LegacyHistory.Visitor, AutoCloseable {
     private final @Nullable SharedSegments shared;
     private final InlineRuntime runtime;
     private final ReplicaWriter writer;
+    private final InheritedCheckpoints commonCheckpoints;
     private final boolean isFinal;
     private final ByteWriter input = new ByteWriter();
     private final ByteReader payload = new ByteReader();
@@ -78,11 +79,14 @@ final class HistoryReplay implements LegacyHistory.Visitor, AutoCloseable {
                         getLedgerCode(),
                         history,
                         target.getDirectory(ReplicaPart.HISTORY),
-                        progress.sharedSegmentCount())
+                        progress.sharedSegmentCount(),
+                        isFinal)
                 : null;
         runtime = context.createRuntime(
                 ledger, shared == null ? context.disk() : new StagingDisk(context.disk(), shared), position);
         writer = new ReplicaWriter(runtime, ledger, target, null);
+        commonCheckpoints =
+                new InheritedCheckpoints(shared == null ? null : context.archive(), getLedgerCode(), writer);
         checkpointCursor = checkpoint == null ? new LegacyCursor(0, 0) : checkpoint.getCursor();
         if (checkpoint != null && !(progress.isVerified() && position == checkpointCursor.position())) {
             try {
@@ -109,10 +113,9 @@ final class HistoryReplay implements LegacyHistory.Visitor, AutoCloseable {
             saveProgress(false);
         }
         shareSegments();
+        adoptArchivedObjects();
         if (shared != null && isFinal) {
             shared.linkSegments();
-        } else if (shared != null) {
-            shared.adoptArchivedSegments();
         }
         return progress;
     }
@@ -230,15 +233,22 @@ final class HistoryReplay implements LegacyHistory.Visitor, AutoCloseable {
 
     private void shareSegments() {
         if (shared != null) {
-            shared.shareSegments(writer.getSealedSegmentCount(), segmentCount -> {
+            shared.shareSegments(writer, segmentCount -> {
                 progress = progress.withSharedSegmentCount(segmentCount);
                 progress.write(context.disk(), target.root());
             });
         }
     }
 
+    private void adoptArchivedObjects() {
+        if (shared != null) {
+            shared.adoptArchivedObjects(commonCheckpoints.removeEntries());
+        }
+    }
+
     private void saveProgress(boolean isVerified) {
         writer.writeCheckpoint();
+        adoptArchivedObjects();
         progress = new Progress(executedPosition, executedOutcomeHash, isVerified, progress.sharedSegmentCount());
         progress.write(context.disk(), target.root());
         unsavedBytes = 0;

@@ -15,6 +15,7 @@ import com.hexmoor.server.objects.proto.ObjectRefProto;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.LocalTree;
+import com.hexmoor.server.objects.tree.ObjectKeys;
 import com.hexmoor.server.objects.tree.TreeBuilder;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.Disk;
@@ -27,7 +28,7 @@ import java.util.stream.LongStream;
  * waits in a file with slots of a fixed size until then.
  */
 final class SegmentEntries {
-    private static final int SLOT_BYTES = 256;
+    private static final int SLOT_BYTES = 512;
 
     private final Disk disk;
     private final String code;
@@ -44,16 +45,19 @@ final class SegmentEntries {
         return createEntry(
                 segment.number(),
                 segment.readFooter(),
-                ObjectRef.compute(ArchivedSegments.formatKey(ledgerCode, segment.number()), segment.file()));
+                List.of(ObjectRef.compute(ArchivedSegments.formatKey(ledgerCode, segment.number()), segment.file())));
     }
 
-    /** Durably stores the entry of segment. */
-    void addSegment(LegacySegment segment) {
+    /** Durably stores the entry of segment. The first statement that needs the summary builds and uploads it. */
+    void addSegment(LegacySegment segment, DiskFile summary) {
         TreeEntry entry = createEntry(code, segment);
         var out = new ByteWriter();
         int offset = ChecksummedBlock.begin(out);
         out.writeVarint(entry.afterPosition()).writeVarint(entry.lastPosition()).writeVarint(entry.timeMillis());
         out.writeSizedBytes(entry.objects().getFirst().toProto().toByteArray());
+        ObjectRef summaryRef = ObjectRef.compute(
+                hash -> new ObjectKeys(code).formatSegmentKey(segment.number(), hash, ".summary"), summary);
+        out.writeSizedBytes(summaryRef.toProto().toByteArray());
         ChecksummedBlock.seal(out, offset, segment.number() * SLOT_BYTES);
         try (DiskFile file = disk.open(path)) {
             file.write(segment.number() * SLOT_BYTES, out.getArray(), 0, out.getLength());
@@ -62,21 +66,24 @@ final class SegmentEntries {
         disk.syncDirectory(FileOwner.ofLedger(code).root());
     }
 
-    /** Extends the tree in historyDirectory to the first segmentCount segments. The upgraded replicas commit its entries. */
-    void extendTree(String historyDirectory, long segmentCount) {
+    /** Extends the tree in historyDirectory to the first segmentCount segments, and adds checkpoints. The upgraded replicas commit its entries. */
+    void extendTree(String historyDirectory, long segmentCount, List<TreeEntry> checkpoints) {
         var local = new LocalTree(disk, historyDirectory);
         ObjectRef root = local.readRoot();
         LedgerTree empty = LedgerTree.createEmpty(code);
         LedgerTree current = root == null ? empty : LedgerTree.load(root, ref -> readNode(local, ref));
-        if (current.getSegmentCount() >= segmentCount) {
+        if (current.getSegmentCount() >= segmentCount && checkpoints.isEmpty()) {
             return;
         }
         try (DiskFile file = disk.open(path)) {
             TreeBuilder builder = current.toBuilder();
             LongStream.range(current.getSegmentCount(), segmentCount)
                     .forEach(number -> builder.put(readEntry(file, number)));
-            LedgerTree extended = builder.build(
-                    new LogCursor(readEntry(file, segmentCount - 1).lastPosition(), 0), 0, empty);
+            checkpoints.forEach(builder::put);
+            LogCursor end = segmentCount > current.getSegmentCount()
+                    ? new LogCursor(readEntry(file, segmentCount - 1).lastPosition(), 0)
+                    : current.getEnd();
+            LedgerTree extended = builder.build(end, 0, empty);
             local.writeNodes(current, extended);
             local.writeRoot(extended.getRoot());
         }
@@ -89,13 +96,14 @@ final class SegmentEntries {
     private TreeEntry readEntry(DiskFile file, long number) {
         ByteReader in = Blocks.readPayload(file, path, number * SLOT_BYTES);
         var footer = new LegacySegment.Footer(in.readVarint(), in.readVarint(), in.readVarint());
-        return createEntry(
-                number,
-                footer,
-                ObjectRef.fromProto(SchemaMessages.parseBody(ObjectRefProto.parser(), in.readSection())));
+        return createEntry(number, footer, List.of(decodeRef(in), decodeRef(in)));
     }
 
-    private static TreeEntry createEntry(long number, LegacySegment.Footer footer, ObjectRef ref) {
+    private static ObjectRef decodeRef(ByteReader in) {
+        return ObjectRef.fromProto(SchemaMessages.parseBody(ObjectRefProto.parser(), in.readSection()));
+    }
+
+    private static TreeEntry createEntry(long number, LegacySegment.Footer footer, List<ObjectRef> objects) {
         return new TreeEntry(
                 EntryKind.SEGMENT,
                 number,
@@ -104,7 +112,7 @@ final class SegmentEntries {
                 footer.lastPosition(),
                 footer.lastTimeMillis(),
                 ByteString.EMPTY,
-                List.of(ref));
+                objects);
     }
 
     private static byte[] readNode(LocalTree local, ObjectRef ref) {

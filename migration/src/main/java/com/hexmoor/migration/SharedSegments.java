@@ -5,6 +5,8 @@ import com.hexmoor.migration.legacy.LegacySegment;
 import com.hexmoor.migration.legacy.SegmentChecksum;
 import com.hexmoor.migration.legacy.Version2History;
 import com.hexmoor.server.ledger.history.OmittedSegments;
+import com.hexmoor.server.ledger.lifecycle.ReplicaWriter;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -12,6 +14,7 @@ import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
 import java.lang.System.Logger.Level;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -28,6 +31,7 @@ final class SharedSegments {
     private final String directory;
     private final Pattern pathPattern;
     private final SegmentEntries entries;
+    private final boolean isFinal;
 
     /** Null without an archive, and after it has failed: an outage must not delay a replica that has its segments. */
     private @Nullable ArchivedSegments receipts;
@@ -35,11 +39,18 @@ final class SharedSegments {
     private long count;
 
     /** directory is that of the new history, whose first count segments are shared. */
-    SharedSegments(MigrationContext context, String ledgerCode, Version2History source, String directory, long count) {
+    SharedSegments(
+            MigrationContext context,
+            String ledgerCode,
+            Version2History source,
+            String directory,
+            long count,
+            boolean isFinal) {
         this.context = context;
         this.source = source;
         this.directory = directory;
         this.count = count;
+        this.isFinal = isFinal;
         disk = context.disk();
         entries = new SegmentEntries(disk, ledgerCode);
         pathPattern = Pattern.compile(Pattern.quote(directory) + "/[0-9a-f]{16}\\.segment");
@@ -59,14 +70,21 @@ final class SharedSegments {
         return source.openSegment(parseNumber(path)).file();
     }
 
-    /** Shares the new history's first sealedCount segments, as far as the old ones are sealed. saveCount must make the new count durable. */
-    void shareSegments(long sealedCount, LongConsumer saveCount) {
-        long newCount = Math.min(sealedCount, source.getSealedCount());
+    /** Shares the sealed segments of writer, as far as the old ones are sealed. saveCount must make the new count durable. */
+    void shareSegments(ReplicaWriter writer, LongConsumer saveCount) {
+        long newCount = Math.min(writer.getSealedSegmentCount(), source.getSealedCount());
         if (newCount > count) {
             long[] redundantNumbers = LongStream.range(count, newCount)
                     .filter(this::verifySegment)
                     .toArray();
-            LongStream.range(count, newCount).forEach(this::addEntry);
+            // After the last pass, a segment that is still on disk needs no entry.
+            LongStream.range(
+                            count,
+                            isFinal
+                                    ? Math.min(
+                                            newCount, source.getDeletedPrefix().segmentCount())
+                                    : newCount)
+                    .forEach(number -> addEntry(writer, number));
             // The history never syncs its catalog, and could rebuild a lost entry only from the archive.
             try (DiskFile catalog = disk.open(directory + "/catalog")) {
                 catalog.sync();
@@ -91,7 +109,6 @@ final class SharedSegments {
                 disk.link(source.getSegmentPath(number), getPath(number));
             }
         }
-        adoptArchivedSegments();
         if (deleted.segmentCount() > 0) {
             OmittedSegments.writeBase(
                     new StagingDisk(disk, this), directory, deleted.segmentCount(), deleted.byteCount());
@@ -99,22 +116,27 @@ final class SharedSegments {
         disk.syncDirectory(directory);
     }
 
-    /** Replaces the new history's files of the shared segments that are only in the archive with entries of its tree. */
-    void adoptArchivedSegments() {
+    /** Replaces the new history's files of the shared segments that are only in the archive with entries of its tree, and adds checkpoints. */
+    void adoptArchivedObjects(List<TreeEntry> checkpoints) {
         long limit = Math.min(count, source.getDeletedPrefix().segmentCount());
-        entries.extendTree(directory, limit);
+        entries.extendTree(directory, limit, checkpoints);
         disk.list(directory).stream()
-                .filter(name -> name.matches("[0-9a-f]{16}\\.(segment|marks)"))
+                .filter(name -> name.matches("[0-9a-f]{16}\\.(segment|marks|summary)"))
                 .map(name -> directory + "/" + name)
                 .filter(path -> parseNumber(path) < limit)
                 .forEach(disk::delete);
     }
 
-    private void addEntry(long number) {
+    private void addEntry(ReplicaWriter writer, long number) {
         String path = getPath(number);
+        String summaryPath = path.replace(".segment", ".summary");
         try (var segment = new LegacySegment(number, disk.open(path), path)) {
-            entries.addSegment(segment);
+            writer.writeSummary(segment.readFooter().lastPosition());
+            try (DiskFile summary = disk.open(summaryPath)) {
+                entries.addSegment(segment, summary);
+            }
         }
+        disk.delete(summaryPath);
     }
 
     /** Returns false if the new file must be kept, because it replaces a missing or damaged one. */

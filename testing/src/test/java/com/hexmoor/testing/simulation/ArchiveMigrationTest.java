@@ -14,13 +14,18 @@ import com.hexmoor.server.backup.ItemMapper;
 import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.files.ChecksummedBlock;
+import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
+import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -31,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How the objects of an old archive enter a manifest, through an upgrade or a restore. */
 class ArchiveMigrationTest {
     private static final String SEGMENT_KEY = "ledgers/USD/history/00000000/0000000000000001.segment";
+    private static final String CHECKPOINT_KEY = "ledgers/USD/checkpoints/00000000/0000000000000200.accounts";
 
     @ParameterizedTest
     @ValueSource(strings = {"format-v2", "format-v3-release"})
@@ -52,12 +58,37 @@ class ArchiveMigrationTest {
                 .isEqualTo(order);
     }
 
-    /** An abandoned log may have written any of these, and nothing in them shows that. */
-    @Test
-    void upgradedClusterReadsNoOldCheckpointSnapshotOrTail() throws IOException {
-        FormatFixture fixture = FormatFixture.open("format-v3-release");
+    @ParameterizedTest
+    @ValueSource(strings = {"format-v2", "format-v3-release"})
+    void archivedHistoryKeepsItsCommonCheckpointsAndGetsSummaries(String name) throws IOException {
+        FormatFixture fixture = FormatFixture.open(name);
         SimulationContext context = fixture.loadCluster();
         SimulatedArchive archive = context.getCluster().getArchive();
+
+        FormatVersionTest.verifyCluster(context, fixture.recoverOrder());
+
+        LedgerTree tree = SimulatedRestores.loadTree(archive, 0);
+        assertThat(tree.streamObjects()).contains(ObjectRef.compute(CHECKPOINT_KEY, archive.readAll(CHECKPOINT_KEY)));
+        var reader = new ObjectReader(List.of(archive));
+        assertThat(new CommonCheckpoints(() -> tree, reader).findIntactAtOrBefore(512, key -> {}))
+                .isEqualTo(512);
+        assertThat(tree.streamEntries(EntryKind.SEGMENT).limit(2))
+                .anyMatch(segment -> segment.objects().getFirst().key().equals(SEGMENT_KEY))
+                .allSatisfy(
+                        segment -> assertThat(reader.readAll(Objects.requireNonNull(segment.findObject(".summary"))))
+                                .isNotEmpty());
+    }
+
+    /** An abandoned log may have written any of these, and nothing in them shows that. */
+    @Test
+    void upgradedClusterReadsNoOldSnapshotOrTailAndNoCheckpointWithOtherAccounts() throws IOException {
+        FormatFixture fixture = FormatFixture.open("format-v3-release");
+        SimulationContext context = fixture.loadFiles();
+        SimulatedArchive archive = context.getCluster().getArchive();
+        byte[] usdCheckpoint = archive.readAll(CHECKPOINT_KEY);
+        archive.getObjects().put(CHECKPOINT_KEY, archive.readAll(CHECKPOINT_KEY.replace("USD", "EUR")));
+        archive.getObjects().put(CHECKPOINT_KEY.replace("USD", "EUR"), usdCheckpoint);
+        context.getCluster().getMachines().forEach(machine -> FormatFixture.migrateMachine(context, machine));
         var oldKeys = new TreeSet<>(archive.getObjects().keySet());
         assertThat(oldKeys).anyMatch(key -> key.endsWith(".accounts"));
         var readKeys = new TreeSet<String>();

@@ -185,7 +185,8 @@ class LogBranchTest {
         cluster.runFor(10);
 
         assertThatThrownBy(() -> restoreCluster(firstStore))
-                .hasMessageContaining("the tree of ledger EUR is unreadable");
+                .hasMessageContainingAll(
+                        "the tree of ledger EUR is unreadable", "before archive_url changed or this store was emptied");
         restartInTurn(cluster.context.findMachines(node -> node.ledgers().contains(1)), "archive_url", FIRST_URL);
         requireCompleteBackup(firstStore);
     }

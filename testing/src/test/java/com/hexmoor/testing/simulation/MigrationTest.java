@@ -3,6 +3,7 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.hexmoor.migration.MigrationException;
 import com.hexmoor.migration.NodeMigration;
@@ -13,6 +14,7 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.LogEvent;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -22,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -134,6 +137,53 @@ class MigrationTest {
         disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
         migrateReplica(context);
         assertThat(readStatusAlone(context).getFirst().position()).isEqualTo(transferCount);
+    }
+
+    /** The ids take about 10 B for each record of 170 B, and twice that during a merge. */
+    @Test
+    void migrationNeedsNoDiskSpaceForTheHistory() throws IOException {
+        int transferCount = 20_000;
+        SimulationContext version1 = loadFiles("format-v1");
+        Map<String, String> settings = Map.of(
+                "history_segment_bytes",
+                Integer.toString(Version2HistoryWriter.SEGMENT_BYTES),
+                "replica_disk_reserve_bytes",
+                "0");
+        ArchivedConfigurationTest.editSettings(findReplica(version1), settings);
+        SimulatedDisk segmentDisk = findReplica(version1).getDisk();
+        deleteFiles(segmentDisk, "ledgers/USD/checkpoints-1");
+        replaceHistory(segmentDisk, 0, LongStream.rangeClosed(1, transferCount).toArray());
+        migrateReplica(version1);
+        SimulationContext context = loadFiles("format-v3-release");
+        SimulatedDisk disk = findReplica(context).getDisk();
+        Stream.of(OLD_HISTORY, "ledgers/USD/checkpoints-1", "ledgers/USD/ids-1")
+                .forEach(directory -> deleteFiles(disk, directory));
+        SimulatedArchive archive = context.getCluster().getArchive();
+        archive.getObjects().clear();
+        var history =
+                new Version2HistoryWriter(segmentDisk, "ledgers/USD/history-" + ReplicaDirectory.MIGRATED_GENERATION);
+        history.writeFiles(disk, OLD_HISTORY, archive);
+        disk.setCapacityBytes(disk.getUsedBytes() + history.getByteCount() / 4);
+        ArchivedConfigurationTest.editSettings(findReplica(context), settings);
+
+        migrateReplica(context);
+
+        assertThat(events).noneMatch(event -> event.startsWith("replica_rebuilding"));
+        disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+        assertThat(readStatusAlone(context).getFirst().position())
+                .isEqualTo(history.getEndPosition())
+                .isGreaterThan(transferCount * 9 / 10);
+    }
+
+    @Test
+    @ExpectedFailure("the upgrade passes a lost segment")
+    void clusterWithALostSegmentIsUpgraded() throws IOException {
+        SimulationContext context = loadFiles("format-v3-release");
+        context.getCluster().getArchive().getObjects().remove(FIRST_SEGMENT_KEY);
+
+        assertThat(catchThrowableOfType(MigrationException.class, () -> migrateReplica(context)))
+                .as("the upgrade passes a lost segment")
+                .isNull();
     }
 
     /** No derived file is read, so no damage in one can make a retry execute again or misplace a segment. */

@@ -36,6 +36,14 @@ final class PendingBackups {
         }
     }
 
+    /** Adds the checkpoints that a migration has verified, however many they are. */
+    void addMigratedCheckpoints(List<TreeEntry> entries) {
+        for (TreeEntry entry : entries) {
+            metadataByPosition.put(entry.ordinal(), entry.metadata());
+            proposalCounts.put(entry, 0);
+        }
+    }
+
     boolean hasEntry() {
         return !proposalCounts.isEmpty();
     }

@@ -10,6 +10,8 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.manifest.LedgerRoots;
 import com.hexmoor.server.objects.manifest.RootReport;
 import com.hexmoor.server.objects.manifest.StoreId;
+import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeKey;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import java.util.List;
@@ -54,6 +56,15 @@ public final class ReplicaArchiver {
         synchronizer = new StoreSynchronizer(context, volume.scrubQueue, reconciler, previousStores);
         scrubber = new TreeScrubber(context, volume.scrubQueue, reconciler, previousStores);
         updateFallbackStores(restoreSourceUrls);
+        LedgerTree tree = context.objects.getTree();
+        // Only a migration's tree has a root, and neither a parent nor a branch.
+        if (tree.hasRoot() && tree.getParent() == null && tree.getBranch() == 0) {
+            context.compute(
+                    volume.getSegmentQueue(context.ledger),
+                    _ -> tree.streamEntries(EntryKind.CHECKPOINT).toList(),
+                    pendingBackups::addMigratedCheckpoints,
+                    () -> {});
+        }
         context.runtime.registerMetric(
                 "hexmoor_replica_archive_lag_seconds",
                 "An upper bound on the age of the oldest record that the archive lacks.",

@@ -34,7 +34,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Brings a replica of a restored cluster to the restored position from its committed tree, unless a sibling can. */
+/**
+ * Supplies from the committed tree the input that the log lacks and no sibling offers: everything through the restored position,
+ * and what the log has dropped.
+ */
 public final class RestoreLoader {
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
     private static final int PIECE_BYTES = 1 << 20;
@@ -87,18 +90,14 @@ public final class RestoreLoader {
         calls = new ArchiveCalls(new StorageQueue(runtime, "restore"));
     }
 
-    /** Returns why the replica cannot reach the restored position, or null. */
+    /** Returns why the replica cannot read the input that it needs, or null. */
     public @Nullable String getProblem() {
-        return isComplete() ? null : calls.getLastFailure();
+        return isNeeded() ? calls.getLastFailure() : null;
     }
 
     /** While isReplaying, the replica takes only outcomes. Returns a deadline. */
     public long doWork(long nowNanos, boolean isReplaying, SnapshotClient snapshots) {
-        if (isComplete()
-                || isReading
-                || snapshots.isCopying()
-                || (!isReplaying && !inbox.isEmpty())
-                || catchUp.maySiblingHave(restoredPosition)) {
+        if (!isNeeded() || isReading || snapshots.isCopying() || (!isReplaying && !inbox.isEmpty())) {
             return Long.MAX_VALUE;
         }
         long decidedPosition = engine.getDecidedPosition();
@@ -137,6 +136,15 @@ public final class RestoreLoader {
         return engine.getDecidedPosition() >= restoredPosition;
     }
 
+    private boolean isNeeded() {
+        if (!isComplete()) {
+            return !catchUp.maySiblingHave(restoredPosition);
+        }
+        return catchUp.isBehindLog()
+                && !catchUp.maySiblingHave(catchUp.getPosition() + 1)
+                && committedRoot.get() != null;
+    }
+
     /** Blocks. The first leader announces no root until replicas have reached the restored position. */
     private ObjectRef readInitialRoot() {
         return Optional.ofNullable(ManifestStore.readManifest(store, Manifests.FIRST_NUMBER))
@@ -157,8 +165,12 @@ public final class RestoreLoader {
             return new SnapshotStep(snapshot);
         }
         var stored = new ByteWriter();
-        new ArchivedRecords(tree, reader)
-                .readRecords(decidedPosition, new LogCursor(restoredPosition, 0), PIECE_BYTES, stored);
+        var archived = new ArchivedRecords(tree, reader);
+        if (decidedPosition < restoredPosition) {
+            archived.readRecords(decidedPosition, new LogCursor(restoredPosition, 0), PIECE_BYTES, stored);
+        } else {
+            archived.readThroughMark(decidedPosition, PIECE_BYTES, stored);
+        }
         var records = new ByteWriter(stored.getLength());
         var idResults = new HashMap<Long, Optional<Original>>();
         var record = new HistoryRecord();

@@ -56,7 +56,25 @@ public final class CommonCheckpoints {
     public static TreeEntry storeCheckpoint(
             Archive store, ObjectKeys keys, long position, ByteString metadata, DiskFile file) {
         ObjectRef ref = Reconciler.storeObject(store, hash -> keys.formatCheckpointKey(position, hash), file);
+        return createEntry(position, metadata, ref);
+    }
+
+    public static TreeEntry createEntry(long position, ByteString metadata, ObjectRef ref) {
         return new TreeEntry(EntryKind.CHECKPOINT, position, "", 0, position, 0, metadata, List.of(ref));
+    }
+
+    /** Visits the accounts of file, and returns the sum of their opening balances. Throws CorruptDataException unless they match metadata. */
+    public static BigInteger readFile(DiskFile file, String key, ByteString metadata, AccountVisitor visitor) {
+        var accountHash = new MutableLong();
+        CheckpointStore.readFile(file, key, 1, account -> {
+            accountHash.value += AccountTable.hashValues(account);
+            visitor.visitAccount(account);
+        });
+        var in = new ByteReader(metadata.toByteArray());
+        if (accountHash.value != in.readLong()) {
+            throw new CorruptDataException("the accounts do not have the hash on which two zones agreed");
+        }
+        return new BigInteger(in.readSizedBytes());
     }
 
     /** Returns the position of the last checkpoint at or before position, or 0 if there is none. */
@@ -100,20 +118,12 @@ public final class CommonCheckpoints {
     private BigInteger readAccounts(TreeEntry entry, AccountVisitor visitor) {
         intactPosition = 0;
         ObjectRef ref = entry.objects().getFirst();
-        var metadata = new ByteReader(entry.metadata().toByteArray());
-        var accountHash = new MutableLong();
         try (DiskFile file = reader.open(ref)) {
-            CheckpointStore.readFile(file, ref.key(), 1, account -> {
-                accountHash.value += AccountTable.hashValues(account);
-                visitor.visitAccount(account);
-            });
-            if (accountHash.value != metadata.readLong()) {
-                throw new CorruptDataException("the accounts do not have the hash on which two zones agreed");
-            }
+            BigInteger issued = readFile(file, ref.key(), entry.metadata(), visitor);
+            intactPosition = entry.ordinal();
+            return issued;
         } catch (CorruptDataException cause) {
             throw new ArchiveException(ArchiveException.Kind.MISSING, ref.key(), cause);
         }
-        intactPosition = entry.ordinal();
-        return new BigInteger(metadata.readSizedBytes());
     }
 }

@@ -9,7 +9,10 @@ import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a tree's segments and tails, without a replica. For one thread; reads block, and throw ArchiveException. */
@@ -49,12 +52,47 @@ public final class ArchivedRecords {
         }
         TreeEntry last = tree.findLast(EntryKind.SEGMENT);
         ObjectRef ref = last == null ? null : last.findObject(HistoryFormat.MARKS_SUFFIX);
-        if (ref == null) {
-            return null;
+        return ref == null ? null : readMarks(ref).findAtOrBefore(tree.getEnd().position());
+    }
+
+    /**
+     * Like {@link #readRecords}, but the only mark is a cursor of the log, unless the records precede the input hashes. Tails have
+     * no marks, so it reads all of them at once. It appends nothing if the tree has no later cursor.
+     */
+    public void readThroughMark(long afterPosition, int minBytes, ByteWriter out) {
+        LogCursor last = Objects.requireNonNullElse(findLastMark(), tree.getEnd());
+        if (last.position() <= afterPosition) {
+            return;
         }
+        long position = readRecords(afterPosition, last, minBytes, out);
+        LogCursor mark = findSegmentMark(position).orElse(last);
+        do {
+            out.truncate(out.getLength() - HistoryRecord.MARK_BYTES);
+            position = readRecords(position, mark, minBytes, out);
+        } while (position < mark.position());
+    }
+
+    /** Returns the first mark of a segment at or after position. In a migrated segment, which has none, any position is one. */
+    private Optional<LogCursor> findSegmentMark(long position) {
+        TreeEntry first = tree.findSegmentAt(position);
+        return tree.streamEntries(EntryKind.SEGMENT, first == null ? tree.getSegmentCount() : first.ordinal())
+                .map(entry -> entry.findObject(HistoryFormat.MARKS_SUFFIX))
+                .map(ref -> ref == null
+                        ? new LogCursor(position, 0)
+                        : readMarks(ref).findAtOrAfter(position))
+                .filter(mark -> mark != null && mark.position() <= tree.getEnd().position())
+                .findFirst();
+    }
+
+    /** Returns no mark if the object is lost. */
+    private MarkList readMarks(ObjectRef ref) {
         var marks = new MarkList();
-        marks.addEncoded(HistoryFormat.readBlock(new ByteArrayFile(reader.readAll(ref)), ref.key(), 0));
-        return marks.findAtOrBefore(tree.getEnd().position());
+        try {
+            marks.addEncoded(HistoryFormat.readBlock(new ByteArrayFile(reader.readAll(ref)), ref.key(), 0));
+        } catch (ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+        }
+        return marks;
     }
 
     private @Nullable Segment openSegmentAt(long position) {

@@ -82,7 +82,7 @@ public final class Replica implements ReplicaView {
     final @Nullable ReplicaArchiver archiver;
 
     private final RootClient roots;
-    /** Null unless the cluster was restored. */
+    /** Null without an archive. */
     final @Nullable RestoreLoader restore;
 
     private long durablePosition;

@@ -40,7 +40,7 @@ record ReplicaProblems(
         }
         RestoreLoader restore = replica.restore;
         if (restore != null && restore.getProblem() != null) {
-            problems.add(code + " cannot load its restored state: " + restore.getProblem());
+            problems.add(code + " cannot load its state from the archive: " + restore.getProblem());
         }
         String catchUpProblem = replica.catchUp.getProblem();
         var oldest = replica.engine.getOldestUndecided();

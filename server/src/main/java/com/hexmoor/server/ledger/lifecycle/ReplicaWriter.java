@@ -1,27 +1,37 @@
 package com.hexmoor.server.ledger.lifecycle;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.checkpoint.Certifier;
 import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
+import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.engine.plan.HistoryIdRecords;
 import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.history.HistorySummaryFile;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
 import com.hexmoor.server.ledger.history.OmittedSegments;
+import com.hexmoor.server.ledger.history.SegmentRange;
 import com.hexmoor.server.ledger.ids.IdCheckQueues;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.input.HeapBudget;
+import com.hexmoor.server.ledger.query.SegmentSummary;
 import com.hexmoor.server.ledger.recovery.Generation;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.snapshot.CheckpointMetadata;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.scheduling.Decision;
+import java.math.BigInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,17 +45,21 @@ public final class ReplicaWriter implements AutoCloseable {
     private static final long ID_CHECK_TIMEOUT_NANOS = 30_000_000_000L;
 
     private final InlineRuntime runtime;
+    private final int ledger;
     private final CheckpointStore checkpoints;
     private final Accounts accounts;
     private final History history;
     private final IdIndex idIndex;
     private final LedgerEngine engine;
     private final Checkpointer checkpointer;
-    private boolean isSynced;
+    private final long segmentBytes;
+    private long syncedByteCount;
 
     /** objects has the segments and id files that generation omits. The writer only reads its stores. */
     public ReplicaWriter(InlineRuntime runtime, int ledger, Generation generation, @Nullable LedgerObjects objects) {
         this.runtime = runtime;
+        this.ledger = ledger;
+        segmentBytes = FixedSettings.of(runtime.getCluster().settings()).segmentBytes();
         HeapBudget.Share memory = new HeapBudget(runtime).getShare(ledger);
         LoadedCheckpoint loaded = LoadedCheckpoint.load(runtime, generation, false);
         CheckpointMetadata metadata = loaded.metadata();
@@ -96,6 +110,11 @@ public final class ReplicaWriter implements AutoCloseable {
         }
         applyOutcomes(outcomes);
         executeAndWait(records, false);
+        // A migration can delete only sealed segments.
+        if (history.getByteCount() - syncedByteCount > segmentBytes) {
+            syncHistory();
+            runtime.runUntil(history::isSealingComplete, this::doWork);
+        }
     }
 
     /** Executes records, which end with a mark, and ignores their outcomes. Those that need another ledger stay undecided. */
@@ -128,6 +147,37 @@ public final class ReplicaWriter implements AutoCloseable {
         }
     }
 
+    /** Passes each later common position that isSelected accepts to listener, with the metadata of its common checkpoint. */
+    public void addCommonPositionListener(LongPredicate isSelected, BiConsumer<Long, ByteString> listener) {
+        engine.addBoundaryListener(
+                CommonCheckpoints.getIntervalPositions(runtime.getCluster().settings()), position -> {
+                    if (isSelected.test(position)) {
+                        BigInteger issued = engine.getIssued();
+                        engine.captureAccountHash(
+                                hash -> listener.accept(position, CommonCheckpoints.encodeMetadata(hash, issued)));
+                    }
+                });
+    }
+
+    /** Writes the summary file of the sealed segment that ends at lastPosition. */
+    public void writeSummary(long lastPosition) {
+        var isWritten = new AtomicBoolean();
+        history.scan(
+                runtime.createBackgroundQueue("summary"),
+                scanner -> {
+                    SegmentRange range = scanner.findSealedSegment(lastPosition);
+                    try (HistorySummaryFile file = scanner.createSummary(ledger, range)) {
+                        SegmentSummary.build(scanner, ledger, range, file);
+                    }
+                    return true;
+                },
+                isWritten::setPlain,
+                failure -> {
+                    throw failure;
+                });
+        runtime.runUntil(isWritten::getPlain, _ -> 0);
+    }
+
     /** Loads an executed record into record, and returns that. */
     public HistoryRecord readRecord(long position, HistoryRecord record) {
         history.read(position, record);
@@ -153,9 +203,7 @@ public final class ReplicaWriter implements AutoCloseable {
                 nowNanos -> Math.min(checkpointer.doWork(nowNanos), doWork(nowNanos)));
         runtime.runUntil(history::isSealingComplete, this::doWork);
         // A start reads the footer of each segment that the journal has as unsealed.
-        isSynced = false;
-        history.sync(() -> isSynced = true);
-        runtime.runUntil(() -> isSynced, this::doWork);
+        syncHistory();
     }
 
     @Override
@@ -163,6 +211,13 @@ public final class ReplicaWriter implements AutoCloseable {
         history.close();
         idIndex.close();
         checkpoints.close();
+    }
+
+    private void syncHistory() {
+        var isSynced = new AtomicBoolean();
+        history.sync(() -> isSynced.setPlain(true));
+        runtime.runUntil(isSynced::getPlain, this::doWork);
+        syncedByteCount = history.getByteCount();
     }
 
     private void applyOutcomes(ResultStream outcomes) {
