@@ -27,21 +27,25 @@ public final class FeedProtocol {
     /** Feed: varint position, then pairs of varint item id and varint account. */
     public static final int READ_BALANCES = 3;
 
-    /** Feed: varint subscription number, varint position of the relay. Slices follow from the subscribed cursor. */
+    /** Feed: a FeedSubscribed. Slices follow from the subscribed cursor. */
     public static final int SUBSCRIBED = 4;
-    /** Feed: varint subscription number, then a byte that says whether the log contradicts the cursor. */
+    /** Feed: a SubscriptionEnded. */
     public static final int SUBSCRIPTION_ENDED = 5;
-    /**
-     * Feed: a byte that says whether the replica is to publish to this relay. Root to leaf: all restart.
-     */
+    /** Feed: a SetPublishing. */
     public static final int SET_PUBLISHING = 6;
-    /** Feed: varint position at which two other replicas agree on a state hash that differs from this one's. */
+    /** Feed: a Diverged. */
     public static final int DIVERGED = 7;
 
     /** Feed: no body. The ledger's replicas differ without a majority, so each executes again from its checkpoint. */
     public static final int RECOMPUTE = 8;
 
-    /** Publication: varint subscription number, {@link LogCursor}. Without a body, a leaf's first section. */
+    /** Root to leaf: no body. Every replica of the leaf restarts its publication. */
+    public static final int RESTART_PUBLICATIONS = 9;
+
+    /** Feed: a LastCopyNotice. */
+    public static final int LAST_COPY = 10;
+
+    /** Publication: a SubscribeFeed. */
     public static final int SUBSCRIBE = 11;
     /** Publication: no body. */
     public static final int UNSUBSCRIBE = 12;
@@ -56,6 +60,9 @@ public final class FeedProtocol {
     public static final int DETACH = 16;
     /** Publication: the varint number of the next publication, which can continue only the one numbered 1 lower. */
     public static final int PUBLICATION_NUMBER = 17;
+
+    /** Leaf to root, as its first section: no body. */
+    public static final int ATTACH_LEAF = 18;
 
     /** Leaf to root: the varint peer index and ledger of a copy whose results need a second computation, and its {@link Publication}. */
     public static final int PUBLISH_COPY = 19;

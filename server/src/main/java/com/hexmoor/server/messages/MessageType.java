@@ -7,6 +7,7 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.schema.ActivePrincipal;
 import com.hexmoor.server.schema.ArchivedIdIntervals;
 import com.hexmoor.server.schema.BatchesUnavailable;
+import com.hexmoor.server.schema.CancelQuery;
 import com.hexmoor.server.schema.CheckSecret;
 import com.hexmoor.server.schema.CheckTokens;
 import com.hexmoor.server.schema.ChunkRefused;
@@ -41,6 +42,7 @@ import com.hexmoor.server.schema.OutcomeConflict;
 import com.hexmoor.server.schema.OutcomeDigest;
 import com.hexmoor.server.schema.Ping;
 import com.hexmoor.server.schema.Pong;
+import com.hexmoor.server.schema.QueryRequest;
 import com.hexmoor.server.schema.RelayHealthProto;
 import com.hexmoor.server.schema.SecretVerdict;
 import com.hexmoor.server.schema.ShadowEndpoints;
@@ -56,7 +58,12 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The first byte of every message between nodes. Replies travel on the link of their request. */
+/**
+ * The first byte of every message between nodes. Replies travel on the link of their request.
+ *
+ * <p>A control message has a schema, which documents it; see {@link SchemaMessages}. The others are encoded by hand, because they
+ * carry bulk data or are sent for each transfer or batch.
+ */
 public enum MessageType {
     FETCH_LOG_SEGMENT(8, FetchLogSegment.class),
 
@@ -174,11 +181,12 @@ public enum MessageType {
 
     OUTCOME_CONFLICT(69, OutcomeConflict.class),
 
-    /** Gateway to ledger node: varint ledger, varint request id, then a query. */
-    QUERY(70),
+    QUERY(70, QueryRequest.class),
 
-    /** Reply to QUERY: varint request id, then the answer. */
+    /** Reply to QUERY: varint request id, then a Reply of the client protocol, or none while the replica computes it. */
     QUERY_REPLY(71),
+
+    CANCEL_QUERY(72, CancelQuery.class),
 
     FETCH_FILE_PIECE(77, FetchFilePiece.class),
 
@@ -336,8 +344,11 @@ public enum MessageType {
         return startMessage(new ByteWriter());
     }
 
-    /** Appends this type's number to out, and returns out. */
+    /** Appends the number of this type, which must have no schema, to out, and returns out. */
     public ByteWriter startMessage(ByteWriter out) {
+        if (schema != null) {
+            throw new IllegalStateException("type=" + this + " has a schema, so SchemaMessages must encode it");
+        }
         return out.writeByte(number);
     }
 

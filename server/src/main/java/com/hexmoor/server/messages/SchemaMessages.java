@@ -79,6 +79,7 @@ public final class SchemaMessages {
     }
 
     private static ByteWriter startMessage(MessageLite body) {
-        return MessageType.getByBody(body).startMessage(new ByteWriter(MAX_HEADER_BYTES + body.getSerializedSize()));
+        return new ByteWriter(MAX_HEADER_BYTES + body.getSerializedSize())
+                .writeByte(MessageType.getByBody(body).getNumber());
     }
 }

@@ -25,6 +25,7 @@ import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.schema.FeedReport;
+import com.hexmoor.server.schema.SubscribeFeed;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -136,7 +137,13 @@ final class FeedServer {
                     peers.onReport(replica, ReplicaReport.fromProto(report.getReport()), window, nowNanos);
                     replica.allowance = HeapAllowance.fromProto(report.getAllowance());
                 }
-                case FeedProtocol.SUBSCRIBE -> feeds.subscribe(replica, body.readVarint(), LogCursor.decode(body));
+                case FeedProtocol.SUBSCRIBE -> {
+                    SubscribeFeed request = SchemaMessages.parseBody(SubscribeFeed.parser(), body);
+                    feeds.subscribe(
+                            replica,
+                            request.getSubscriptionNumber(),
+                            new LogCursor(request.getPosition(), request.getChecksum()));
+                }
 
                 case FeedProtocol.UNSUBSCRIBE -> feeds.unsubscribe(replica);
                 case FeedProtocol.DETACH -> peers.detachReplica(replica);

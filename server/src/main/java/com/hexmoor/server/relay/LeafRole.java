@@ -80,7 +80,7 @@ final class LeafRole implements TreeRole {
                     rootEvictedPosition = body.readVarint();
                     isRootIsolated = body.readBoolean();
                 }
-                case FeedProtocol.SET_PUBLISHING -> isRestartRequested = true;
+                case FeedProtocol.RESTART_PUBLICATIONS -> isRestartRequested = true;
                 case FeedProtocol.PUBLISH -> deferred.add(Publication.decode(subject, body), nowNanos);
                 default -> throw new IllegalStateException("unknown section kind=" + kind + " from the root relay");
             }
@@ -152,7 +152,7 @@ final class LeafRole implements TreeRole {
     /** The root learns of a link by its first message. */
     private static SectionWriter startOutput(Link link) {
         var output = new SectionWriter(link, MessageType.EXCHANGE);
-        output.addSection(FeedProtocol.SUBSCRIBE, FeedProtocol.NO_SUBJECT);
+        output.addSection(FeedProtocol.ATTACH_LEAF, FeedProtocol.NO_SUBJECT);
         return output;
     }
 }

@@ -14,6 +14,7 @@ import com.hexmoor.server.relay.peers.LedgerPeer;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.SetPublishing;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -167,7 +168,9 @@ public final class LedgerPeers {
         }
         replica.resetPublication(publishing);
         feeds.updateMembership(replica);
-        replica.addSection(FeedProtocol.SET_PUBLISHING).writeBoolean(publishing);
+        replica.addSection(
+                FeedProtocol.SET_PUBLISHING,
+                SetPublishing.newBuilder().setIsPublishing(publishing).build());
     }
 
     void restartPublications() {

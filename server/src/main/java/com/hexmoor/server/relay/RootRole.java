@@ -139,7 +139,7 @@ final class RootRole implements TreeRole {
             switch (kind) {
                 case FeedProtocol.PUBLISH -> leaf.deferred.add(Publication.decode(publisher, body), nowNanos);
                 case FeedProtocol.PUBLISH_COPY -> leaf.deferred.add(Publication.decodeCopy(publisher, body), nowNanos);
-                case FeedProtocol.SUBSCRIBE -> {}
+                case FeedProtocol.ATTACH_LEAF -> {}
                 default -> throw new IllegalStateException("unknown section kind=" + kind + " from a leaf");
             }
         });
@@ -261,9 +261,7 @@ final class RootRole implements TreeRole {
             // The request follows the status, which says how the leaf must forward the restarted publications.
             if (leaf.needsRestart) {
                 leaf.needsRestart = false;
-                leaf.output
-                        .addSection(FeedProtocol.SET_PUBLISHING, FeedProtocol.NO_SUBJECT)
-                        .writeBoolean(true);
+                leaf.output.addSection(FeedProtocol.RESTART_PUBLICATIONS, FeedProtocol.NO_SUBJECT);
             }
             sendResults(leaf.output, results);
         }

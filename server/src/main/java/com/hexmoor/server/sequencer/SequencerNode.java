@@ -122,6 +122,7 @@ public final class SequencerNode implements Node {
             case HELLO, CHECK_TOKENS, APPEND_CHUNK, READ_INDEX, COMMAND -> gateways.onMessage(link, type, message);
             case SUBSCRIBE_BATCHES -> batchFeed.subscribe(link, message);
             case FETCH_SLICE -> slices.onFetchSlice(link, message);
+            case CANCEL_QUERY -> {} // A search is short.
             case QUERY -> cutoffs.onQuery(link, message);
             case DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
             case FETCH_LOG_END ->

@@ -3,6 +3,7 @@ package com.hexmoor.server.messages;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.server.schema.QueryRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,9 +14,9 @@ class QueryFuzzTest {
     static Stream<byte[]> listQueries() {
         var cursor = new StatementCursor(5, true, -7);
         return Stream.<Consumer<ByteWriter>>of(
-                        new Query.Lookup(9, 1, 0, 1)::encode,
-                        new Query.Statement(9, 1, 0, Long.MAX_VALUE, cursor, 10)::encode,
-                        new Query.Accounts(9, List.of(new ScopeRange(0, 1, 2)), 10, true)::encode,
+                        createEncoder(new Query.Lookup(9, 1, 0, 1)),
+                        createEncoder(new Query.Statement(9, 1, 0, Long.MAX_VALUE, cursor, 10)),
+                        createEncoder(new Query.Accounts(9, List.of(new ScopeRange(0, 1, 2)), 10, true)),
                         out -> cursor.formatText(0, 1).chars().forEach(out::writeByte))
                 .flatMap(Fuzzing::listVariants);
     }
@@ -26,7 +27,12 @@ class QueryFuzzTest {
     void queryIsDecodedOrMalformed(byte[] input) {
         Fuzzing.checkDecoder(input, in -> {
             StatementCursor.parseText(new String(in.getArray(), StandardCharsets.UTF_8), 0, 1);
-            Query.decode(in);
+            QueryRequests.toQuery(SchemaMessages.parseBody(QueryRequest.parser(), in));
         });
+    }
+
+    private static Consumer<ByteWriter> createEncoder(Query query) {
+        return out ->
+                SchemaMessages.appendBody(QueryRequests.startRequest(query).build(), out);
     }
 }

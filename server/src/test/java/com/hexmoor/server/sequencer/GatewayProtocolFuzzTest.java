@@ -32,11 +32,12 @@ class GatewayProtocolFuzzTest {
                 new Batch.Chunk(7, 1, 1, new byte[4], 0, 4));
         return Stream.<Consumer<ByteWriter>>of(
                         out -> chunk.encode(MessageType.APPEND_CHUNK.startMessage(out)),
-                        out -> creation.encode(MessageType.COMMAND.startMessage(out)),
+                        out -> creation.encode(out.writeByte(MessageType.COMMAND.getNumber())),
                         out -> SequencerGroup.createConfig(new UUID(1, 1), Map.of())
                                 .layout()
-                                .encode(MessageType.LAYOUT.startMessage(out)),
-                        out -> creation.applyTo(TokenTable.EMPTY).encode(MessageType.TOKEN_TABLE.startMessage(out)))
+                                .encode(out.writeByte(MessageType.LAYOUT.getNumber())),
+                        out -> creation.applyTo(TokenTable.EMPTY)
+                                .encode(out.writeByte(MessageType.TOKEN_TABLE.getNumber())))
                 .flatMap(Fuzzing::listVariants);
     }
 

@@ -115,7 +115,7 @@ class CongestedPublisherTest {
         process.setMessageInterceptor(message -> {
             if (MessageType.peek(message) == MessageType.FEED) {
                 ByteWriter notice = MessageType.FEED.startMessage().writeByte(FeedProtocol.DIVERGED);
-                notice.writeVarint(0).writeInt(1).writeVarint(0);
+                notice.writeVarint(0).writeInt(0);
                 message.wrap(notice.getArray(), 0, notice.getLength());
                 process.setMessageInterceptor(_ -> {});
             }

@@ -4,13 +4,15 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Query;
+import com.hexmoor.server.messages.QueryRequests;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.rpc.ReplicaCall;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.rpc.ReplicaClient.Route;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.CancelQuery;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -77,16 +79,18 @@ final class QueryCall extends ReplicaCall {
     @Override
     protected ByteWriter encodeRequest(Attempt attempt, long nowNanos) {
         long timeoutMillis = Math.max(0, caller.deadlineNanos() - nowNanos) / 1_000_000 + 1;
-        ByteWriter message = encodeCancellation(attempt.getRequestId())
-                .writeVarint(timeoutMillis)
-                .writeVarint(caller.principal());
-        query.encode(message);
-        return message;
+        return SchemaMessages.encodeMessage(
+                ledger,
+                attempt.getRequestId(),
+                QueryRequests.startRequest(query)
+                        .setTimeoutMillis(timeoutMillis)
+                        .setPrincipal(caller.principal())
+                        .build());
     }
 
     @Override
     protected ByteWriter encodeCancellation(long requestId) {
-        return MessageType.QUERY.startMessage().writeVarint(ledger).writeVarint(requestId);
+        return SchemaMessages.encodeMessage(ledger, requestId, CancelQuery.getDefaultInstance());
     }
 
     /** Once a replica has answered, another may take twice as long. */

@@ -8,8 +8,14 @@ import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.schema.Diverged;
+import com.hexmoor.server.schema.FeedSubscribed;
+import com.hexmoor.server.schema.SetPublishing;
+import com.hexmoor.server.schema.SubscribeFeed;
+import com.hexmoor.server.schema.SubscriptionEnded;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -78,7 +84,7 @@ final class FeedClient {
     void onSection(@Nullable Replica replica, RelayConnection relay, int kind, ByteReader message, long nowNanos) {
         if (kind == FeedProtocol.SET_PUBLISHING) {
             subscribers.removeIf(subscriber -> subscriber.relay == relay);
-            if (message.readBoolean()) {
+            if (SchemaMessages.parseBody(SetPublishing.parser(), message).getIsPublishing()) {
                 subscribers.add(new Subscriber(relay));
                 restartsPublication = true;
             }
@@ -115,23 +121,26 @@ final class FeedClient {
                 }
             }
             case FeedProtocol.SUBSCRIBED -> {
-                if (message.readVarint() == subscriptionNumber && relay == source) {
+                FeedSubscribed reply = SchemaMessages.parseBody(FeedSubscribed.parser(), message);
+                if (reply.getSubscriptionNumber() == subscriptionNumber && relay == source) {
                     accepted = true;
-                    acceptedPosition = message.readVarint();
+                    acceptedPosition = reply.getRelayPosition();
                     replica.catchUp.finish();
                 }
             }
             case FeedProtocol.SUBSCRIPTION_ENDED -> {
-                boolean current = message.readVarint() == subscriptionNumber && relay == source;
-                if (message.readBoolean() && current) {
+                SubscriptionEnded notice = SchemaMessages.parseBody(SubscriptionEnded.parser(), message);
+                boolean current = notice.getSubscriptionNumber() == subscriptionNumber && relay == source;
+                if (notice.getIsContradicted() && current) {
                     replica.catchUp.setContradicted();
                     nextSubscribeNanos = nowNanos + RESUBSCRIBE_INTERVAL_NANOS;
                 }
                 source = current ? null : source;
             }
             case FeedProtocol.DIVERGED ->
-                throw new CorruptDataException(
-                        "the state hash at position=" + message.readVarint() + " differs from two other replicas'");
+                throw new CorruptDataException("the state hash at position="
+                        + SchemaMessages.parseBody(Diverged.parser(), message).getPosition()
+                        + " differs from two other replicas'");
             default -> throw new IllegalStateException("unknown feed section kind=" + kind);
         }
     }
@@ -165,7 +174,12 @@ final class FeedClient {
         if (source == null && preferred != null && canSubscribe) {
             source = preferred;
             accepted = false;
-            cursor.encode(preferred.addSection(FeedProtocol.SUBSCRIBE, ledger).writeVarint(++subscriptionNumber));
+            SubscribeFeed request = SubscribeFeed.newBuilder()
+                    .setSubscriptionNumber(++subscriptionNumber)
+                    .setPosition(cursor.position())
+                    .setChecksum(cursor.checksum())
+                    .build();
+            SchemaMessages.appendBody(request, preferred.addSection(FeedProtocol.SUBSCRIBE, ledger));
         }
         if (source == null || !source.isLive(nowNanos)) {
             // If this advances the cursor, the source's next slice ends the subscription.

@@ -7,13 +7,13 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.HeapAllowance;
-import com.hexmoor.server.messages.LastCopyNotice;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.SectionWriter;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.schema.FeedReport;
+import com.hexmoor.server.schema.LastCopyNotice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -109,8 +109,10 @@ public final class RelayConnections {
                                 .filter(route -> route.attached.getFirst() == link.getPeer())
                                 .forEach(route -> route.rootNeededUntilNanos = nowNanos + 2 * settlingNanos);
                     }
-                } else if (kind == LastCopyNotice.KIND) {
-                    relay.lastCopyLedgers.set(ledger, body.readBoolean() && relay.attachedLedgers.get(ledger));
+                } else if (kind == FeedProtocol.LAST_COPY) {
+                    boolean isLastCopy = SchemaMessages.parseBody(LastCopyNotice.parser(), body)
+                            .getIsLastCopy();
+                    relay.lastCopyLedgers.set(ledger, isLastCopy && relay.attachedLedgers.get(ledger));
                 } else if (relay.attachedLedgers.get(ledger)) {
                     handler.onSection(relay, kind, ledger, body);
                 }

@@ -31,6 +31,7 @@ final class ReplicaMessages {
                 }
             }
             case ID_RESULTS -> replica.idRepair.onResults(link.getPeer(), message);
+            case CANCEL_QUERY -> replica.queries.onCancellation(link, message);
             case QUERY -> replica.queries.onQuery(link, message);
             case FETCH_OUTCOME_DIGEST -> replica.digestServer.onFetchDigest(link, message);
             case OUTCOME_DIGEST -> replica.outcomeCheck.onDigest(link.getPeer(), message, nowNanos);

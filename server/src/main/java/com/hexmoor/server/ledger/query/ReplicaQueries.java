@@ -12,11 +12,14 @@ import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.Query;
+import com.hexmoor.server.messages.QueryRequests;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.QueryRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -88,17 +91,21 @@ public final class ReplicaQueries {
         summarySpace = new SummarySpace(runtime);
     }
 
+    /** Handles CANCEL_QUERY after its ledger. */
+    public void onCancellation(Link link, ByteReader message) {
+        long requestId = message.readVarint();
+        pendingQueries.forEach(pending -> pending.cancelIfMatching(link, requestId));
+    }
+
     /** Accepts a QUERY message after its ledger; {@link #doWork} starts it. */
     public void onQuery(Link link, ByteReader message) {
         long requestId = message.readVarint();
-        if (!message.hasRemaining()) {
-            pendingQueries.forEach(pending -> pending.cancelIfMatching(link, requestId));
-            return;
-        }
+        QueryRequest request = SchemaMessages.parseBody(QueryRequest.parser(), message);
         long nowNanos = runtime.getNanoTime();
-        long deadlineNanos = nowNanos + message.readVarint() * 1_000_000;
-        long principal = message.readVarint();
-        var pending = new PendingQuery(link, requestId, principal, Query.decode(message), nowNanos, deadlineNanos);
+        long deadlineNanos = nowNanos + request.getTimeoutMillis() * 1_000_000;
+        long principal = request.getPrincipal();
+        var pending =
+                new PendingQuery(link, requestId, principal, QueryRequests.toQuery(request), nowNanos, deadlineNanos);
         long ownCount = pendingQueries.stream()
                 .filter(other -> other.principal == principal)
                 .count();

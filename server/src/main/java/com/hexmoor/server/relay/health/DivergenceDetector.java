@@ -3,6 +3,7 @@ package com.hexmoor.server.relay.health;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
+import com.hexmoor.server.schema.Diverged;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -101,7 +102,9 @@ public final class DivergenceDetector {
         if (!groups.isEmpty() && groups.getLast().size() < largest.size()) {
             groups.stream().flatMap(List::stream).forEach(outvoted -> {
                 outvoted.recentHashes.clear();
-                outvoted.addSection(FeedProtocol.DIVERGED).writeVarint(hash.position());
+                outvoted.addSection(
+                        FeedProtocol.DIVERGED,
+                        Diverged.newBuilder().setPosition(hash.position()).build());
             });
         }
     }

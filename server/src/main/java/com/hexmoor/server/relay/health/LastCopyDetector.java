@@ -1,8 +1,9 @@
 package com.hexmoor.server.relay.health;
 
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.messages.LastCopyNotice;
+import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
+import com.hexmoor.server.schema.LastCopyNotice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +39,12 @@ final class LastCopyDetector {
         ReplicaPeer current = hasLastCopy ? copies.getFirst() : null;
         if (current != lastCopy) {
             if (lastCopy != null && attached.contains(lastCopy)) {
-                lastCopy.addSection(LastCopyNotice.KIND).writeBoolean(false);
+                lastCopy.addSection(FeedProtocol.LAST_COPY, LastCopyNotice.getDefaultInstance());
             }
             if (current != null) {
-                current.addSection(LastCopyNotice.KIND).writeBoolean(true);
+                current.addSection(
+                        FeedProtocol.LAST_COPY,
+                        LastCopyNotice.newBuilder().setIsLastCopy(true).build());
             }
             lastCopy = current;
         }

@@ -12,6 +12,8 @@ import com.hexmoor.server.relay.evaluation.OutcomeForwarder;
 import com.hexmoor.server.relay.evaluation.PendingOperations;
 import com.hexmoor.server.relay.evaluation.SlicedBatch;
 import com.hexmoor.server.relay.log.BatchWindow;
+import com.hexmoor.server.schema.FeedSubscribed;
+import com.hexmoor.server.schema.SubscriptionEnded;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -132,9 +134,12 @@ public final class Feeds implements OutcomeForwarder {
 
     private void endSubscription(ReplicaPeer replica, boolean isContradicted) {
         unsubscribe(replica);
-        replica.addSection(FeedProtocol.SUBSCRIPTION_ENDED)
-                .writeVarint(replica.subscriptionNumber)
-                .writeBoolean(isContradicted);
+        replica.addSection(
+                FeedProtocol.SUBSCRIPTION_ENDED,
+                SubscriptionEnded.newBuilder()
+                        .setSubscriptionNumber(replica.subscriptionNumber)
+                        .setIsContradicted(isContradicted)
+                        .build());
     }
 
     private int backfillBatch(ReplicaPeer replica, LogCursor cursor, BatchWindow window, OperationTable table) {
@@ -145,9 +150,12 @@ public final class Feeds implements OutcomeForwarder {
         }
         if (!replica.accepted) {
             replica.accepted = true;
-            replica.addSection(FeedProtocol.SUBSCRIBED)
-                    .writeVarint(replica.subscriptionNumber)
-                    .writeVarint(window.getHead().position());
+            replica.addSection(
+                    FeedProtocol.SUBSCRIBED,
+                    FeedSubscribed.newBuilder()
+                            .setSubscriptionNumber(replica.subscriptionNumber)
+                            .setRelayPosition(window.getHead().position())
+                            .build());
         }
         if (batch == null) {
             replica.backfillCursor = null;

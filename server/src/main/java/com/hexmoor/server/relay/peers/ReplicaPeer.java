@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay.peers;
 
+import com.google.protobuf.MessageLite;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.messages.FeedProtocol;
@@ -8,6 +9,7 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Publication;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.SectionWriter;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.relay.timing.StageTimes;
@@ -103,6 +105,10 @@ public final class ReplicaPeer {
 
     public ByteWriter addSection(int kind) {
         return node.output.addSection(kind, ledger);
+    }
+
+    public void addSection(int kind, MessageLite body) {
+        SchemaMessages.appendBody(body, addSection(kind));
     }
 
     /** Returns whether the replica has, or is being sent, the operation at position. */

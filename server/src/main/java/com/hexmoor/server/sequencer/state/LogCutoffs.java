@@ -6,7 +6,10 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Query;
+import com.hexmoor.server.messages.QueryRequests;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.schema.QueryRequest;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -32,17 +35,12 @@ public final class LogCutoffs {
         this.log = log;
     }
 
-    /** Handles a QUERY message after its type byte. A search is short, so it ignores a cancellation. */
+    /** Handles a QUERY message after its type byte.  */
     public void onQuery(Link link, ByteReader message) {
         // The ledger, the timeout and the principal do not matter here.
         message.readVarint();
         long requestId = message.readVarint();
-        if (!message.hasRemaining()) {
-            return;
-        }
-        message.readVarint();
-        message.readVarint();
-        Query query = Query.decode(message);
+        Query query = QueryRequests.toQuery(SchemaMessages.parseBody(QueryRequest.parser(), message));
         boolean hasCapacity = searchCount++ < MAX_SEARCH_COUNT;
         Consumer<Reply> onReply = reply -> {
             searchCount--;

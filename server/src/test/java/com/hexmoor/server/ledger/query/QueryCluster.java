@@ -115,8 +115,9 @@ final class QueryCluster {
         replicas.add(hosted);
         return new ScriptedNode(
                 (link, message) -> {
-                    message.readByte();
-                    hosted.get(message.readVarintAsInt()).queries.onQuery(link, message);
+                    MessageType type = MessageType.read(message);
+ReplicaQueries queries = hosted.get(message.readVarintAsInt()).queries;
+if (type == MessageType.CANCEL_QUERY) { queries.onCancellation(link, message); } else { queries.onQuery(link, message); }
                 },
                 nowNanos -> hosted.stream()
                         .mapToLong(replica -> replica.doWork(nowNanos))

@@ -131,7 +131,8 @@ class CatchUpTest {
                         MessageType type = MessageType.read(message);
                         message.readVarint();
                         if (type == MessageType.FETCH_POSITION) {
-                            link.send(MessageType.POSITION.startMessage(reply).writeVarint(position));
+                            link.send(reply.writeByte(MessageType.POSITION.getNumber())
+                                    .writeVarint(position));
                         } else if (servesHistory) {
                             server.onFetchHistory(link, message);
                         }
