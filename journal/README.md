@@ -117,6 +117,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [two-computations-for-outcomes](two-computations-for-outcomes.md) | Two computations for every outcome |
 | [two-computations-for-reads](two-computations-for-reads.md) | Two computations for reads |
 | [typed-settings](typed-settings.md) | Typed settings |
+| [message-schemas](message-schemas.md) | One table of messages, one client for replicas, and one fair queue |
 | [last-copy](last-copy.md) | A second computation for a ledger's last copy |
 | [simulated-divergence](simulated-divergence.md) | Divergence in the simulator |
 | [limits-of-lost-ledgers-and-clocks](limits-of-lost-ledgers-and-clocks.md) | Proofs for transfers that wait for a lost ledger, and for a wrong majority of clocks |

@@ -11,7 +11,6 @@ import com.hexmoor.server.files.FileOwner;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.ObjectRef;
-import com.hexmoor.server.objects.proto.ObjectRefProto;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.LocalTree;
@@ -20,6 +19,7 @@ import com.hexmoor.server.objects.tree.TreeBuilder;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.schema.ObjectRefProto;
 import java.util.List;
 import java.util.stream.LongStream;
 

@@ -2,6 +2,7 @@ package com.hexmoor.server.bootstrap;
 
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.NodeStatus;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class NodeWarmUp {
     private NodeWarmUp() {}
 
     static void prepareNode(NodeProcess process) {
+
         NodeConfig self = process.getSelf();
         Thread traffic = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> runTraffic(process));
         if (self.role() == Role.GATEWAY) {
@@ -29,6 +31,7 @@ final class NodeWarmUp {
         } else if (self.role() == Role.SEQUENCER) {
             SequencerWarmUp.runFailovers();
         }
+        SchemaMessages.loadSchemas();
         LayoutWarmUp.runChanges();
         // A node on the loopback address skips this warm-up, because a local cluster's start is short of cores.
         if (!self.isLoopback() && traffic.getState() == Thread.State.NEW) {

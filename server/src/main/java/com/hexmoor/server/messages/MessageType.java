@@ -14,6 +14,7 @@ import com.hexmoor.server.schema.ChunkRefused;
 import com.hexmoor.server.schema.ClockReading;
 import com.hexmoor.server.schema.CloseSnapshotSession;
 import com.hexmoor.server.schema.CommandDone;
+import com.hexmoor.server.schema.CommittedRoots;
 import com.hexmoor.server.schema.CompareState;
 import com.hexmoor.server.schema.CurrentLayout;
 import com.hexmoor.server.schema.DurablePositions;
@@ -44,12 +45,14 @@ import com.hexmoor.server.schema.Ping;
 import com.hexmoor.server.schema.Pong;
 import com.hexmoor.server.schema.QueryRequest;
 import com.hexmoor.server.schema.RelayHealthProto;
+import com.hexmoor.server.schema.ReportRoots;
 import com.hexmoor.server.schema.SecretVerdict;
 import com.hexmoor.server.schema.ShadowEndpoints;
 import com.hexmoor.server.schema.SiblingStatusProto;
 import com.hexmoor.server.schema.SnapshotOffer;
 import com.hexmoor.server.schema.StateMatch;
 import com.hexmoor.server.schema.StatusReply;
+import com.hexmoor.server.schema.StoreReport;
 import com.hexmoor.server.schema.SubscribeBatches;
 import com.hexmoor.server.schema.SubscribeResults;
 import com.hexmoor.server.schema.TokenTableUpdate;
@@ -263,14 +266,11 @@ public enum MessageType {
     CHECK_SECRET(152, CheckSecret.class),
     SECRET_VERDICT(153, SecretVerdict.class),
 
-    /** Ledger node to sequencers: a ReportRoots. */
-    REPORT_ROOTS(130),
+    REPORT_ROOTS(130, ReportRoots.class),
 
-    /** Leader to ledger node, in reply to REPORT_ROOTS and after each change: a CommittedRoots. */
-    COMMITTED_ROOTS(131),
+    COMMITTED_ROOTS(131, CommittedRoots.class),
 
-    /** Sequencer to sequencer: a StoreReport. */
-    STORE_REPORT(132),
+    STORE_REPORT(132, StoreReport.class),
 
     COMPARE_STATE(140, CompareState.class),
 

@@ -1,6 +1,7 @@
 package com.hexmoor.server.messages;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Internal;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -11,15 +12,11 @@ import com.hexmoor.server.cluster.LedgerLists;
 import java.util.BitSet;
 import java.util.List;
 
-/** Encodes and parses the messages whose body has a protobuf schema. */
+/** Encodes and parses the messages whose body has a protobuf schema. The class of a body determines its {@link MessageType}. */
 public final class SchemaMessages {
     private static final int MAX_HEADER_BYTES = 16;
 
     private SchemaMessages() {}
-
-    public static ByteWriter encodeMessage(MessageType type, MessageLite body) {
-        return appendBody(body, type.startMessage());
-    }
 
     /** Returns the message whose type has the schema of body. */
     public static ByteWriter encodeMessage(MessageLite body) {
@@ -34,6 +31,17 @@ public final class SchemaMessages {
     /** Returns a request or reply of a call. The varints ledger and requestId precede body. */
     public static ByteWriter encodeMessage(int ledger, long requestId, MessageLite body) {
         return appendBody(body, startMessage(body).writeVarint(ledger).writeVarint(requestId));
+    }
+
+    /** Builds the schema of every message type, which would otherwise delay the node thread at the first message of each. */
+    public static void loadSchemas() {
+        for (MessageType type : MessageType.values()) {
+            Class<? extends MessageLite> schema = type.getSchema();
+            if (schema != null) {
+                MessageLite body = Internal.getDefaultInstance(schema);
+                parseBody(body.getParserForType(), new ByteReader(body.toByteArray()));
+            }
+        }
     }
 
     /** Returns out. */

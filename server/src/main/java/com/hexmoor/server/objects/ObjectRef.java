@@ -1,9 +1,9 @@
 package com.hexmoor.server.objects;
 
 import com.google.protobuf.ByteString;
-import com.hexmoor.server.objects.proto.ObjectRefProto;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.schema.ObjectRefProto;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

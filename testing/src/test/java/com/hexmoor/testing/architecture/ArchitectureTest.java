@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.model.OperationMapper;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.runtime.PeerLinks;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -168,6 +170,33 @@ class ArchitectureTest {
                 .accessField(Operation.class, "type")
                 .orShould()
                 .dependOnClassesThat(belongToAnyOf(OperationKind.class))
+                .check(CLASSES);
+    }
+
+    @Test
+    void replicasAreCalledOnlyThroughTheReplicaClient() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "com.hexmoor.server.ledger.*..",
+                        "com.hexmoor.server.gateway.read..",
+                        "com.hexmoor.server.gateway.retry..",
+                        "com.hexmoor.server.gateway.submission..")
+                .should()
+                .callMethod(PeerLinks.class, "getLink", int.class)
+                .check(CLASSES);
+    }
+
+    /** With the number, a class could write a control message without its schema. */
+    @Test
+    void theRolesDoNotReadTheNumberOfAMessageType() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(NODE_LOGIC)
+                .and()
+                .resideOutsideOfPackage("com.hexmoor.server.messages")
+                .should()
+                .callMethod(MessageType.class, "getNumber")
                 .check(CLASSES);
     }
 

@@ -4,12 +4,19 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.RelayHealth;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -150,6 +157,9 @@ class LeafRelayTest {
     @Test
     void substituteLeafFetchesTheChunksWhoseCopiesAreIncomplete() {
         var cluster = new StartedCluster(2, Map.of("relay_direct_nodes", "0", "chunk_copy_min_bytes", "1"));
+        cluster.context
+                .findMachines(node -> node.role() == Role.GATEWAY)
+                .forEach(LeafRelayTest::dropFirstReportOfEachLedgerSet);
         cluster.getMachine("relay-3").pause();
         double earlierFetchCount = sumMetric(cluster, "relay-6", "hexmoor_chunk_fetches_total");
         for (int step = 0; step < 4000; step++) {
@@ -166,6 +176,19 @@ class LeafRelayTest {
                 .isEqualTo(cluster.getMachine("ledger-usd-1").getStatus().replicas());
         assertThat(sumMetric(cluster, "ledger-usd-0", "hexmoor_replica_rebuilds_total"))
                 .isZero();
+    }
+
+    /** A substitute's report could otherwise reach gateway before any chunk is copied for the old set of ledgers. */
+    private static void dropFirstReportOfEachLedgerSet(SimulatedMachine gateway) {
+        var reportedSets = new HashSet<BitSet>();
+        gateway.getRunningProcess().setMessageInterceptor(message -> {
+            var copy = new ByteReader().wrap(message.getArray(), message.getOffset(), message.getRemaining());
+            if (MessageType.read(copy) == MessageType.HEALTH
+                    && reportedSets.add(RelayHealth.decode(copy).servedLedgers())) {
+                ByteWriter noResults = MessageType.RESULTS.startMessage();
+                message.wrap(noResults.getArray(), 0, noResults.getLength());
+            }
+        });
     }
 
     private static StartedCluster startWithTwoLeaves() {

@@ -7,7 +7,7 @@ import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Sha256;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;

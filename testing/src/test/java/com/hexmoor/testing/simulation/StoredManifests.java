@@ -1,8 +1,8 @@
 package com.hexmoor.testing.simulation;
 
 import com.hexmoor.server.objects.manifest.ManifestStore;
-import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.util.Map;
 

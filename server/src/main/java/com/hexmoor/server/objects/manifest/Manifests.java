@@ -8,9 +8,9 @@ import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.objects.Sha256;
-import com.hexmoor.server.objects.proto.LedgerRoot;
-import com.hexmoor.server.objects.proto.Manifest;
-import com.hexmoor.server.objects.proto.ManifestSummary;
+import com.hexmoor.server.schema.LedgerRoot;
+import com.hexmoor.server.schema.Manifest;
+import com.hexmoor.server.schema.ManifestSummary;
 import java.util.List;
 
 /** Derives values from a {@link Manifest}. */

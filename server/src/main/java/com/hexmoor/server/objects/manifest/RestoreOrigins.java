@@ -1,7 +1,7 @@
 package com.hexmoor.server.objects.manifest;
 
-import com.hexmoor.server.objects.proto.RestoreOrigin;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.schema.RestoreOrigin;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,16 +3,15 @@ package com.hexmoor.server.objects.manifest;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Sha256;
-import com.hexmoor.server.objects.proto.CommittedRoots;
-import com.hexmoor.server.objects.proto.LedgerRoot;
-import com.hexmoor.server.objects.proto.ReportRoots;
-import com.hexmoor.server.objects.proto.RootReportProto;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.CommittedRoots;
+import com.hexmoor.server.schema.LedgerRoot;
+import com.hexmoor.server.schema.ReportRoots;
+import com.hexmoor.server.schema.RootReportProto;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +98,7 @@ public final class RootClient {
                     .toList();
             body.addLedgers(ReportRoots.Ledger.newBuilder().setLedger(ledger).addAllReports(reports));
         }
-        ByteWriter message = SchemaMessages.encodeMessage(MessageType.REPORT_ROOTS, body.build());
+        ByteWriter message = SchemaMessages.encodeMessage(body.build());
         runtime.getCluster()
                 .findNodes(Role.SEQUENCER)
                 .forEach(node -> links.getLink(node.index()).send(message));

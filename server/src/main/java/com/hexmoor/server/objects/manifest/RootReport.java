@@ -3,7 +3,7 @@ package com.hexmoor.server.objects.manifest;
 import com.google.protobuf.ByteString;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Sha256;
-import com.hexmoor.server.objects.proto.RootReportProto;
+import com.hexmoor.server.schema.RootReportProto;
 import org.jspecify.annotations.Nullable;
 
 /**

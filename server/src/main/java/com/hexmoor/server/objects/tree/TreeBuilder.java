@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Sha256;
-import com.hexmoor.server.objects.proto.TreeRootProto;
+import com.hexmoor.server.schema.TreeRootProto;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package com.hexmoor.server.objects.tree;
 
 import com.google.protobuf.ByteString;
 import com.hexmoor.server.objects.ObjectRef;
-import com.hexmoor.server.objects.proto.TreeEntryProto;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.schema.TreeEntryProto;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

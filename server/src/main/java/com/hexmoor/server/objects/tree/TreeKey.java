@@ -1,6 +1,6 @@
 package com.hexmoor.server.objects.tree;
 
-import com.hexmoor.server.objects.proto.TreeKeyProto;
+import com.hexmoor.server.schema.TreeKeyProto;
 import java.util.Comparator;
 
 /** The sort key of a {@link TreeEntry}. */

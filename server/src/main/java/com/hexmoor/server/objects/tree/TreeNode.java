@@ -2,9 +2,9 @@ package com.hexmoor.server.objects.tree;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.hexmoor.server.objects.ObjectRef;
-import com.hexmoor.server.objects.proto.TreeChildProto;
-import com.hexmoor.server.objects.proto.TreeNodeProto;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.schema.TreeChildProto;
+import com.hexmoor.server.schema.TreeNodeProto;
 import java.util.List;
 
 /** A leaf, which has height 0 and entries, or an inner node, which has children. Both lists ascend by key. */

@@ -2,11 +2,11 @@ package com.hexmoor.server.sequencer.archive;
 
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import org.jspecify.annotations.Nullable;
 

@@ -2,13 +2,13 @@ package com.hexmoor.server.sequencer.archive;
 
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.objects.proto.Manifest;
-import com.hexmoor.server.objects.proto.ManifestSummary;
-import com.hexmoor.server.objects.proto.StoreReport;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.Archive.StoreState;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.Manifest;
+import com.hexmoor.server.schema.ManifestSummary;
+import com.hexmoor.server.schema.StoreReport;
 import com.hexmoor.server.sequencer.state.LogCatalog;
 import java.util.Comparator;
 import java.util.Map;

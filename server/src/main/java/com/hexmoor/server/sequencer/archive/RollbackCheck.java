@@ -4,13 +4,12 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.manifest.ManifestStore;
-import com.hexmoor.server.objects.proto.ManifestSummary;
-import com.hexmoor.server.objects.proto.StoreReport;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.schema.ManifestSummary;
+import com.hexmoor.server.schema.StoreReport;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.state.LogCatalog;
 import com.hexmoor.server.sequencer.state.SequencerState;
@@ -102,11 +101,9 @@ final class RollbackCheck {
             reports.put(runtime.getSelf().index(), report);
             nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
             // A restarted peer must not inherit a pass that a later conflict contradicts.
-            ByteWriter message = SchemaMessages.encodeMessage(
-                    MessageType.STORE_REPORT,
-                    report.toBuilder()
-                            .setHasPassed(hasPassed && findConflict(state) == null)
-                            .build());
+            ByteWriter message = SchemaMessages.encodeMessage(report.toBuilder()
+                    .setHasPassed(hasPassed && findConflict(state) == null)
+                    .build());
             peers.forEach(peer -> links.getLink(peer).send(message));
         }
     }

@@ -2,16 +2,15 @@ package com.hexmoor.server.sequencer.archive;
 
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.messages.MessageFragments;
-import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.objects.proto.CommittedRoots;
-import com.hexmoor.server.objects.proto.LedgerRoot;
-import com.hexmoor.server.objects.proto.Manifest;
-import com.hexmoor.server.objects.proto.ReportRoots;
-import com.hexmoor.server.objects.proto.RootReportProto;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.CommittedRoots;
+import com.hexmoor.server.schema.LedgerRoot;
+import com.hexmoor.server.schema.Manifest;
+import com.hexmoor.server.schema.ReportRoots;
+import com.hexmoor.server.schema.RootReportProto;
 import com.hexmoor.server.sequencer.state.LogCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -130,6 +129,6 @@ final class RootCollector {
                     .setCommitted(Manifests.getLedgerRoot(manifest, ledger))
                     .addAllCandidates(proposals.getOrDefault(ledger, Map.of()).values()));
         }
-        MessageFragments.sendMessage(link, SchemaMessages.encodeMessage(MessageType.COMMITTED_ROOTS, body.build()));
+        MessageFragments.sendMessage(link, SchemaMessages.encodeMessage(body.build()));
     }
 }

@@ -6,10 +6,10 @@ import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.manifest.RestoreOrigins;
 import com.hexmoor.server.objects.manifest.StoreId;
-import com.hexmoor.server.objects.proto.Manifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.Archive.StoreState;
 import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.sequencer.state.LogCatalog;
 import org.jspecify.annotations.Nullable;
 

@@ -4,9 +4,9 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.objects.proto.Catalog;
-import com.hexmoor.server.objects.proto.Manifest;
-import com.hexmoor.server.objects.proto.ManifestSummary;
+import com.hexmoor.server.schema.Catalog;
+import com.hexmoor.server.schema.Manifest;
+import com.hexmoor.server.schema.ManifestSummary;
 import java.util.List;
 
 /**

@@ -13,7 +13,7 @@ import com.hexmoor.server.messages.LogBranches;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Placement;
 import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import java.util.BitSet;
 import java.util.List;

@@ -11,6 +11,7 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.gateway.read.QueryCaller;
 import com.hexmoor.server.gateway.read.QueryService;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -116,8 +117,12 @@ final class QueryCluster {
         return new ScriptedNode(
                 (link, message) -> {
                     MessageType type = MessageType.read(message);
-ReplicaQueries queries = hosted.get(message.readVarintAsInt()).queries;
-if (type == MessageType.CANCEL_QUERY) { queries.onCancellation(link, message); } else { queries.onQuery(link, message); }
+                    ReplicaQueries queries = hosted.get(message.readVarintAsInt()).queries;
+                    if (type == MessageType.CANCEL_QUERY) {
+                        queries.onCancellation(link, message);
+                    } else {
+                        queries.onQuery(link, message);
+                    }
                 },
                 nowNanos -> hosted.stream()
                         .mapToLong(replica -> replica.doWork(nowNanos))

@@ -3,7 +3,7 @@ package com.hexmoor.server.objects.manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.util.List;
 import java.util.SplittableRandom;

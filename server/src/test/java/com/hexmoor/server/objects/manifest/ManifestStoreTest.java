@@ -3,7 +3,7 @@ package com.hexmoor.server.objects.manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.util.SplittableRandom;
 import java.util.UUID;

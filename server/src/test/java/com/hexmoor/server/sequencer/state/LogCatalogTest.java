@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.objects.proto.Manifest;
+import com.hexmoor.server.schema.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
