@@ -36,7 +36,9 @@ class UnmountedArchiveTest {
                         new Supervisor(cluster.context),
                         cluster.context.getCluster().getArchive())
                 .requireHistories(new FinalAudit(cluster.context, cluster.workload.getAdmin()).readLog());
-        assertThat(cluster.getMachine("sequencer-0").getStatus().warnings()).isEmpty();
+        assertThat(cluster.context.getCluster().getMachines())
+                .flatMap(machine -> machine.getStatus().warnings())
+                .isEmpty();
         assertThat(listLocalSegments()).hasSizeLessThan(3);
     }
 
@@ -55,6 +57,19 @@ class UnmountedArchiveTest {
         cluster.context.getScheduler().runFor(10 * SECOND);
 
         assertThat(listLocalSegments()).noneMatch(path -> path.endsWith("0000000000000000.segment"));
+    }
+
+    @Test
+    void lossIsReportedOnceTheReplacedStoreIsConfirmed() {
+        commitTransfers();
+        archive.unmountVolume();
+        commitTransfers();
+        SimulatedMachine replica = cluster.getMachine("ledger-usd-0");
+        assertThat(replica.getStatus().warnings()).noneMatch(warning -> warning.contains("damaged"));
+
+        archive.setStoreState(StoreState.PERMANENT);
+        cluster.context.getScheduler().runFor(10 * SECOND);
+        assertThat(replica.getStatus().warnings()).anyMatch(warning -> warning.contains("damaged"));
     }
 
     /** A directory below the bare mount point of one zone cannot be told from an empty store there. */

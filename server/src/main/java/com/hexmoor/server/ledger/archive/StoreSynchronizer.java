@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class StoreSynchronizer {
     /**
      * @param found the progress in the store at the start, which proves at the end that the store is still the same
-     * @param isPartial whether objects await a restore's copy or have lost their entries. The pass then releases no store.
+     * @param isPartial whether objects may await a restore's copy, have lost their entries, or be on an unmounted volume. The pass
+     *     then records no progress and releases no store, and the first one without that starts again.
      */
     private record Pass(
             long storeId, StoreProgress found, StoreProgress target, boolean isPartial, List<EntryRange> ranges) {}
@@ -130,7 +131,9 @@ final class StoreSynchronizer {
             HistoryScanner scanner, TreeReconciler.Request request, StoreSampler sampler, @Nullable Pass previous) {
         long storeId = request.roots().verifyStore(store);
         LedgerTree tree = context.objects.getTree();
-        boolean isPartial = request.roots().isRestorePending() || tree.findLostRoot() != null;
+        boolean isPartial = request.roots().isRestorePending()
+                || tree.findLostRoot() != null
+                || store.getStoreState() != Archive.StoreState.PERMANENT;
         StoreProgress found = StoreProgress.readObject(store, progressKey);
         StoreProgress target = StoreProgress.coverTree(tree);
         StoreProgress start = request.readsContent() ? StoreProgress.NONE : found;
@@ -190,14 +193,15 @@ final class StoreSynchronizer {
 
     /** Returns whether the store has not been replaced during the pass, and may hold the only copies. */
     private boolean recordProgress(LedgerRoots roots, Pass finished) {
-        if (roots.verifyStore(store) != finished.storeId
+        if (finished.isPartial
+                || roots.verifyStore(store) != finished.storeId
                 || !StoreProgress.readObject(store, progressKey).equals(finished.found)) {
             return false;
         }
         if (!finished.target.equals(finished.found)) {
             finished.target.writeObject(store, progressKey);
         }
-        return !finished.isPartial && (roots.root() == null || roots.allowsLocalDeletion(store));
+        return roots.root() == null || roots.allowsLocalDeletion(store);
     }
 
     private void finishPass(boolean isStoreComplete) {

@@ -41,14 +41,23 @@ final class TreeReconciler {
 
     /**
      * @param storeId the id that the store had before and after the step, or {@link StoreId#NONE} if a mount has replaced it
+     * @param isPermanent false if the store is provisional. It then lacks objects that an unmounted volume may have.
      * @param nextKey where the next step starts, or null after the last entry
      * @param lostKeys the segments and id files of which no source has a copy
      * @param failures the causes for which other objects were skipped, so that a later step must repeat them
      */
-    record Step(long storeId, @Nullable TreeKey nextKey, long byteCount, List<String> lostKeys, List<String> failures) {
+    record Step(
+            long storeId,
+            boolean isPermanent,
+            @Nullable TreeKey nextKey,
+            long byteCount,
+            List<String> lostKeys,
+            List<String> failures) {
         /** For the node thread. */
         void reportProblems(ArchiveContext context) {
-            lostKeys.forEach(context::reportDamagedObject);
+            if (isPermanent) {
+                lostKeys.forEach(context::reportDamagedObject);
+            }
             failures.forEach(cause -> context.reportFailure("archive_failed", cause));
         }
     }
@@ -120,9 +129,10 @@ final class TreeReconciler {
                 }
             }
         }
+        boolean isPermanent = objects.getStore().getStoreState() == Archive.StoreState.PERMANENT;
         return request.roots.verifyStore(objects.getStore()) == storeId
-                ? new Step(storeId, nextKey, byteCount, lostKeys, failures)
-                : new Step(StoreId.NONE, fromKey, byteCount, List.of(), List.of());
+                ? new Step(storeId, isPermanent, nextKey, byteCount, lostKeys, failures)
+                : new Step(StoreId.NONE, false, fromKey, byteCount, List.of(), List.of());
     }
 
     /** Repairs the local file and the object of a node from each other, or from a previous store. */
