@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.messages.MessageType;
@@ -43,6 +44,15 @@ public final class ControlServer implements ManagedLink.Listener {
             link.close();
             return;
         }
+        try {
+            answerRequest(link, request);
+        } catch (MalformedDataException unknownRequest) {
+            // A control link has no handshake, so its peer may be of another release.
+            link.close();
+        }
+    }
+
+    private void answerRequest(Link link, ByteReader request) {
         long requestId = request.readVarint();
         Consumer<MessageLite> sendReply = reply ->
                 link.send(new ByteWriter().writeVarint(requestId).writeBytes(SchemaMessages.encodeMessage(reply)));

@@ -73,6 +73,22 @@ class AuthenticationTest {
     }
 
     @Test
+    void statusRequestOfAnEarlierReleaseClosesOnlyItsLink() throws Exception {
+        nodes = new TestNodes(directory, Topology.LOOPBACK_HOST, Map.of());
+        nodes.start(0);
+        // Request id 1, and the type number that GET_STATUS had.
+        byte[] request = {1, 1};
+
+        assertClosed(
+                nodes.connectWithTls(nodes.getNode(0).port(), nodes.files.getNodeKeyFile("sequencer-1")),
+                LinkPurpose.CONTROL.encodePreamble(),
+                request);
+
+        assertThat(nodes.start(TestNodes.GATEWAY).process.getControl().readStatus(0))
+                .succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
     void removedNodeReadsNoStatus() throws Exception {
         nodes = new TestNodes(directory, Topology.LOOPBACK_HOST, Map.of());
         NodeProcess sequencer = nodes.start(0).process;

@@ -94,7 +94,7 @@ class LinkTest {
         var release = new Semaphore(0);
         receiver.process.getLoop().post(release::acquireUninterruptibly);
         byte[][] messages = new byte[1000][];
-        Arrays.fill(messages, new byte[100_000]);
+        Arrays.fill(messages, Arrays.copyOf(MESSAGE, 100_000));
         Link link = sender.connectAndSend(1, messages);
         Thread.sleep(2000);
         long queuedBytes = sender.callOnNodeThread(link::getQueuedBytes);
