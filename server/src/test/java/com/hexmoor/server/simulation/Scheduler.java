@@ -28,6 +28,7 @@ public final class Scheduler {
     private long maxEventCount = Long.MAX_VALUE;
     private long traceHash;
     private @Nullable Consumer<String> traceOutput;
+    private @Nullable Scheduler predecessor;
 
     public Scheduler(long seed) {
         random = new SplittableRandom(seed);
@@ -104,7 +105,15 @@ public final class Scheduler {
         return traceHash;
     }
 
+    /** Makes this scheduler's messages part of the trace hash of predecessor too, whose run it continues. */
+    public void setPredecessor(Scheduler predecessor) {
+        this.predecessor = predecessor;
+    }
+
     void addToTraceHash(long value) {
+        if (predecessor != null) {
+            predecessor.addToTraceHash(value);
+        }
         traceHash = Long.rotateLeft((traceHash ^ value) * 0x9E3779B97F4A7C15L, 29) + nowNanos;
     }
 }

@@ -93,6 +93,7 @@ final class RestoreCheck {
                 - SimulatedProcess.getTrueEpochMillis(oldScheduler);
         cluster.getScheduler().runFor(oldScheduler.getNowNanos() + Math.max(0, aheadMillis) * MILLISECOND);
         cluster.getScheduler().setMaxEventCount(Simulation.MAX_EVENT_COUNT);
+        cluster.getScheduler().setPredecessor(oldScheduler);
         if (oldScheduler.isTracing()) {
             cluster.getScheduler().setTraceOutput(line -> oldScheduler.trace(() -> "restored " + line));
         }

@@ -3,6 +3,9 @@ package com.hexmoor.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,7 @@ import picocli.CommandLine;
 
 class SimulationTest {
     private static final int SEED_COUNT = 1000;
+    private static final int REPEATED_SEED_COUNT = 40;
 
     @Test
     void fixedSeedsKeepEveryPromise() {
@@ -43,6 +47,35 @@ class SimulationTest {
         List<String> trace = recordTrace(seed);
         assertThat(trace).hasSizeGreaterThan(1000);
         assertThat(recordTrace(seed)).isEqualTo(trace);
+    }
+
+    /** The iteration order of Set.of and Map.of changes with each JVM, so a second run in the same one cannot show it. */
+    @Test
+    void seedsGiveTheSameTraceHashInAnotherJvm() throws IOException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        SimulateCommand.class.getName(),
+                        "0",
+                        "--count",
+                        Integer.toString(REPEATED_SEED_COUNT),
+                        "--threads",
+                        "2")
+                .redirectErrorStream(true)
+                .start();
+        try (BufferedReader output = process.inputReader()) {
+            long traceHashSum = 0;
+            for (int seed = 0; seed < REPEATED_SEED_COUNT; seed++) {
+                var simulation = new Simulation(seed, null, Map.of());
+                simulation.run();
+                traceHashSum += simulation.getScheduler().getTraceHash();
+            }
+            assertThat(output.readAllAsString()).contains("0 failed, trace hash %016x".formatted(traceHashSum));
+        } finally {
+            process.destroy();
+        }
     }
 
     private static List<String> recordTrace(long seed) {
