@@ -34,15 +34,25 @@ final class AlteredFiles {
 
     /** Changes id in the record of its first use. Returns false if no segment of ledgerCode has that record. */
     static boolean alterRecordId(SimulatedDisk disk, String ledgerCode, TransferId id) {
-        String pattern =
-                toText(new ByteWriter().writeLong(id.high()).writeLong(id.low()).toByteArray());
+        return flipBit(disk, ledgerCode, new ByteWriter().writeLong(id.high()).writeLong(id.low()), 1);
+    }
+
+    /** Changes the code of outcome, which must be the last rejection of its block. Returns false if no segment has it. */
+    static boolean alterOutcome(SimulatedDisk disk, String ledgerCode, int outcome) {
+        return flipBit(
+                disk, ledgerCode, new ByteWriter().writeVarint(2L * outcome).writeByte(0), 2);
+    }
+
+    /** Flips bitMask in the first byte of the first occurrence of content in a segment. */
+    private static boolean flipBit(SimulatedDisk disk, String ledgerCode, ByteWriter content, int bitMask) {
+        String pattern = toText(content.toByteArray());
         for (String path : listFiles(disk, ledgerCode, ".segment")) {
             byte[] bytes = disk.readFile(path);
             int alteredOffset = toText(bytes).indexOf(pattern);
             for (int start = 0, end; start <= alteredOffset; start = end) {
                 end = start + ChecksummedBlock.HEADER_BYTES + Bytes.getInt(bytes, start);
                 if (end > alteredOffset && end <= bytes.length) {
-                    bytes[alteredOffset] ^= 1;
+                    bytes[alteredOffset] ^= (byte) bitMask;
                     sealBlock(bytes, start, end - start);
                     overwriteFile(disk, path, bytes);
                     return true;

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.files.ChecksummedBlock;
@@ -20,6 +23,7 @@ import com.hexmoor.server.objects.tree.ObjectKeys;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -153,6 +157,48 @@ class ArchivedSnapshotTest {
         assertThatThrownBy(() -> ArchivedSnapshot.storeSnapshot(
                         archive, new ObjectKeys("USD"), new OpenSnapshot(snapshot.getManifest(), handles, () -> {})))
                 .isInstanceOf(CorruptDataException.class);
+    }
+
+    /** Each replica uploads one of three snapshots. The altered record follows that replica's checkpoint, and a committed tail has it intact. */
+    @Test
+    void snapshotWithAWrongOutcomeAfterItsCheckpointIsNotCommitted() {
+        var old = new DamageCluster(Map.of(
+                "archive_url", "file:/archive",
+                "archive_interval_millis", "200",
+                "common_checkpoint_positions", "256",
+                "checkpoint_interval_millis", "100000",
+                "history_segment_bytes", "1048576"));
+        SimulatedArchive source = old.context.getCluster().getArchive();
+        SimulatedDisk disk = old.replicas.getFirst().getDisk();
+        old.context
+                .getScheduler()
+                .runUntil(
+                        () -> disk.list("ledgers/USD/checkpoints-1").stream().anyMatch(name -> name.endsWith(".full")),
+                        200 * SECOND);
+        Workload workload = old.started.workload;
+        long payer = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+        long payee = AccountUniverse.FUNDED_ACCOUNTS.getLast();
+        workload.submitOperations(
+                workload.getAdmin(),
+                List.of(Transfer.of(
+                        TransferId.of(1_000_000),
+                        new Leg("USD", payer, -1),
+                        new Leg("USD", payee, 1),
+                        new Leg("EUR", payer, -1),
+                        new Leg("EUR", 777, 1))));
+        old.commitTransfers("USD", 900);
+        assertThat(AlteredFiles.alterOutcome(disk, "USD", Outcome.encodeLegFailure(Outcome.ACCOUNT_NOT_FOUND, 3)))
+                .isTrue();
+
+        for (int round = 0; round < 3; round++) {
+            old.commitTransfers("EUR", 1024);
+            List<LogEntry> restored =
+                    FormatFixture.startAndReadOrder(SimulatedRestores.restoreCluster(old.context, source));
+            assertThat(restored).isEqualTo(new FinalAudit(old.context, workload.getAdmin()).readLog());
+        }
+        assertThat(old.context.getCluster().getLogEvents())
+                .anyMatch(event -> event.name().equals("archive_conflict")
+                        && event.fields().toString().contains("SNAPSHOT"));
     }
 
     @Test

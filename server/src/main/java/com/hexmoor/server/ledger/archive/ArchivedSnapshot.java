@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.archive;
 import com.google.protobuf.ByteString;
 import com.hexmoor.server.files.FileOwner;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
+import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.snapshot.OpenSnapshot;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
@@ -104,6 +105,12 @@ public final class ArchivedSnapshot {
                 .forEach(file ->
                         file.part().verifyFile(openFile(file), getLocation() + "/" + file.name(), file.isCanonical()));
         SnapshotVerifier.verifySnapshot(getLocation(), getOwner(), manifest, this::openFile);
+    }
+
+    /** Calls {@link HistoryVerifier#compareRecords} for the records that the checkpoint does not certify. */
+    boolean compareRecentRecords(HistoryScanner own) {
+        return SnapshotVerifier.openHistory(getLocation(), getOwner(), manifest, this::openFile)
+                .compareRecords(manifest.decidedPosition(), own);
     }
 
     /** Returns the common prefix of the keys, "ledgers/CODE/snapshots/POSITION". */

@@ -75,8 +75,9 @@ final class RootVerifier {
             if ((entry.kind() == EntryKind.CHECKPOINT || entry.kind() == EntryKind.SNAPSHOT) && !isPresent(entry)) {
                 return new Result(Verdict.UNKNOWN, "the store lacks an object of entry=" + entry.getKey());
             }
-            if (!verifyEntry(scanner, entry, checkpointMetadata)) {
-                return new Result(Verdict.REJECTED, "entry=" + entry.getKey() + " differs from this replica's");
+            Verdict verdict = verifyEntry(scanner, entry, checkpointMetadata);
+            if (verdict != Verdict.ACCEPTED) {
+                return new Result(verdict, "entry=" + entry.getKey() + " differs from this replica's");
             }
         }
         objects.getLocalTree().writeNodes(parent, tree);
@@ -110,27 +111,32 @@ final class RootVerifier {
                         tree.getSegmentCount(), Math.max(tailsStart, tree.getLastPosition(EntryKind.SEGMENT)));
     }
 
-    private boolean verifyEntry(HistoryScanner scanner, TreeEntry entry, Map<Long, ByteString> checkpointMetadata) {
+    private Verdict verifyEntry(HistoryScanner scanner, TreeEntry entry, Map<Long, ByteString> checkpointMetadata) {
         return switch (entry.kind()) {
-            case SEGMENT -> context.segments.verifyEntry(scanner, entry);
+            case SEGMENT -> toVerdict(context.segments.verifyEntry(scanner, entry));
             case TAIL ->
-                Reconciler.storeIfEqual(
-                        objects.getStore(), entry.objects().getFirst(), TailObjects.encodeTail(scanner, entry));
+                toVerdict(Reconciler.storeIfEqual(
+                        objects.getStore(), entry.objects().getFirst(), TailObjects.encodeTail(scanner, entry)));
             // Only a replica whose own index names that hash reads the file.
-            case ID_FILE -> idFiles != null && idFiles.isConsistent(entry);
+            case ID_FILE -> toVerdict(idFiles != null && idFiles.isConsistent(entry));
             // Its readers compute the hash of the accounts again.
-            case CHECKPOINT -> entry.metadata().equals(checkpointMetadata.get(entry.ordinal()));
-            case SNAPSHOT -> verifySnapshot(entry);
+            case CHECKPOINT -> toVerdict(entry.metadata().equals(checkpointMetadata.get(entry.ordinal())));
+            case SNAPSHOT -> verifySnapshot(scanner, entry);
         };
     }
 
-    /** The checks of a start compare the files with the snapshot's checkpoint, which two copies have certified. */
-    private boolean verifySnapshot(TreeEntry entry) {
+    private static Verdict toVerdict(boolean isAccepted) {
+        return isAccepted ? Verdict.ACCEPTED : Verdict.REJECTED;
+    }
+
+    /** Two copies have certified the snapshot's checkpoint, but only the proposer has computed the later records. */
+    private Verdict verifySnapshot(HistoryScanner scanner, TreeEntry entry) {
         try {
-            new ArchivedSnapshot(entry, new ObjectReader(List.of(objects.getStore()))).verifyFiles();
-            return true;
+            var snapshot = new ArchivedSnapshot(entry, new ObjectReader(List.of(objects.getStore())));
+            snapshot.verifyFiles();
+            return snapshot.compareRecentRecords(scanner) ? Verdict.ACCEPTED : Verdict.UNKNOWN;
         } catch (CorruptDataException | MalformedDataException damage) {
-            return false;
+            return Verdict.REJECTED;
         }
     }
 

@@ -8,6 +8,7 @@ import com.hexmoor.server.runtime.DiskFile;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,51 @@ public final class HistoryVerifier {
         requireStart(getSealed().segmentCount(), getSealed().lastPosition(), afterPosition);
         visitUnsealedBlocks(true, addBlock);
         requireDigest("checkpointPosition=" + checkpointPosition, digest[0], checkpointDigest);
+    }
+
+    /**
+     * Compares the records after afterPosition with those of another history. Returns false if that has not computed all of them yet,
+     * and throws if they differ.
+     */
+    public boolean compareRecords(long afterPosition, HistoryScanner other) {
+        long endPosition = journal.mark.position();
+        if (other.getEndPosition() < endPosition) {
+            return false;
+        }
+        var digest = new long[1];
+        var undecidedPositions = new LongHashSet();
+        var record = new HistoryRecord();
+        Consumer<RecordBlock> addBlock = block -> {
+            for (int index = block.findIndex(afterPosition + 1); index < block.findIndex(endPosition + 1); index++) {
+                block.loadRecord(index, record);
+                if (record.outcome == Outcome.UNDECIDED) {
+                    undecidedPositions.add(record.position);
+                }
+                digest[0] += RecordDigest.hashRecord(record, record.outcome != Outcome.UNDECIDED);
+            }
+        };
+        long firstNumber = journal.deleted.selectLonger(omitted).segmentCount();
+        for (long number = firstNumber; number < journal.sealed.segmentCount(); number++) {
+            SharedFile shared = openSegmentFile(number);
+            try (Segment segment = Segment.open(shared.file, shared.path, number)) {
+                if (segment.readFooter().range().lastPosition() > afterPosition) {
+                    segment.visitBlocks(0, addBlock);
+                }
+            }
+        }
+        visitUnsealedBlocks(true, addBlock);
+        long expectedDigest = 0;
+        for (boolean isFound = other.seekPosition(afterPosition + 1);
+                isFound && other.record.position <= endPosition;
+                isFound = other.next()) {
+            boolean isDecided = !undecidedPositions.contains(other.record.position);
+            if (isDecided && other.record.outcome == Outcome.UNDECIDED) {
+                return false;
+            }
+            expectedDigest += RecordDigest.hashRecord(other.record, isDecided);
+        }
+        requireDigest("the records after position=" + afterPosition, digest[0], expectedDigest);
+        return true;
     }
 
     private SegmentPrefix getSealed() {

@@ -38,9 +38,15 @@ public final class SnapshotVerifier {
                                     manifest.decidedPosition()));
         }
 
-        var history = new HistoryVerifier(
-                location, owner, createOpener(manifest, ReplicaPart.HISTORY, openFile), metadata.historyPosition());
-        metadata.verifyCopy(createOpener(manifest, ReplicaPart.IDS, openFile), history);
+        metadata.verifyCopy(
+                createOpener(manifest, ReplicaPart.IDS, openFile), openHistory(location, owner, manifest, openFile));
+    }
+
+    /** The parameters are those of {@link #verifySnapshot}. */
+    public static HistoryVerifier openHistory(
+            String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
+        return new HistoryVerifier(
+                location, owner, createOpener(manifest, ReplicaPart.HISTORY, openFile), manifest.checkpointPosition());
     }
 
     /** Returns the id index's manifest in the snapshot's checkpoint. The parameters are those of {@link #verifySnapshot}. */
