@@ -35,7 +35,9 @@ Each row is one run. In each, `verify` passed, and 3,000 retries of the first tr
 | 2 | 0.8 million | None | 16.9 s |
 | 1 | 2.5 million | 35 s, 21 s | 13.1 s |
 
-A stop also loads each ledger's accounts and id filter twice, and links each local segment. It was not measured with 30 million accounts.
+A stop also loads each ledger's accounts and id filter twice, and links each local segment. With 30 million accounts the prepared stop took 24.7 s in one run, from the kill until every node was ready:
+format 3, 40 ledgers on one ledger node in each zone and one standby, 31.4 million operations, and 5,000 transfers/s until the kill. The load average was 87 on 32 cores. The migration took 12 s of that, and opening
+the replicas 9 s. The two runs of `prepare-upgrade --threads 2` took 172 s and 124 s.
 
 ## What failed
 

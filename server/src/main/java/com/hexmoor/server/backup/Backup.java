@@ -3,7 +3,10 @@ package com.hexmoor.server.backup;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.manifest.RestoreOrigins;
+import com.hexmoor.server.objects.manifest.StoreId;
+import com.hexmoor.server.objects.tree.ObjectKeys;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.schema.RestoreOrigin;
@@ -36,6 +39,23 @@ public record Backup(Manifest manifest, List<Archive> stores, List<String> damag
                         ? List.of("archive object " + ManifestStore.formatKey(head.number())
                                 + ", the newest manifest, is damaged")
                         : List.of());
+    }
+
+    /** Returns the codes of the ledgers whose objects were uploaded elsewhere, and which no replica has finished copying to the first store. */
+    List<String> listUncopiedLedgers() {
+        Archive store = stores.getFirst();
+        long storeId = StoreId.read(store);
+        List<String> codes = Manifests.decodeLayout(manifest).ledgers();
+        return codes.stream()
+                .filter(code -> {
+                    long uploadStoreId = Manifests.getLedgerRoot(manifest, codes.indexOf(code))
+                            .getStoreId();
+                    String progressDirectory = new ObjectKeys(code).getProgressDirectory();
+                    return uploadStoreId != StoreId.NONE
+                            && (uploadStoreId != storeId
+                                    || store.list(progressDirectory, "", 1).isEmpty());
+                })
+                .toList();
     }
 
     /** Returns the old cluster's configuration, which may list ledgers that were added after the restored position. */

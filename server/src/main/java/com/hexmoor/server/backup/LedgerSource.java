@@ -9,7 +9,6 @@ import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
-import com.hexmoor.server.objects.manifest.StoreId;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.ProposedRoots;
@@ -75,8 +74,7 @@ record LedgerSource(
             } catch (ArchiveException | CorruptDataException failure) {
                 ArchiveException.rethrowIfUnavailable(failure);
                 if (manifest.getNumber() == backup.manifest().getNumber()) {
-                    onDamage.accept("the tree of ledger " + code + " is unreadable: " + failure.getMessage()
-                            + describeStoreChange(store, root));
+                    onDamage.accept("the tree of ledger " + code + " is unreadable: " + failure.getMessage());
                 }
                 Manifest parent = ManifestStore.readManifest(store, manifest.getNumber() - 1);
                 if (parent == null || !Manifests.computeHash(parent).bytes().equals(manifest.getParentHash())) {
@@ -86,13 +84,6 @@ record LedgerSource(
                 manifest = parent;
             }
         }
-    }
-
-    private static String describeStoreChange(Archive store, LedgerRoot root) {
-        return root.getStoreId() == StoreId.NONE || root.getStoreId() == StoreId.read(store)
-                ? ""
-                : " (it was uploaded before archive_url changed or this store was emptied, and no replica has copied it"
-                        + " here yet: restore from the previous store, or copy that store's objects into this one)";
     }
 
     /** Returns a tree whose nodes are all in memory. */

@@ -95,11 +95,19 @@ public final class Restore {
         } else if (mayBeAdded(loss.ledger)) {
             maxLedgerCount = loss.ledger;
         } else {
-            throw new IllegalArgumentException(
-                    loss.getMessage()
-                            + "; the ledger has no usable snapshot, so no position is complete until that object is recovered",
-                    loss);
+            throw createFailure(loss.getMessage()
+                    + "; the ledger has no usable snapshot, so no position is complete until that object is recovered");
         }
+    }
+
+    private IllegalArgumentException createFailure(String cause) {
+        List<String> codes = damage.isEmpty() ? List.of() : backup.listUncopiedLedgers();
+        return new IllegalArgumentException(
+                codes.isEmpty()
+                        ? cause
+                        : cause + "; the objects of " + String.join(", ", codes)
+                                + " were uploaded before archive_url changed or this store was emptied, and no replica has copied them all:"
+                                + " restore from the previous store, or copy its objects to this one");
     }
 
     private boolean mayBeAdded(int ledger) {
@@ -113,16 +121,15 @@ public final class Restore {
         int firstAbsentIndex =
                 mapper.mapItems(ledgers, ledger -> ledger.existsAt(position)).indexOf(false);
         if (firstAbsentIndex == 0) {
-            throw new IllegalArgumentException(
-                    Stream.concat(Stream.of("the archive has no complete position yet"), damage.stream())
-                            .collect(Collectors.joining("; ")));
+            throw createFailure(Stream.concat(Stream.of("the archive has no complete position yet"), damage.stream())
+                    .collect(Collectors.joining("; ")));
         }
         List<TreeTruncation.Result> results = mapper.mapItems(
                 firstAbsentIndex < 0 ? ledgers : ledgers.subList(0, firstAbsentIndex),
                 ledger -> new TreeTruncation(ledger, reconciler, position, options).writeTree());
         copyStartSegments(results);
         if (!damage.isEmpty() && !options.acceptsDataLoss()) {
-            throw new IllegalArgumentException(String.join("; ", damage)
+            throw createFailure(String.join("; ", damage)
                     + "; recover the objects and try again, or give --accept-data-loss to restore position "
                     + position);
         }

@@ -3,6 +3,7 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -81,6 +82,23 @@ class RestoredBackupTest {
         commitOperations(old.context, old.started.workload, createTransfers(500));
         oldArchive.setListingDamage(name -> name.replaceAll("\\b0", replacement));
 
+        assertThat(SimulatedRestores.findPosition(oldArchive)).isEqualTo(old.started.getDecidedPosition());
+    }
+
+    /** The sequencers publish to an emptied store at once, but only replicas return their ledgers' objects. */
+    @Test
+    void restoreFromAnEmptiedStoreNamesTheCauseUntilItIsFilled() {
+        commitOperations(old.context, old.started.workload, createTransfers(500));
+        old.replicas.forEach(SimulatedMachine::pause);
+        oldArchive.getObjects().clear();
+        old.runFor(10);
+
+        assertThatThrownBy(() -> SimulatedRestores.findPosition(oldArchive))
+                .hasMessageContaining(
+                        "the objects of USD were uploaded before archive_url changed or this store was emptied");
+
+        old.replicas.forEach(SimulatedMachine::resume);
+        old.runFor(10);
         assertThat(SimulatedRestores.findPosition(oldArchive)).isEqualTo(old.started.getDecidedPosition());
     }
 

@@ -38,7 +38,11 @@ public record ObjectKeys(String ledgerCode) {
 
     /** Returns the key of the only mutable object, in which the replica on a node records which objects it has found in the store. */
     public String formatProgressKey(int nodeIndex) {
-        return getDirectory("replicas") + nodeIndex;
+        return getProgressDirectory() + nodeIndex;
+    }
+
+    public String getProgressDirectory() {
+        return getDirectory("replicas");
     }
 
     String formatNodeKey(long generation, Sha256 hash) {
