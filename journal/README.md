@@ -103,6 +103,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 
 | Entry | Subject |
 |---|---|
+| [attacking-the-invariants](attacking-the-invariants.md) | Faults aimed at the two computations, checked input and certified state |
 | [certified-checkpoints](certified-checkpoints.md) | Certified checkpoints |
 | [committed-manifests](committed-manifests.md) | The log is the archive's catalog |
 | [conflict-advice-paid-twice](conflict-advice-paid-twice.md) | The advice after `id_conflict` could cause a second payment |

@@ -1,0 +1,82 @@
+# Attacking the invariants
+
+Two computations, checked input and certified state were new, and only their authors had tested them. This entry lists each path by which
+a result could rest on one computation or on unchecked data, the fault aimed at it, and what happened.
+
+Reading found three wrong answers, and scripted simulations confirmed each. Planted defects on real processes found none of them, although two runs
+with suitable defects preceded the fixes. Each needs a copy at one moment, or a read in a window of milliseconds.
+
+## Bugs
+
+| Path | What happened | Fix | Test |
+|---|---|---|---|
+| Outcomes in a snapshot's history | A replica or shadow computes them again, but lookups, statements and repeats read the stored ones meanwhile. With the other ledger of an FX transfer down, the copy and its diverged source agreed, and a retry was acknowledged as `committed` although the transfer was rejected. | `History` shows an unverified outcome to every reader as undecided. A replica that replays sends no id results; no test shows that part. | `InheritedResultTest`, 6 cases |
+| Verdicts in a checkpoint | The state hash omits undecided operations, so a checkpoint with a wrong verdict of a waiting transfer was certified. The copy published that verdict as its own, and a funded transfer was rejected for its funds. | The sibling must have the same first failure and the same own passed checks. The other ledgers' passed checks are no longer stored. | `InheritedResultTest`, 2 cases |
+| A slice without items | It had no input hash. After one flipped bit in a relay's copy of a record, the replica and the standby that it feeds skipped the transfer. A default read then lacked an acknowledged payment. | The slice has the hash whenever the sequencers have hashed a record of its ledger. | `OmittedRecordTest` |
+| `id_conflict` as a fetched vote | It counted as a failure of the first participant's id check, so healthy clusters logged the error `fetched_reads_differ`: 6 times in one audit. No answer was wrong. | It contradicts only a vote in which every id check has passed. | `VerdictQuorumTest` |
+
+The first fix had a side effect. A cold id check took the hidden outcome of a sealed original for damage, and shadows rebuilt 5 times in one audit.
+Such a check now waits for the outcome.
+
+### Options for the verdicts
+
+| Option | Result |
+|---|---|
+| A copy does not vote on inherited operations | A shadow could never finish the transfers that waited at the checkpoint, which is its purpose. |
+| A copy undoes the history to the oldest undecided operation, and executes it again | Complete, but the time grows with the stall, and the ids would have to be undone too. Not built. |
+| The verdicts enter the state hash | Each capture would have to follow every later read. Not built. |
+| A second hash in the comparison | Chosen. It is computed only for a waiting checkpoint, and by a sibling whose state hash matches. |
+
+The risk was that correct replicas never agree, because they settle checks at different times. With USD paused twice for 18 s under a load on nearly empty accounts, the
+other ledgers' nine replicas kept committing checkpoints, and no sample showed a wait for certification.
+
+The second hash does not cover the intervals of the checks that still wait, or the terms of a waiting update. That is a [known issue](../docs/known-issues.md).
+
+## Paths that held on reading
+
+| Path | Why |
+|---|---|
+| A gateway's votes | A zone's relays and its replica count as one, and a fetched vote replaces the zone's. |
+| A root's results to replicas, leaves and other roots | Only confirmed outcomes are forwarded. The manual's warning that a diverged replica can spread outcomes in its zone was out of date. |
+| The start of an isolation | The root drops every unconfirmed result, and a leaf's publications without an origin. |
+| Committed ranges against chains | A range votes only for an operation known to have one ledger, and every eviction raises the position below which that is unknown. |
+| Fetched verdicts, outcome digests, balances, queries and looked-up retries | Each counts distinct peers. A forwarded route has its peer's index. |
+| Late balance answers after a relay's restart | They belong to the old connection. |
+| An election by two emptied sequencers | The marker stays until the sequencer is trusted. |
+
+A relay is trusted with its comparisons: it alone compares balances, an isolated root alone combines verdicts, and any root may declare an outcome
+confirmed. The fault model now says so.
+
+## Planted defects on real processes
+
+A scratch build made one node compute wrongly while each fault lasted. Four principals sent up to 600 transfers a second on nearly empty accounts, with retries, reused ids and every
+kind of read. Each answer was checked against a serial replay. Every run passed, and every node became ready by itself.
+
+| Wrong node | Planted errors | Faults | Seconds | Build |
+|---|---|---|---|---|
+| A replica | 174 wrong verdicts | A last copy, also during a stall of the other ledgers; one sibling left; an isolated root; a lost zone | 90 | Before the fixes |
+| A root that is not isolated | 199 inverted outcomes | The same | 90 | Before |
+| A root | 18 omitted records | A lost zone | 30 | Before. Siblings rejected archive proposals that differed from their own, as a skipped record would cause. |
+| A replica | 693 wrong verdicts, 2 forgotten ids | As in the first run, and emptied disks | 150 | After |
+| A standby, with leaf relays | 56 wrong verdicts, 1 moved amount | A last copy, an isolated root, a lost zone, kills | 90 | After |
+| A replica, with leaf relays and a standby | 19 wrong verdicts, 1 moved amount | The same | 90 | After |
+| A root | 22 omitted and 3 altered records | A lost zone, one sibling left | 50 | After. No proposal was rejected. |
+| A replica | 113 wrong verdicts, 2 forgotten ids, 1 moved amount | A last copy, also during a stall; one sibling left; an isolated root; emptied disks | 120 | After, with ids in the state hash |
+
+## Lost logs and token leases on real processes
+
+| Attempt | Result |
+|---|---|
+| Two zones lose their disks after a transfer that only they stored | Nothing is admitted before `recover --accept-data-loss`. |
+| After it, a client sends its history mark | `history_lost` on all three gateways, also once the new log is longer, and on one after a restart of the sequencers and gateways. |
+| Only the two sequencers lose their disks | After the consent the log still admits nothing, because a replica is ahead, and `status` says so. |
+| A replica and both standbys of the abandoned log return after the consent | No answer came from that log. They rebuilt, or refused to follow the new one. Nothing but their rank keeps a query from asking two of them, so this is no guarantee. |
+| A gateway is cut off from the sequencers, and a token is revoked; the lease is 12 s | Its reads ended after 12 s on an idle log, after 5 s on a growing one, and after 12 s with its whole zone cut off. |
+
+## Earlier bugs
+
+The scripts for 56 earlier bugs ran again, on the build before the fixes, and 52 passed unchanged. The other four could not set up their case, and passed after a port, on a build with the fixes. Three looked for
+archive keys without hashes. One needed 8,000 waiting transfers, of which a heap of 256 MiB admits 2,955, as in the previous release; it got 1 GiB.
+
+Three audits of 120 s ran with every kind of fault, one before the fixes and two after. The first and the third reported three violations in all, each an error of their checker. It did not
+know that `original_position` skips a claim that is itself a conflict, and names the [first use on another ledger](conflict-advice-paid-twice.md). With that rule, both recordings pass.
