@@ -52,7 +52,8 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
         Decision waiting = graph.createDecision(2);
         waiting.setShape(SHAPE);
         graph.attach(waiting, getQueue(0).append(2, -60, Rank.FIRST_LEG, Outcome.MAX_CODE, 60, Long.MAX_VALUE));
-        waiting.addPassedRanks(0b11, 0);
+        waiting.markPassed(0);
+        waiting.markPassed(1);
         Decision failed = graph.createDecision(3);
         failed.setShape(SHAPE);
         graph.addOwnRead(failed, Rank.FIRST_LEG + 1, LegRead.encodeFailure(16));
