@@ -290,11 +290,11 @@ public final class Membership implements Node {
                     routeMessage(link, state, whole);
                 }
             }
-            default -> onNodeMessage(link, state, message);
+            default -> onNodeMessage(state, message);
         }
     }
 
-    private void onNodeMessage(Link link, LinkState state, ByteReader message) {
+    private void onNodeMessage(LinkState state, ByteReader message) {
         if (!state.deferIfAhead(message, current.getVersion())) {
             deliverMessage(state, message);
         }

@@ -8,6 +8,8 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.schema.TokenVersion;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,9 +21,11 @@ class TokenCacheTest {
         var cache = new TokenCache(table -> versions.add(table.getVersion()));
 
         cache.onLeaderTable(createTable(1));
-        cache.onTokenVersion(new ByteReader(createTable(3)
-                .encode(new ByteWriter().writeLong(0).writeVarint(3))
-                .toByteArray()));
+        TokenVersion reply = TokenVersion.newBuilder()
+                .setTableVersion(3)
+                .setTable(SchemaMessages.toField(createTable(3).encode(new ByteWriter())))
+                .build();
+        cache.onTokenVersion(new ByteReader(reply.toByteArray()));
         cache.onLeaderTable(createTable(2));
         cache.onLeaderTable(createTable(1));
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.messages.MessageType;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 /** All durations are on the simulated clock. */
@@ -169,7 +170,7 @@ class MessageAssemblerTest {
     void aQueueOverItsByteLimitClosesTheLink() {
         channel.sendBatch(copy);
         channel.deliverSenderMessages();
-        var large = new byte[3 << 20];
+        byte[] large = Arrays.copyOf(MessageType.BATCHES.startMessage().toByteArray(), 3 << 20);
         channel.assembler.onMessage(channel.toSender, new ByteReader(large));
         assertThat(channel.toSender.isOpen()).isTrue();
 
