@@ -51,5 +51,5 @@ their running tasks, which needs no clock, and still reserves its last thread.
 
 ## A test that depended on its seed
 
-Request ids draw from a node's random stream, so the calls shifted every later draw. `substituteLeafFetchesTheChunksWhoseCopiesAreIncomplete` then saw
-no fetch. It had relied on a window of 1 or 2 chunks before the substitute's report reached the gateway, in each of 14 runs. It now drops that report once.
+`substituteLeafFetchesTheChunksWhoseCopiesAreIncomplete` began to see no fetch, probably because request ids draw from a node's random stream, and so shift
+every later draw. It had relied on a window of 1 or 2 chunks before the substitute's report reached the gateway, in each of 14 runs. It now drops that report once.
