@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
@@ -50,6 +51,28 @@ class InheritedErrorTest {
                 .singleElement()
                 .asString()
                 .contains("differs from the certified state");
+        cluster.auditCluster();
+    }
+
+    @Test
+    void replicaWhoseIdsLackAnOpeningRebuildsAtItsRetry() {
+        var cluster = new DamageCluster(Map.of("id_buffer_entries", "16"));
+        Workload workload = cluster.started.workload;
+        List<LedgerOperation> opening = List.of(new AccountOpening("USD", 4_000_000, 1, 0));
+        workload.submitOperations(workload.getAdmin(), opening);
+        cluster.commitTransfers("USD", 200);
+        SimulatedMachine wrong = cluster.replicas.getFirst();
+        cluster.restartMachine(
+                wrong, disk -> assertThat(AlteredFiles.alterIdRuns(disk, "USD")).isTrue());
+        cluster.waitUntilReady(wrong);
+
+        workload.submitOperations(workload.getAdmin(), opening);
+        cluster.runFor(5);
+
+        assertThat(cluster.findEvents(wrong, "replica_rebuilding"))
+                .singleElement()
+                .asString()
+                .contains("number=4000000 already exists");
         cluster.auditCluster();
     }
 

@@ -109,7 +109,8 @@ final class AccountSegment {
         while (records[offset] != 0) {
             verifyRecord(records, offset);
             if (records[offset] == key) {
-                throw new IllegalStateException("account number=" + ~key + " already exists");
+                // Only a wrong id index or checkpoint adds an account twice, and a rebuild replaces both.
+                throw new CorruptDataException("account number=" + ~key + " already exists");
             }
             totalDisplacement++;
             offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
