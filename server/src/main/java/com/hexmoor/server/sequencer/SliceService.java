@@ -45,6 +45,7 @@ final class SliceService {
 
         int stepCount;
         int maxBytes;
+        long lastUnhashedPosition;
         long requestId;
 
         Scan(Link link, int ledger, LogCursor start) {
@@ -107,6 +108,7 @@ final class SliceService {
         var scan = new Scan(
                 link, ledger, new LogCursor(request.getPosition(), request.getChecksum(), request.getInputHash()));
         scan.requestId = requestId;
+        scan.lastUnhashedPosition = request.getLastUnhashedPosition();
         scan.maxBytes = Math.clamp(request.getMaxBytes(), 1, maxSliceBytes);
         waitingScans.put(new Requester(link.getPeer(), ledger), scan);
     }
@@ -146,9 +148,13 @@ final class SliceService {
      */
     private boolean checkInputHash(Scan scan, LedgerHashes hashes) {
         Segment afterGap = log.getSegments().get(log.findIndexAfter(scan.end.position()));
-        return hashes.getHash(scan.ledger) == scan.inputHash
-                || (afterGap != null
-                        && LogSummary.readAtStart(afterGap).getLastPosition(scan.ledger) > scan.end.position());
+        if (afterGap == null) {
+            return hashes.getHash(scan.ledger) == scan.inputHash;
+        }
+        long lastPosition = LogSummary.readAtStart(afterGap).getLastPosition(scan.ledger);
+        // A log that has returned to an older disk lacks the replica's later records, whether or not they have a hash.
+        return lastPosition > scan.end.position()
+                || (hashes.getHash(scan.ledger) == scan.inputHash && scan.lastUnhashedPosition <= lastPosition);
     }
 
     private void continueScan(Scan scan) {

@@ -169,6 +169,14 @@ final class SequencerGroup {
         return fetchSlice(sequencer, ledger, encodeSliceRequest(ledger, cursor, maxBytes));
     }
 
+    /** Like {@link #fetchSlice}, for a replica whose last record has no input hash. */
+    ByteReader fetchAfterUnhashedRecord(int sequencer, int ledger, LogCursor cursor, long recordPosition) {
+        FetchSlice request = createSliceRequest(ledger, cursor, Integer.MAX_VALUE)
+                .setLastUnhashedPosition(recordPosition)
+                .build();
+        return fetchSlice(sequencer, ledger, SchemaMessages.encodeMessage(ledger, 0, request));
+    }
+
     private ByteReader fetchSlice(int sequencer, int ledger, ByteWriter request) {
         sliceReplies.clear();
         send(ledgerProcesses.getFirst(), sequencer, request);
@@ -185,19 +193,20 @@ final class SequencerGroup {
         send(ledgerProcesses.getFirst(), sequencer, encodeSliceRequest(ledger, cursor, maxBytes));
     }
 
-    /** A cursor without an input hash gets that of the published log. */
     private ByteWriter encodeSliceRequest(int ledger, LogCursor cursor, int maxBytes) {
+        return SchemaMessages.encodeMessage(
+                ledger, 0, createSliceRequest(ledger, cursor, maxBytes).build());
+    }
+
+    /** A cursor without an input hash gets that of the published log. */
+    private FetchSlice.Builder createSliceRequest(int ledger, LogCursor cursor, int maxBytes) {
         long inputHash =
                 cursor.inputHash() == 0 ? publishedLog.computeInputHash(ledger, cursor.position()) : cursor.inputHash();
-        return SchemaMessages.encodeMessage(
-                ledger,
-                0,
-                FetchSlice.newBuilder()
-                        .setPosition(cursor.position())
-                        .setChecksum(cursor.checksum())
-                        .setInputHash(inputHash)
-                        .setMaxBytes(maxBytes)
-                        .build());
+        return FetchSlice.newBuilder()
+                .setPosition(cursor.position())
+                .setChecksum(cursor.checksum())
+                .setInputHash(inputHash)
+                .setMaxBytes(maxBytes);
     }
 
     /** Checks that sequencer serves exactly the published records of ledger from start to the end of the log. */

@@ -165,6 +165,23 @@ class SequencerStorageTest {
         });
     }
 
+    /** The input hashes are equal, as they are in any two logs without a record of the ledger since the upgrade. */
+    @Test
+    void refusesAnUnhashedRecordThatFollowsTheLedgersLastBatch() {
+        group.commitChunks(EUR, 1);
+        long lastPosition = group.gateways.getFirst().placements.getLast().firstPosition() + 4;
+        group.commitChunks(USD, 100);
+        reportAllDurable(USD, 3);
+        reportAllDurable(EUR, 3);
+        var cursor = new LogCursor(lastPosition + 5, 42);
+
+        assertThat(group.fetchAfterUnhashedRecord(0, EUR, cursor, lastPosition).readByte())
+                .isEqualTo(Slice.STATUS_OK);
+        assertThat(group.fetchAfterUnhashedRecord(0, EUR, cursor, lastPosition + 1)
+                        .readByte())
+                .isEqualTo(Slice.STATUS_CONTRADICTED);
+    }
+
     /** The tip has the position of the ledger's last operation, and another time. */
     private void requireOtherTipRefused(Runnable changeLog) {
         group.commitChunks(EUR, 1);

@@ -17,6 +17,7 @@ import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -287,10 +288,11 @@ class AlteredSegmentTest {
         disk.replaceFile(path, output.toByteArray());
     }
 
+    /** A replaced generation stays for a while, so this is the newest one's. */
     private static String findSegmentPath(SimulatedDisk disk) {
         return disk.listPaths().stream()
                 .filter(path -> path.contains("ledgers/USD/") && path.endsWith(FILE_NAME))
-                .findFirst()
+                .max(Comparator.naturalOrder())
                 .orElseThrow();
     }
 }

@@ -2,7 +2,7 @@ package com.hexmoor.server.ledger.checkpoint;
 
 /** Decides when a checkpoint may be committed. */
 public interface Certifier {
-    /** For a migration, which verifies the state itself. */
+    /** For a migration. Its checkpoint is in no snapshot, and the running replica replaces it with a certified one. */
     Certifier IMMEDIATE = Runnable::run;
 
     /** Runs onCertified once a second computation has confirmed the engine's present state. It replaces an unfinished call. */

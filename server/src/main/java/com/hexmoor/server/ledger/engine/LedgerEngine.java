@@ -247,6 +247,11 @@ public final class LedgerEngine {
         return inputs.unhashed.getTotalHash(getCursor()) + recorder.outcomeHash.getTotal();
     }
 
+    /** Returns the sum of the hashes of the executed records that the sequencers' hash omits. */
+    public long getUnhashedSum() {
+        return inputs.unhashed.getSum();
+    }
+
     /** Returns the position of the last record if the sequencers' hash covers none of them, and no restore has either. Otherwise 0. */
     public long getLastUnhashedPosition() {
         return getCursor().inputHash() == InputHash.INITIAL ? inputs.unhashed.getLastPosition() : 0;

@@ -49,17 +49,26 @@ public final class HistoryVerifier {
 
     /**
      * Reads every segment that is not deleted, and checks that the records through the checkpoint have its {@link RecordDigest}. That
-     * covers only the input of those that isUndecidedInCheckpoint accepts, which all follow decidedPosition.
+     * covers only the input of those that isUndecidedInCheckpoint accepts, which all follow decidedPosition. The later records must lead from checkpointInputHash to the last mark's hash.
      */
-    public void verifyAllRecords(LongPredicate isUndecidedInCheckpoint, long decidedPosition, long checkpointDigest) {
+    public void verifyAllRecords(
+            LongPredicate isUndecidedInCheckpoint,
+            long decidedPosition,
+            long checkpointDigest,
+            long checkpointInputHash) {
         SegmentPrefix deleted = journal.deleted.selectLonger(omitted);
         var digest = new long[] {readPrefixDigest(deleted.segmentCount())};
+        var laterInputHash = new long[1];
         var record = new HistoryRecord();
         Consumer<RecordBlock> addBlock = block -> {
             verifyOutcomes(block, isUndecidedInCheckpoint);
-            for (int index = 0; index < block.getCount() && block.getPosition(index) <= checkpointPosition; index++) {
+            for (int index = 0; index < block.getCount(); index++) {
                 block.loadRecord(index, record);
-                digest[0] += RecordDigest.hashRecord(record, !isUndecidedInCheckpoint.test(record.position));
+                if (record.position <= checkpointPosition) {
+                    digest[0] += RecordDigest.hashRecord(record, !isUndecidedInCheckpoint.test(record.position));
+                } else if (record.position <= journal.mark.position()) {
+                    laterInputHash[0] += RecordDigest.hashRecord(record, false);
+                }
             }
         };
         long afterPosition = deleted.lastPosition();
@@ -83,6 +92,14 @@ public final class HistoryVerifier {
         requireStart(getSealed().segmentCount(), getSealed().lastPosition(), afterPosition);
         visitUnsealedBlocks(true, addBlock);
         requireDigest("checkpointPosition=" + checkpointPosition, digest[0], checkpointDigest);
+        // A restore starts the input hash again, possibly right after the checkpoint.
+        long markHash = journal.mark.inputHash();
+        if (laterInputHash[0] != markHash) {
+            requireDigest(
+                    "the input after checkpointPosition=" + checkpointPosition,
+                    checkpointInputHash + laterInputHash[0],
+                    markHash);
+        }
     }
 
     /**

@@ -35,4 +35,31 @@ public final class RecordVerifier {
         }
         return null;
     }
+
+    /**
+     * Returns 0 if the last mark's hash covers every record after start, or if {@link #findMismatch} finds one. Otherwise it returns the
+     * position of the last record that is certainly unhashed. It does not consume records.
+     */
+    public static long findUnhashedPosition(LogCursor start, ByteReader records) {
+        var record = new HistoryRecord();
+        long recordHash = start.inputHash();
+        long markHash = start.inputHash();
+        long lastPosition = 0;
+        long unhashedPosition = 0;
+        for (int offset = records.getOffset(), limit = offset + records.getRemaining(); offset < limit; ) {
+            offset = record.parse(records.getArray(), offset);
+            if (record.position <= start.position() || record.isIdResult()) {
+                continue;
+            }
+            if (record.isMark()) {
+                markHash = record.getCursor().inputHash();
+                unhashedPosition = markHash == InputHash.INITIAL ? lastPosition : unhashedPosition;
+            } else {
+                recordHash += RecordDigest.hashRecord(record, false);
+                lastPosition = record.position;
+                unhashedPosition = unhashedPosition == 0 ? lastPosition : unhashedPosition;
+            }
+        }
+        return recordHash == markHash || findMismatch(start, records, (_, _) -> {}) != null ? 0 : unhashedPosition;
+    }
 }

@@ -77,7 +77,7 @@ public final class Inbox {
     }
 
     /** Sets where the input starts, before any is added. */
-    void setCursor(LogCursor start) {
+    public void setCursor(LogCursor start) {
         cursor = start;
     }
 

@@ -43,6 +43,7 @@ public final class Checkpointer {
     private final IdIndex idIndex;
     private final CheckpointStore store;
     private final Certifier certifier;
+    private final boolean isCertifying;
     private final long intervalNanos;
     private final int slotBudget;
     private long nextStartNanos;
@@ -53,6 +54,8 @@ public final class Checkpointer {
     // Of the newest durable checkpoint; 0 without one.
     private long checkpointPosition;
     private long checkpointDecidedPosition;
+    private long checkpointUnhashedSum;
+    private boolean isCheckpointCertified;
 
     private @Nullable Attempt attempt;
 
@@ -65,6 +68,7 @@ public final class Checkpointer {
             @Nullable CheckpointMetadata loaded,
             Certifier certifier) {
         this.certifier = certifier;
+        isCertifying = !certifier.equals(Certifier.IMMEDIATE);
         this.runtime = runtime;
         this.engine = engine;
         this.history = history;
@@ -76,17 +80,27 @@ public final class Checkpointer {
         checkpointDecidedPosition = loaded == null ? 0 : loaded.decidedPosition();
         history.retainAfter(checkpointDecidedPosition);
         checkpointedOperationPosition = engine.getLastOperationPosition();
+        checkpointUnhashedSum = engine.getUnhashedSum();
+        isCheckpointCertified = loaded == null || loaded.isCertified();
         scheduleNext();
+    }
+
+    /** Returns whether the replica has records that neither the input hash nor a certified checkpoint covers. */
+    boolean hasUncertifiedInput() {
+        return !isCheckpointCertified || engine.getUnhashedSum() != checkpointUnhashedSum;
     }
 
     long getCompletedCount() {
         return completedCount;
     }
 
-    /** Opens the files that a restart would use now. Returns null without an intact checkpoint, and while one is written. */
+    /** Opens the files that a restart would use now. Returns null without an intact checkpoint, while one is written, and with uncertified input. */
     @Nullable
     OpenSnapshot openSnapshot() {
-        if ((attempt != null && !attempt.isCertificationOverdue()) || checkpointPosition == 0 || store.isDamaged()) {
+        if ((attempt != null && !attempt.isCertificationOverdue())
+                || checkpointPosition == 0
+                || hasUncertifiedInput()
+                || store.isDamaged()) {
             return null;
         }
         var snapshot = new OpenSnapshot(
@@ -121,7 +135,8 @@ public final class Checkpointer {
     /** Must be called between inputs, and not while the replica replays its own history. */
     long doWork(long nowNanos) {
         boolean isBusy = engine.getDecidedCount() - checkpointedDecidedCount >= BUSY_OPERATION_COUNT;
-        if (attempt == null && store.isDamaged()) {
+        boolean needsCertification = !isCheckpointCertified && isCertifying;
+        if (attempt == null && (store.isDamaged() || needsCertification)) {
             attempt = new Attempt();
         } else if (attempt == null && nowNanos >= (isBusy ? nextBusyStartNanos : nextStartNanos)) {
             if (engine.getDecidedCount() == checkpointedDecidedCount
@@ -153,6 +168,7 @@ public final class Checkpointer {
         private final long startNanos = runtime.getNanoTime();
         private final long historyPosition;
         private final long historyDigest;
+        private final long unhashedSum = engine.getUnhashedSum();
         /** What the files have; null until they are read, and empty if they are not. */
         private @Nullable OptionalLong storedDigest;
 
@@ -211,6 +227,7 @@ public final class Checkpointer {
                                         historyPosition,
                                         decidedPosition,
                                         historyDigest,
+                                        isCertifying,
                                         idManifest,
                                         engineState.toByteArray())
                                 .encode(),
@@ -219,6 +236,8 @@ public final class Checkpointer {
                             completedCount++;
                             checkpointPosition = historyPosition;
                             checkpointDecidedPosition = decidedPosition;
+                            checkpointUnhashedSum = unhashedSum;
+                            isCheckpointCertified = isCertifying;
                             history.retainAfter(decidedPosition);
                             attempt = null;
                             scheduleNext();

@@ -166,7 +166,14 @@ public final class Replica implements ReplicaView {
                 memory,
                 directory.hasUnverifiedOutcomes() ? outcomeCheck : OutcomeCheck.ACCEPT_ALL,
                 OutcomeRepair.DELAY_NANOS);
-        catchUp = new CatchUp(runtime, ledger, inbox, outcomeCheck, services.transferLinks(), memory.getTotalBytes());
+        catchUp = new CatchUp(
+                runtime,
+                ledger,
+                inbox,
+                outcomeCheck,
+                engine::getLastUnhashedPosition,
+                services.transferLinks(),
+                memory.getTotalBytes());
 
         historyServer = new HistoryServer(ledger, history, services.transfers());
         digestServer = new OutcomeDigestServer(ledger, engine, history);

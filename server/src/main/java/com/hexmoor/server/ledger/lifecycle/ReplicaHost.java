@@ -263,12 +263,17 @@ public final class ReplicaHost {
     }
 
     private void sendStatus(Link link, Replica current) {
-        var status = new SiblingStatus(isReady(), getHistoryBytes(), current.createReport(countsTowardMajority()));
+        var status = new SiblingStatus(
+                isReady(),
+                getHistoryBytes(),
+                current.createReport(countsTowardMajority()),
+                current.catchUp.isBehindLog(),
+                current.checkpointer.hasUncertifiedInput());
         MessageFragments.sendMessage(link, status.encodeMessage(ledger));
     }
 
     private void onSiblingStatus(Link link, SiblingStatus status) {
-        getReplica().catchUp.onPosition(link, status.report().executedPosition());
+        getReplica().catchUp.onSiblingStatus(link.getPeer(), status);
         snapshots.onSiblingStatus(link.getPeer(), status);
         watchdog.onSiblingStatus(link.getPeer(), status);
         admission.onSiblingStatus(status);

@@ -24,6 +24,7 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class CatchUp {
     private final Inbox inbox;
     private final OutcomeCheck outcomeCheck;
 
+    private final UnhashedHistoryCheck unhashedCheck;
     private final ReplicaClient client;
     /** The size of a request, and of the inbox below which the next one is sent. */
     private final int windowBytes;
@@ -67,12 +69,13 @@ public final class CatchUp {
     private long mismatchPosition = -1;
     private @Nullable String problem;
 
-    /** memoryBytes is the replica's share of the heap. */
+    /** memoryBytes is the replica's share of the heap. For lastUnhashedPosition, see LedgerEngine.getLastUnhashedPosition. */
     public CatchUp(
             NodeRuntime runtime,
             int ledger,
             Inbox inbox,
             OutcomeCheck outcomeCheck,
+            LongSupplier lastUnhashedPosition,
             PeerLinks peers,
             long memoryBytes) {
 
@@ -81,6 +84,7 @@ public final class CatchUp {
         this.inbox = inbox;
         this.outcomeCheck = outcomeCheck;
 
+        unhashedCheck = new UnhashedHistoryCheck(runtime, ledger, inbox, lastUnhashedPosition);
         client = new ReplicaClient(runtime, peers, MAX_QUEUED_BYTES);
         maxSliceBytes = Math.clamp(memoryBytes / 512, 8 << 10, Integer.MAX_VALUE);
         // Windows in proportion to the load let a node's ledgers finish together; with equal ones the busiest is last
@@ -118,9 +122,18 @@ public final class CatchUp {
         return isActive() && truncatedPosition == getPosition();
     }
 
-    /** Returns whether a sibling has reported position or a later one, or may still do so in its first reply. */
+    /** Returns whether a sibling may soon bring the replica to position. Before a restored position, only its snapshot can. */
     public boolean maySiblingHave(long position) {
-        return positions != null && (positions.isAwaitingFirstReplies() || positions.hasSiblingAt(position));
+        return positions != null
+                && (positions.isAwaitingFirstReplies()
+                        || (unhashedCheck.isBeforeRestore()
+                                ? positions.isStarting() && needsSnapshot()
+                                : positions.hasSiblingAt(position)));
+    }
+
+    /** Returns whether a sibling's snapshot has records that the replica may not take from that sibling's history. */
+    public boolean needsSnapshot() {
+        return unhashedCheck.needsSnapshot(isBehindLog());
     }
 
     /** Stops or resumes the requests for input; the polls of the siblings continue. */
@@ -161,6 +174,7 @@ public final class CatchUp {
     public void finish() {
         problem = null;
         positions = null;
+        unhashedCheck.finishCatchUp();
         nextSliceNanos = 0;
         if (call != null) {
             call.endCall();
@@ -179,9 +193,10 @@ public final class CatchUp {
         return Math.min(deadlineNanos, client.doWork(nowNanos));
     }
 
-    public void onPosition(Link link, long position) {
+    public void onSiblingStatus(int peer, SiblingStatus status) {
         if (positions != null) {
-            positions.setPosition(link.getPeer(), position);
+            positions.setPosition(peer, status.report().executedPosition());
+            unhashedCheck.onSiblingStatus(peer, status);
         }
     }
 
@@ -207,7 +222,15 @@ public final class CatchUp {
     }
 
     private void addHistory(int peer, HistoryPiece piece, SiblingPositions known) {
-        Inbox.Admission admission = inbox.addHistory(piece.afterPosition(), piece.records(), outcomeCheck);
+        Inbox.Admission admission =
+                switch (unhashedCheck.checkPiece(peer, piece, isBehindLog(), client.listSiblings(ledger))) {
+                    case ACCEPTED -> inbox.addHistory(piece.afterPosition(), piece.records(), outcomeCheck);
+                    case OTHER_LOG -> Inbox.Admission.HASH_MISMATCH;
+                    case UNHASHED -> {
+                        known.rejectHistory(peer, unhashedCheck.getRefusedPosition() - 1);
+                        yield Inbox.Admission.NOT_CONTIGUOUS;
+                    }
+                };
         if (admission == Inbox.Admission.HASH_MISMATCH) {
             known.rejectHistory(peer, getPosition());
         }
@@ -253,7 +276,8 @@ public final class CatchUp {
         boolean isLogDue = runtime.getNanoTime() >= nextSliceNanos && !known.isAwaitingFirstReplies();
         return Stream.concat(
                         known.rankSiblingsAhead(getPosition()).stream()
-                                .filter(sibling -> !client.isExcluded(ledger, sibling)),
+                                .filter(sibling ->
+                                        unhashedCheck.mayFetchHistory() && !client.isExcluded(ledger, sibling)),
                         isLogDue ? sequencers.stream() : Stream.empty())
                 .map(peer -> new Route(peer, false))
                 .toList();
@@ -296,9 +320,10 @@ public final class CatchUp {
                             .setChecksum(cursor.checksum())
                             .setInputHash(cursor.inputHash())
                             .setMaxBytes(maxSliceBytes)
+                            .setLastUnhashedPosition(unhashedCheck.getLastUnhashedPosition())
                             .build()
                     : FetchHistory.newBuilder()
-                            .setAfterPosition(cursor.position())
+                            .setAfterPosition(unhashedCheck.getRequestPosition())
                             .setMaxBytes(windowBytes)
                             .build();
             return SchemaMessages.encodeMessage(ledger, attempt.getRequestId(), body);

@@ -81,7 +81,7 @@ final class SiblingPositions {
         }
     }
 
-    /** Keeps node from being asked for the records after position for REJECTION_NANOS. */
+    /** Keeps node from being asked for the records after position, or an earlier one, for REJECTION_NANOS. */
     void rejectHistory(int node, long position) {
         Sibling sibling = siblingsByNode.get(node);
         if (sibling != null) {
@@ -92,6 +92,11 @@ final class SiblingPositions {
 
     boolean hasSiblingAt(long position) {
         return siblingsByNode.values().stream().anyMatch(sibling -> sibling.position >= position);
+    }
+
+    /** Returns whether the catch-up is too young for a snapshot to have started. */
+    boolean isStarting() {
+        return pollCount <= 3 * MAX_AWAITING_POLL_COUNT;
     }
 
     /** Returns whether a sibling may still send its first position. */
@@ -110,7 +115,7 @@ final class SiblingPositions {
     }
 
     private boolean isRejected(Sibling sibling, long position) {
-        return sibling.rejectedPosition == position && runtime.getNanoTime() < sibling.rejectedUntilNanos;
+        return position <= sibling.rejectedPosition && runtime.getNanoTime() < sibling.rejectedUntilNanos;
     }
 
     private static ByteWriter encodeRequest(int ledger) {

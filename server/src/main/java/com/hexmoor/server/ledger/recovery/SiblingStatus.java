@@ -10,8 +10,11 @@ import com.hexmoor.server.schema.SiblingStatusProto;
  * The body of a POSITION message.
  *
  * @param historyBytes includes the archived part of the history
+ * @param isBehindLog see {@link CatchUp#isBehindLog}
+ * @param hasUncertifiedInput whether it has records that neither the input hash nor a certified checkpoint covers
  */
-public record SiblingStatus(boolean isReady, long historyBytes, ReplicaReport report) {
+public record SiblingStatus(
+        boolean isReady, long historyBytes, ReplicaReport report, boolean isBehindLog, boolean hasUncertifiedInput) {
     public ByteWriter encodeMessage(int ledger) {
         return SchemaMessages.encodeMessage(
                 ledger,
@@ -19,12 +22,18 @@ public record SiblingStatus(boolean isReady, long historyBytes, ReplicaReport re
                         .setIsReady(isReady)
                         .setHistoryBytes(historyBytes)
                         .setReport(report.toProto(0))
+                        .setIsBehindLog(isBehindLog)
+                        .setHasUncertifiedInput(hasUncertifiedInput)
                         .build());
     }
 
     public static SiblingStatus decode(ByteReader in) {
         SiblingStatusProto proto = SchemaMessages.parseBody(SiblingStatusProto.parser(), in);
         return new SiblingStatus(
-                proto.getIsReady(), proto.getHistoryBytes(), ReplicaReport.fromProto(proto.getReport()));
+                proto.getIsReady(),
+                proto.getHistoryBytes(),
+                ReplicaReport.fromProto(proto.getReport()),
+                proto.getIsBehindLog(),
+                proto.getHasUncertifiedInput());
     }
 }

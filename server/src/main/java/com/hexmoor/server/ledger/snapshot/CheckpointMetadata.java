@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.HistoryVerifier;
 import com.hexmoor.server.ledger.ids.IdIndex;
+import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.function.Function;
 import org.agrona.collections.LongHashSet;
@@ -14,13 +15,24 @@ import org.jspecify.annotations.Nullable;
  * What a checkpoint contains besides the accounts. It has no undecided operation through decidedPosition.
  *
  * @param historyDigest see {@link LedgerEngine#getHistoryDigest}
+ * @param isCertified false if a migration has written it
  */
 public record CheckpointMetadata(
-        long historyPosition, long decidedPosition, long historyDigest, byte[] idManifest, byte[] engineState) {
+        long historyPosition,
+        long decidedPosition,
+        long historyDigest,
+        boolean isCertified,
+        byte[] idManifest,
+        byte[] engineState) {
     public static CheckpointMetadata decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         return new CheckpointMetadata(
-                in.readVarint(), in.readVarint(), in.readLong(), in.readSizedBytes(), in.readSizedBytes());
+                in.readVarint(),
+                in.readVarint(),
+                in.readLong(),
+                in.readBoolean(),
+                in.readSizedBytes(),
+                in.readSizedBytes());
     }
 
     public byte[] encode() {
@@ -28,6 +40,7 @@ public record CheckpointMetadata(
                 .writeVarint(historyPosition)
                 .writeVarint(decidedPosition)
                 .writeLong(historyDigest)
+                .writeBoolean(isCertified)
                 .writeSizedBytes(idManifest)
                 .writeSizedBytes(engineState)
                 .toByteArray();
@@ -40,7 +53,11 @@ public record CheckpointMetadata(
      */
     public void verifyCopy(Function<String, @Nullable DiskFile> openIdFile, HistoryVerifier history) {
         IdIndex.verifySnapshot(idManifest, openIdFile);
-        history.verifyAllRecords(decodeUndecidedPositions()::contains, decidedPosition, historyDigest);
+        history.verifyAllRecords(
+                decodeUndecidedPositions()::contains,
+                decidedPosition,
+                historyDigest,
+                LogCursor.decodeWithInputHash(new ByteReader(engineState)).inputHash());
     }
 
     public LongHashSet decodeUndecidedPositions() {

@@ -68,6 +68,9 @@ public final class SnapshotClient {
     private int primaryNode;
     private boolean isFromSibling;
     private boolean prefersExecution;
+    /** Set after a copy has failed its verification, which does not show whose segment was wrong. */
+    private boolean usesOneSource;
+
     private long positionAtRequest = -1;
     /** Whether the catch-up made no progress between the last two requests, as when it needs an archive that is down. */
     private boolean isCatchUpStalled;
@@ -124,7 +127,9 @@ public final class SnapshotClient {
         // A sibling with an archive omits the archived files, which a node without one could neither read nor backfill.
         boolean isUsable = runtime.getArchive() != null || range.equals(BackfillRange.EMPTY);
         if (download != null) {
-            download.addSource(source);
+            if (!usesOneSource) {
+                download.addSource(source);
+            }
         } else if (isUsable
                 && !siblings.isExcluded(ledger, node)
                 && (isCatchUpStalled || !prefersExecution)
@@ -160,13 +165,16 @@ public final class SnapshotClient {
         if (!catchUp.isActive()) {
             cancel("the replica follows a relay");
             statuses.clear();
+            usesOneSource = false;
         } else if (isDiskLow) {
             cancel("the disk is nearly full");
         } else if (download != null) {
             return advanceDownload(download, catchUp.getPosition(), nowNanos);
         } else if ((requestNanos == 0 || nowNanos - requestNanos >= REQUEST_INTERVAL_NANOS)
                 && !isAwaitingManifest(nowNanos)
-                && statuses.values().stream().anyMatch(status -> status.historyBytes() - historyBytes > minLagBytes)) {
+                && (catchUp.needsSnapshot()
+                        || statuses.values().stream()
+                                .anyMatch(status -> status.historyBytes() - historyBytes > minLagBytes))) {
             requestManifests(catchUp, nowNanos);
         }
         return false;
@@ -184,6 +192,7 @@ public final class SnapshotClient {
 
     /** Deletes a complete copy that the replica could not open, and avoids its source for a while. */
     public void rejectCopy(String cause) {
+        usesOneSource = true;
         excludePrimary();
         discardCopy(cause);
     }
@@ -227,7 +236,7 @@ public final class SnapshotClient {
         closeSessions();
         siblingRange = BackfillRange.EMPTY;
         requestNanos = nowNanos;
-        isCatchUpStalled = position == positionAtRequest;
+        isCatchUpStalled = position == positionAtRequest || catchUp.needsSnapshot();
         positionAtRequest = position;
         call = new SessionCall(catchUp);
         siblings.startCall(call);

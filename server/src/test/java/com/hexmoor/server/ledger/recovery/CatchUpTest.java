@@ -15,6 +15,7 @@ import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.ShadowLink;
 import com.hexmoor.server.messages.Slice;
@@ -110,7 +111,7 @@ class CatchUpTest {
             var links = new PeerLinks(runtime);
             var reply = new ByteWriter().writeVarint(0).writeByte(Slice.STATUS_OK);
             new Slice(LogCursor.START).drainTo(new LogCursor(LOG_POSITION, 0), reply);
-            new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, links, 1 << 20)
+            new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, () -> 0, links, 1 << 20)
                     .onReply(links.getLink(0), new ByteReader(reply.toByteArray()));
             return new ScriptedNode((_, _) -> {});
         });
@@ -164,7 +165,7 @@ class CatchUpTest {
 
     private Node createReplica(NodeRuntime runtime) {
 
-        var catchUp = new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, new PeerLinks(runtime), 1 << 20);
+        var catchUp = new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, () -> 0, new PeerLinks(runtime), 1 << 20);
         return new ScriptedNode(
                 (link, message) -> {
                     // As on a ledger node, a shadow that is not running drops its messages.
@@ -173,7 +174,7 @@ class CatchUpTest {
                     }
                     long previousPosition = inbox.getCursor().position();
                     switch (MessageType.read(message)) {
-                        case POSITION -> catchUp.onPosition(link, message.readVarint());
+                        case POSITION -> catchUp.onSiblingStatus(link.getPeer(), createStatus(message.readVarint()));
                         default -> {
                             message.readVarint();
                             catchUp.onReply(link, message);
@@ -184,5 +185,9 @@ class CatchUpTest {
                     }
                 },
                 catchUp::doWork);
+    }
+
+    private static SiblingStatus createStatus(long position) {
+        return new SiblingStatus(true, 0, new ReplicaReport(position, true, true, List.of(), List.of()), false, false);
     }
 }
