@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -259,6 +262,47 @@ class RestoredBackupTest {
         assertThat(SimulatedRestores.copyHistory(oldArchive, newStore)).isEmpty();
 
         assertThat(newStore.getObjects().get(partitionKey)).isEqualTo(expected);
+    }
+
+    /** Neither a repeat nor a conflict claims an id, unless the conflict is only on the other ledger. */
+    @Test
+    void rebuiltPartitionsWithRepeatsAndConflictsHaveTheOriginalBytes() {
+        long payer = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+        long payee = AccountUniverse.FUNDED_ACCOUNTS.getLast();
+        var operations = new ArrayList<LedgerOperation>();
+        for (int round = 0; round < 30; round++) {
+            List<LedgerOperation> fresh = createTransfers(20);
+            TransferId euroId = TransferId.of(nextId++);
+            operations.addAll(fresh);
+            operations.add(fresh.getFirst());
+            operations.add(Transfer.of(((Transfer) fresh.getLast()).id(), "USD", payer, payee, 2));
+            operations.add(Transfer.of(euroId, "EUR", payer, payee, 1));
+            operations.add(Transfer.of(
+                    euroId,
+                    new Leg("USD", payer, -1),
+                    new Leg("USD", payee, 1),
+                    new Leg("EUR", payer, -1),
+                    new Leg("EUR", payee, 1)));
+        }
+        operations.addAll(createTransfers(1700));
+        commitOperations(old.context, old.started.workload, operations);
+        assertThat(new FinalAudit(old.context, old.started.workload.getAdmin()).readLog())
+                .anyMatch(entry -> entry.result().duplicate())
+                .filteredOn(entry -> entry.result().code() == ResultCode.ID_CONFLICT)
+                .hasSize(60);
+        SimulatedArchive newStore = restoreCluster().getCluster().getArchive();
+        Map<String, byte[]> expected = oldArchive.getObjects().keySet().stream()
+                .filter(key -> key.startsWith("ledgers/USD/ids/") && key.endsWith(".partition"))
+                .limit(5)
+                .collect(Collectors.toMap(key -> key, oldArchive::readAll));
+        assertThat(expected).hasSize(5);
+        expected.keySet().forEach(oldArchive.getObjects()::remove);
+        expected.keySet().forEach(newStore::delete);
+
+        assertThat(SimulatedRestores.copyHistory(oldArchive, newStore)).isEmpty();
+
+        expected.forEach(
+                (key, bytes) -> assertThat(newStore.getObjects().get(key)).isEqualTo(bytes));
     }
 
     /** The restore writes only to the previous store, and ends before the last replica of USD restarts. */

@@ -166,7 +166,7 @@ class SealedIdsTest {
     }
 
     @Test
-    void aPartitionStaysLocalUntilASecondReplicaAgreesAndTheObjectIsIntact() {
+    void aPartitionStaysLocalUntilATreeHasItAndTheObjectIsIntact() {
         IdIndexFixture fixture = createFixture();
         fixture.submitSteadily(IdPattern.COUNTER, 3500);
         fixture.runArchiveRounds(false);
