@@ -3,20 +3,32 @@ package com.hexmoor.server.ledger.archive;
 import com.google.protobuf.ByteString;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.TreeEntry;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** What a replica has computed at common positions, until a proposal or a verification needs it. For the node thread. */
 final class PendingBackups {
     private static final int MAX_COUNT = 64;
     /** No sibling may be able to verify an entry, which then must not keep this replica's proposals from being committed. */
     private static final int MAX_PROPOSALS_PER_ENTRY = 4;
+    /** A sibling seals a segment after its own sync, and cannot verify the proposals of the meantime, however many they are. */
+    private static final long MIN_PROPOSAL_NANOS = 3_000_000_000L;
+
+    private final LongSupplier clock;
 
     private final TreeMap<Long, ByteString> metadataByPosition = new TreeMap<>();
     /** The uploaded checkpoints and snapshots, with the number of proposals that have included each. */
     private final LinkedHashMap<TreeEntry, Integer> proposalCounts = new LinkedHashMap<>();
+
+    private final Map<TreeEntry, Long> firstProposalNanos = new HashMap<>();
+
+    PendingBackups(LongSupplier clock) {
+        this.clock = clock;
+    }
 
     void addCheckpointMetadata(long position, ByteString metadata) {
         metadataByPosition.put(position, metadata);
@@ -58,7 +70,13 @@ final class PendingBackups {
 
     void countProposal(List<TreeEntry> entries) {
         entries.forEach(entry -> proposalCounts.computeIfPresent(entry, (_, count) -> count + 1));
-        proposalCounts.values().removeIf(count -> count == MAX_PROPOSALS_PER_ENTRY);
+        long nowNanos = clock.getAsLong();
+        entries.forEach(entry -> firstProposalNanos.putIfAbsent(entry, nowNanos));
+        proposalCounts
+                .entrySet()
+                .removeIf(item -> item.getValue() >= MAX_PROPOSALS_PER_ENTRY
+                        && nowNanos - firstProposalNanos.getOrDefault(item.getKey(), nowNanos) >= MIN_PROPOSAL_NANOS);
+        firstProposalNanos.keySet().retainAll(proposalCounts.keySet());
     }
 
     /** Drops the entries that do not follow the last committed ones. */

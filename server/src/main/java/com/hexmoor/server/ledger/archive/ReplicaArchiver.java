@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaArchiver {
     private static final long MAX_MISMATCH_NANOS = 60_000_000_000L;
     private final ArchiveContext context;
-    private final PendingBackups pendingBackups = new PendingBackups();
+    private final PendingBackups pendingBackups;
     private final PreviousStores previousStores;
     private final RootAgreement agreement;
     private final StoreSynchronizer synchronizer;
@@ -49,6 +49,7 @@ public final class ReplicaArchiver {
             @Nullable ArchivedIdFiles idFiles,
             Consumer<RootReport> reportRoot) {
         this.context = context;
+        pendingBackups = new PendingBackups(context.runtime::getNanoTime);
         previousStores = new PreviousStores(context.runtime, context.ledger);
         agreement =
                 new RootAgreement(context, volume.getSegmentQueue(context.ledger), idFiles, pendingBackups, reportRoot);
