@@ -36,11 +36,22 @@ In the second, one ledger node was killed for 10 s, and its ledgers were ready 1
 - A tied balance read first waited 5 to 10 s for a third hash. `ComparedAnswersTest` requires the right balance within 1 s, so such a tie recomputes at once.
 - Letting every copy vote is not enough by itself: five `AdoptedOutcomeTest` cases failed while one sibling's outcome could still arrive through a relay or a direct request.
 
-## Not built
+## Ids and stored records
 
-The state hash does not read the id files. Their layout differs between replicas, so each run would need a stored sum that flushes, merges and seals preserve.
-Only the claims in memory got a checksum. A run that a defect has written wrongly, with valid checksums, still reaches every copy of that snapshot.
-The same holds for records before the checkpoint, until the segments are compared.
+At first the state hash read no id file and no record. A file that a defect had written wrongly, with valid checksums, reached every copy of that snapshot.
+
+| Option | Verdict |
+|---|---|
+| Put the keyed hash of each id in the state hash | Not built. Replicas may have different values of `hash_secret`. |
+| Hash the claims alone | Not built. Cold checks end at different times, so the sums would differ at a common position. Operations that have claimed nothing are summed too. |
+| Read each run back after it is written | Not built. It would repeat every merge's read. A merge passes a wrong input on to the next checkpoint's comparison. |
+| Store a segment's digest in its footer | Not built. Migrated segments could no longer keep their bytes. |
+| Store it in each prefix of segments | Not built. A repair needs the digest of one segment, and a backfill would have to read each segment again. |
+| One file of cumulative digests | Chosen. With it a replica finds an altered segment alone, so the votes on segments were deleted. |
+
+No seed needed certification until `InheritedErrorFault` left the wrong replica as the only source of a copy.
+
+The id intervals and the evicted domains are not covered. They depend on when buffers were flushed, so replicas cannot compare them.
 
 ## Replaced tests
 
@@ -54,5 +65,6 @@ The same holds for records before the checkpoint, until the segments are compare
 | `restartsDuringAnOutcomeConflictLeaveNoTie` expected a conflict | It expects the correct balance at that point |
 | `ComparedAnswersTest.balancesThatNoThirdCopyDecidesAreRefused` | `balancesThatNoThirdCopyDecidesAreComputedAgain` |
 | `CopiedSegmentArchivingTest.statusNamesTheMissingConfirmationOfACopyOfTheOnlySibling` | `replicaThatFetchedFromItsOnlySiblingConfirmsItsSegments`; `UnconfirmedReceiptsTest` checks the warning |
+| `AlteredSegmentTest` cases whose copy had the altered segment | `snapshotOfAnAlteredSegmentIsRefused` |
 | Assertions on the events `snapshot_confirmed` and `fetched_history_confirmed` | Removed with the events |
 | `RestoredBackupTest.copyIncludesIdFilesThatTheSnapshotDoesNotListAsArchived` | Same assertions. Its setup needed a checkpoint to fall before a partition's upload by chance; the archive is now full for that time. It passed with 20 shifted start times. |

@@ -26,10 +26,24 @@ run, on a 32-core machine at a load average of 47.
 
 At 5,000,000 records a second, the first is 11 to 12% of a core. A cluster was not measured.
 
-## Limits
+## Wrong hashes in the leader
 
-- A leader whose own hashes are wrong commits them with its next segment. Replicas then refuse the input, and stop instead of answering wrongly.
-- A ledger without a record since the upgrade has hash 0 in every log. Across dropped segments, only the comparison of state hashes then finds a replica of another log.
+| Option | Verdict |
+|---|---|
+| Followers adopt the committed hashes | The first design. One wrong leader stopped a ledger for good. |
+| Followers refuse the entry, and deny that leader their votes | Built, and failed `WrongInputHashTest`. A restarted third sequencer is not trusted, so the election needed the votes of the two that differed. |
+| Followers report the refusal, and a leader that both refuse removes the entry | Chosen. No other log can have that entry. |
+
+## Records without a hash
+
+| Option | Verdict |
+|---|---|
+| Two zones report each ledger's earlier sum, and the log commits it | Not built. It needs a new entry, and replicas that a rollback has spared would report their own sum. |
+| The leader sequences one record on each ledger at the upgrade | Not built. It would appear in the published order, and does not help a cursor from before the upgrade. |
+| Fetch such records only in certified snapshots, and compare the last record's position | Chosen |
+
+A log that format version 4 continues from older disks has no unhashed record after the fork, so a spared replica's additional records all follow the ledger's last batch.
+If an earlier release has made the fork, a replica can instead lack a record. Its state hash then differs from those of the replicas that let the log drop that record.
 
 ## Replaced tests
 
