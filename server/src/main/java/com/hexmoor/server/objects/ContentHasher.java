@@ -23,15 +23,20 @@ final class ContentHasher implements Archive.PieceConsumer {
 
     static ContentHasher hashFile(DiskFile file) {
         var hasher = new ContentHasher(file.getSize());
-        var piece = new byte[(int) Math.min(hasher.size, Archive.MAX_PIECE_BYTES)];
-        for (long offset = 0; offset < hasher.size; offset += piece.length) {
-            int length = (int) Math.min(piece.length, hasher.size - offset);
-            if (file.read(offset, piece, 0, length) != length) {
-                throw new CorruptDataException("a file that is being hashed ends before size=" + hasher.size);
-            }
-            hasher.acceptPiece(offset, piece, length);
-        }
+        readPieces(file, hasher.size, hasher);
         return hasher;
+    }
+
+    /** Passes the first size bytes of file to consumer, in order. */
+    static void readPieces(DiskFile file, long size, Archive.PieceConsumer consumer) {
+        var piece = new byte[(int) Math.min(size, Archive.MAX_PIECE_BYTES)];
+        for (long offset = 0; offset < size; offset += piece.length) {
+            int length = (int) Math.min(piece.length, size - offset);
+            if (file.read(offset, piece, 0, length) != length) {
+                throw new CorruptDataException("a file that is being hashed ends before size=" + size);
+            }
+            consumer.acceptPiece(offset, piece, length);
+        }
     }
 
     @Override
@@ -50,6 +55,11 @@ final class ContentHasher implements Archive.PieceConsumer {
 
     byte[] getIndex() {
         return index.toByteArray();
+    }
+
+    /** Calls {@link #createRef}. */
+    boolean matchesRef(ObjectRef ref) {
+        return createRef(_ -> ref.key()).equals(ref);
     }
 
     /** May be called once, after the last piece. */

@@ -33,25 +33,30 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
 
     /** Stores content under the key that formatKey derives from its hash. */
     public static ObjectRef storeObject(Archive target, Function<Sha256, String> formatKey, DiskFile content) {
-        ObjectRef ref = ObjectRef.compute(formatKey, content);
-        storeObject(target, ref, content);
+        ContentHasher hasher = ContentHasher.hashFile(content);
+        ObjectRef ref = hasher.createRef(formatKey);
+        storeObject(target, ref, hasher.getIndex(), content);
         return ref;
     }
 
     /** Throws CorruptDataException if content is needed and does not match ref. */
     public static void storeObject(Archive target, ObjectRef ref, DiskFile content) {
-        if (new Reconciler(target, List.of(ObjectSource.ofFile(content))).reconcileObject(ref) == Result.LOST) {
+        storeObject(target, ref, null, content);
+    }
+
+    private static void storeObject(Archive target, ObjectRef ref, byte @Nullable [] knownIndex, DiskFile content) {
+        if (new Reconciler(target, List.of(ObjectSource.ofFile(content))).reconcileObject(ref, knownIndex) == Result.LOST) {
             throw new CorruptDataException("the file for key=" + ref.key() + " does not have hash=" + ref.hash());
         }
     }
 
     /** Returns whether content matches ref, and in that case makes target hold it. */
     public static boolean storeIfEqual(Archive target, ObjectRef ref, DiskFile content) {
-        boolean isEqual = ObjectRef.compute(ref.key(), content).equals(ref);
-        if (isEqual) {
-            storeObject(target, ref, content);
+        byte[] index = verifyFile(ref, content);
+        if (index != null) {
+            storeObject(target, ref, index, content);
         }
-        return isEqual;
+        return index != null;
     }
 
     /** Returns those of refs that are lost. */
@@ -61,15 +66,20 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
 
     /** Reads the whole object and its index from the target, and writes what is missing or damaged. */
     public Result reconcileObject(ObjectRef ref) {
+        return reconcileObject(ref, null);
+    }
+
+    /** @param knownIndex the index of content that had both hashes of ref, so that either hash alone verifies a copy */
+    private Result reconcileObject(ObjectRef ref, byte @Nullable [] knownIndex) {
         Result result = Result.INTACT;
-        byte[] index = verifyTarget(ref);
+        byte[] index = verifyTarget(ref, knownIndex);
         for (int attempt = 0; index == null; attempt++) {
             requireAttempt(attempt, ref.key());
-            if (!copyFromSources(ref)) {
+            if (!copyFromSources(ref, knownIndex)) {
                 return Result.LOST;
             }
             result = Result.COPIED;
-            index = verifyTarget(ref);
+            index = verifyTarget(ref, knownIndex);
         }
         for (int attempt = 0; ref.indexHash() != null && !hasIndex(ref, index); attempt++) {
             requireAttempt(attempt, ref.getIndexKey());
@@ -91,20 +101,30 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
     }
 
     /** Returns the index of the target's copy, or null if that is missing or damaged. */
-    private byte @Nullable [] verifyTarget(ObjectRef ref) {
-        for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
-            var hasher = new ContentHasher(ref.size());
-            try {
-                new SplitObject(target, ref.key(), ref.size()).readPieces(hasher);
-            } catch (ArchiveException failure) {
-                ArchiveException.rethrowIfUnavailable(failure);
-                return null;
+    private byte @Nullable [] verifyTarget(ObjectRef ref, byte @Nullable [] knownIndex) {
+        var object = new SplitObject(target, ref.key(), ref.size());
+        try {
+            for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
+                if (knownIndex == null) {
+                    var hasher = new ContentHasher(ref.size());
+                    object.readPieces(hasher);
+                    if (hasher.matchesRef(ref)) {
+                        return hasher.getIndex();
+                    }
+                } else if (object.computeHash().equals(ref.hash())) {
+                    return knownIndex;
+                }
             }
-            if (hasher.createRef(_ -> ref.key()).equals(ref)) {
-                return hasher.getIndex();
-            }
+        } catch (ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
         }
         return null;
+    }
+
+    /** Returns the index of file, or null if file does not match ref. */
+    private static byte @Nullable [] verifyFile(ObjectRef ref, DiskFile file) {
+        ContentHasher hasher = ContentHasher.hashFile(file);
+        return hasher.matchesRef(ref) ? hasher.getIndex() : null;
     }
 
     private boolean hasIndex(ObjectRef ref, byte[] index) {
@@ -116,12 +136,12 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
         }
     }
 
-    private boolean copyFromSources(ObjectRef ref) {
+    private boolean copyFromSources(ObjectRef ref, byte @Nullable [] knownIndex) {
         ArchiveException outage = null;
         for (ObjectSource source : sources) {
             try {
                 for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
-                    if (source.offerCopy(ref, copy -> writeIfIntact(ref, copy))) {
+                    if (source.offerCopy(ref, copy -> writeIfIntact(ref, knownIndex, copy))) {
                         return true;
                     }
                 }
@@ -136,13 +156,13 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
     }
 
     /** The upload reads copy again, so each block is verified then: a wrong write could replace a concurrent repair. */
-    private boolean writeIfIntact(ObjectRef ref, DiskFile copy) {
+    private boolean writeIfIntact(ObjectRef ref, byte @Nullable [] knownIndex, DiskFile copy) {
         try {
-            ContentHasher hasher = ContentHasher.hashFile(copy);
-            if (!hasher.createRef(_ -> ref.key()).equals(ref)) {
+            byte[] indexBytes = knownIndex != null ? knownIndex : verifyFile(ref, copy);
+            if (indexBytes == null) {
                 return false;
             }
-            var index = new BlockIndex(ref, hasher.getIndex());
+            var index = new BlockIndex(ref, indexBytes);
             ArchiveCache.RangeReader verifiedCopy = (fileOffset, blocks, offset, length) -> {
                 copy.read(fileOffset, blocks, offset, length);
                 index.verifyBlocks(fileOffset, blocks, offset, length);

@@ -30,7 +30,9 @@ public record Sha256(ByteString bytes) {
 
     /** Reads all of file. */
     public static Sha256 compute(DiskFile file) {
-        return ObjectRef.compute("", file).hash();
+        MessageDigest digest = createDigest();
+        ContentHasher.readPieces(file, file.getSize(), (_, piece, length) -> digest.update(piece, 0, length));
+        return finishDigest(digest);
     }
 
     public static MessageDigest createDigest() {

@@ -3,6 +3,7 @@ package com.hexmoor.server.objects;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.DiskFile;
+import java.security.MessageDigest;
 
 /**
  * A file of any size in the archive, as the objects KEY, KEY.part-1 and so on, of which all but the last have the store's
@@ -34,6 +35,13 @@ public record SplitObject(Archive archive, String key, long size) {
                     getPartKey(offset),
                     (start, piece, length) -> consumer.acceptPiece(partOffset + start, piece, length));
         }
+    }
+
+    /** Reads the whole content. */
+    Sha256 computeHash() {
+        MessageDigest digest = Sha256.createDigest();
+        readPieces((_, piece, length) -> digest.update(piece, 0, length));
+        return Sha256.finishDigest(digest);
     }
 
     private String getPartKey(long fileOffset) {

@@ -67,7 +67,8 @@ public final class RootClient {
         lastReply = reply;
         for (CommittedRoots.Ledger entry : reply.getLedgersList()) {
             LedgerRoot committed = entry.getCommitted();
-            rootsByLedger.put(
+            // Replicas compare their roots in every duty cycle, which is cheap only for the same instance.
+            rootsByLedger.merge(
                     entry.getLedger(),
                     new LedgerRoots(
                             committed.hasRoot() ? ObjectRef.fromProto(committed.getRoot()) : null,
@@ -79,7 +80,8 @@ public final class RootClient {
                             reply.getRestorablePosition(),
                             reply.getManifestNumber(),
                             new Sha256(reply.getManifestHash()),
-                            RestoreOrigins.listSourceUrls(reply.getOrigin())));
+                            RestoreOrigins.listSourceUrls(reply.getOrigin())),
+                    (previous, received) -> previous.equals(received) ? previous : received);
         }
     }
 
