@@ -45,7 +45,8 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
     }
 
     private static void storeObject(Archive target, ObjectRef ref, byte @Nullable [] knownIndex, DiskFile content) {
-        if (new Reconciler(target, List.of(ObjectSource.ofFile(content))).reconcileObject(ref, knownIndex) == Result.LOST) {
+        if (new Reconciler(target, List.of(ObjectSource.ofFile(content))).reconcileObject(ref, knownIndex)
+                == Result.LOST) {
             throw new CorruptDataException("the file for key=" + ref.key() + " does not have hash=" + ref.hash());
         }
     }

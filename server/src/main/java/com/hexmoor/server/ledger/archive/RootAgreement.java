@@ -18,6 +18,8 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.StateLag;
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +55,9 @@ final class RootAgreement {
     private TreeAdopter.@Nullable Adoption adoption;
     /** This replica's last proposal of a successor of the adopted root. */
     private RootProposer.@Nullable Proposal proposal;
-    /** 0 on the replica that proposes first. It depends on the root, because each replica has id files of its own. */
+    /** The replicas in the order of their turns. It depends on the root, because each replica has id files of its own. */
+    private List<NodeConfig> rankedNodes = List.of();
+    /** This replica's index in rankedNodes. */
     private int rank;
 
     private long roundStartNanos;
@@ -190,12 +194,13 @@ final class RootAgreement {
         firstProposalNanos = 0;
         roundStartNanos = runtime.getNanoTime();
         uploadedPosition = result.tree().getEnd().position();
-        List<Integer> nodes = runtime.getCluster().findReplicas(context.ledger).stream()
-                .map(NodeConfig::index)
-                .toList();
+        rankedNodes = new ArrayList<>(runtime.getCluster().findReplicas(context.ledger));
         Sha256 hash = result.tree().findRootHash();
-        int firstIndex = hash == null ? context.ledger : hash.bytes().byteAt(0);
-        rank = Math.floorMod(nodes.indexOf(runtime.getSelf().index()) - firstIndex, nodes.size());
+        Collections.rotate(
+                rankedNodes, hash == null ? -context.ledger : -hash.bytes().byteAt(0));
+        rank = (int) rankedNodes.stream()
+                .takeWhile(node -> node.index() != runtime.getSelf().index())
+                .count();
     }
 
     private void updateCandidates(LedgerRoots roots, long nowNanos) {
@@ -207,7 +212,12 @@ final class RootAgreement {
                     && nodes.get(candidate.proposer()).zone()
                             != runtime.getSelf().zone()) {
                 // One verification suffices, so the replicas start theirs in turn.
-                verificationNanos.putIfAbsent(candidate, nowNanos + Math.max(0, rank - 1) * context.intervalNanos / 8);
+                int proposerZone = nodes.get(candidate.proposer()).zone();
+                long turn = rankedNodes.stream()
+                        .limit(rank)
+                        .filter(node -> node.zone() != proposerZone)
+                        .count();
+                verificationNanos.putIfAbsent(candidate, nowNanos + turn * context.intervalNanos / 4);
             }
         }
     }
@@ -231,8 +241,9 @@ final class RootAgreement {
         long intervalNanos = context.intervalNanos;
         long firstNanos = roundStartNanos + rank * intervalNanos / 4;
         if (hasSegmentAfter(proposal == null ? adopted.segmentCount() : proposal.segmentCount())) {
-            // A pending proposal gets the time for its verification and commit.
-            return firstNanos + (firstProposalNanos == 0 ? 0 : intervalNanos / 2);
+            // The first replica gets the time for its upload, and a pending proposal that for its verification and
+            // commit.
+            return firstNanos + (rank == 0 && firstProposalNanos == 0 ? 0 : intervalNanos / 2);
         }
         boolean hasAddition = decided.mark().position() > committedPosition
                 || hasSegmentAfter(adopted.segmentCount())
