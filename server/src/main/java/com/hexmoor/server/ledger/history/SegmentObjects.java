@@ -6,6 +6,7 @@ import com.hexmoor.server.objects.ByteArrayFile;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.ObjectSource;
 import com.hexmoor.server.objects.Reconciler;
+import com.hexmoor.server.objects.Sha256;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.objects.tree.TreeEntry;
@@ -13,6 +14,7 @@ import com.hexmoor.server.runtime.DiskFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -94,10 +96,8 @@ public final class SegmentObjects {
             marks = Objects.equals(marks, own.findObject(HistoryFormat.MARKS_SUFFIX)) ? null : marks;
         } else if (!readIfEqual(
                 entry,
-                file -> {
-                    Reconciler.storeObject(objects.getStore(), entry.objects().getFirst(), file);
-                    return true;
-                },
+                (ref, file) -> Reconciler.storeIfEqual(objects.getStore(), ref, file),
+                _ -> true,
                 () -> store.verifyDigest(number))) {
             return false;
         }
@@ -166,7 +166,12 @@ public final class SegmentObjects {
 
     /** Like {@link #readIfEqual} for an entry of the replica's tree, so a file that differs from it is repaired. */
     private boolean readCommitted(TreeEntry entry, Predicate<DiskFile> reader) {
-        return readIfEqual(entry, reader, () -> store.damagedNumbers.add(entry.ordinal()));
+        // Two zones have computed the index of a committed ref, so its hash alone identifies the content.
+        return readIfEqual(
+                entry,
+                (ref, file) -> Sha256.compute(file).equals(ref.hash()),
+                reader,
+                () -> store.damagedNumbers.add(entry.ordinal()));
     }
 
     private boolean isLocal(long number) {
@@ -174,12 +179,15 @@ public final class SegmentObjects {
     }
 
     /** Returns reader's result for the local file, or runs onDifference and returns false if that differs from entry. */
-    private boolean readIfEqual(TreeEntry entry, Predicate<DiskFile> reader, Runnable onDifference) {
-        ObjectRef ref = entry.objects().getFirst();
+    private boolean readIfEqual(
+            TreeEntry entry,
+            BiPredicate<ObjectRef, DiskFile> isEqual,
+            Predicate<DiskFile> reader,
+            Runnable onDifference) {
         return store.readSegment(entry.ordinal(), segment -> {
             DiskFile file = segment.shared().file;
-            if (ObjectRef.compute(ref.key(), file).equals(ref)
-                    && segment.readFooter().range().equals(getRange(entry))) {
+            if (segment.readFooter().range().equals(getRange(entry))
+                    && isEqual.test(entry.objects().getFirst(), file)) {
                 return reader.test(file);
             }
             onDifference.run();
