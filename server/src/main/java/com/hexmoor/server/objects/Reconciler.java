@@ -168,8 +168,9 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
                 copy.read(fileOffset, blocks, offset, length);
                 index.verifyBlocks(fileOffset, blocks, offset, length);
             };
+            // A ledger node would allocate larger pages in its old generation, and collect that more often.
             new SplitObject(target, ref.key(), ref.size())
-                    .write(ArchiveCache.createSequential(target).open(ref, verifiedCopy));
+                    .write(new ArchiveCache(target, Archive.MAX_PIECE_BYTES, 2).open(ref, verifiedCopy));
             return true;
         } catch (CorruptDataException damage) {
             return false;

@@ -224,7 +224,11 @@ final class RootAgreement {
 
     private void recordProposal(long endPosition) {
         uploadedPosition = Math.max(uploadedPosition, endPosition);
-        firstProposalNanos = firstProposalNanos == 0 ? runtime.getNanoTime() : firstProposalNanos;
+        if (firstProposalNanos == 0) {
+            // The turns of the verifiers precede those of further proposers.
+            firstProposalNanos = runtime.getNanoTime();
+            roundStartNanos = firstProposalNanos;
+        }
     }
 
     /** Returns Long.MAX_VALUE if this replica has nothing to add. */
@@ -241,9 +245,8 @@ final class RootAgreement {
         long intervalNanos = context.intervalNanos;
         long firstNanos = roundStartNanos + rank * intervalNanos / 4;
         if (hasSegmentAfter(proposal == null ? adopted.segmentCount() : proposal.segmentCount())) {
-            // The first replica gets the time for its upload, and a pending proposal that for its verification and
-            // commit.
-            return firstNanos + (rank == 0 && firstProposalNanos == 0 ? 0 : intervalNanos / 2);
+            // The first replica needs time for its upload, and a pending proposal for its verification.
+            return firstNanos + (isFirstProposer() ? 0 : intervalNanos / 2);
         }
         boolean hasAddition = decided.mark().position() > committedPosition
                 || hasSegmentAfter(adopted.segmentCount())
@@ -254,13 +257,20 @@ final class RootAgreement {
         return hasAddition ? firstNanos + intervalNanos * 3 / 4 : Long.MAX_VALUE;
     }
 
+    private boolean isFirstProposer() {
+        return rank == 0 && firstProposalNanos == 0;
+    }
+
     private boolean hasSegmentAfter(long segmentCount) {
         return context.segments.getSealedCount() > Math.max(segmentCount, context.segments.getDeletedCount());
     }
 
-    private long startProposal(LedgerRoots roots, LedgerTree parent, LogCursor through) {
+    private long startProposal(LedgerRoots roots, LedgerTree parent, LogCursor decidedMark) {
         RootProposer.Proposal previous = proposal;
         List<TreeEntry> entries = backups.listEntries();
+        // The first proposer has only just sealed its segment, so a tail would add little to the backup.
+        boolean omitsTail = isFirstProposer() && entries.isEmpty() && hasSegmentAfter(parent.getSegmentCount());
+        LogCursor through = omitsTail ? parent.getEnd() : decidedMark;
         List<String> idNames = listIdFiles(parent);
         return startTask(
                 scanner -> proposer.proposeRoot(scanner, roots, parent, previous, through, idNames, entries),

@@ -17,12 +17,15 @@ import java.util.List;
  * results. It has no marks, so it is equal on every replica.
  */
 public final class TailObjects {
+    /** Covers the tails that replicas upload, and bounds what the size in an unverified entry allocates. */
+    private static final int MAX_INITIAL_BYTES = 2 << 20;
+
     private TailObjects() {}
 
     /** Stores records, which are all of the ledger's in (afterPosition, lastPosition], without their marks. It blocks. */
     public static TreeEntry storeTail(
             Archive store, String ledgerCode, long afterPosition, long lastPosition, byte[] records) {
-        var content = new ByteWriter();
+        var content = new ByteWriter(records.length);
         copyRecords(records, afterPosition, lastPosition, content);
         ObjectRef ref = Reconciler.storeObject(
                 store,
@@ -57,7 +60,7 @@ public final class TailObjects {
 
     /** Returns this replica's content for the range of tail, which must be decided. */
     public static DiskFile encodeTail(HistoryScanner scanner, TreeEntry tail) {
-        var out = new ByteWriter();
+        var out = new ByteWriter((int) Math.min(tail.objects().getFirst().size(), MAX_INITIAL_BYTES));
         encodeTail(scanner, tail.afterPosition(), 0, tail.lastPosition(), Integer.MAX_VALUE, out);
         return new ByteArrayFile(out.toByteArray());
     }
