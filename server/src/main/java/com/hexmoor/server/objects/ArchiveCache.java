@@ -23,21 +23,24 @@ public final class ArchiveCache {
         void readRange(long objectOffset, byte[] target, int offset, int length);
     }
 
-    private final Archive archive;
     private final int pageBytes;
     private final long maxCachedBytes;
     private final LinkedHashMap<PageKey, byte[]> pages = new LinkedHashMap<>(4, 0.75f, true);
     private long cachedBytes;
 
-    public ArchiveCache(Archive archive, int pageBytes, int maxPageCount) {
-        this.archive = archive;
+    public ArchiveCache(int pageBytes, int maxPageCount) {
         this.pageBytes = pageBytes;
         maxCachedBytes = (long) pageBytes * maxPageCount;
     }
 
     /** Returns a cache for one reader that reads its files in order. */
-    public static ArchiveCache createSequential(Archive archive) {
-        return new ArchiveCache(archive, SEQUENTIAL_PAGE_BYTES, 2);
+    public static ArchiveCache createSequential() {
+        return new ArchiveCache(SEQUENTIAL_PAGE_BYTES, 2);
+    }
+
+    /** Like {@link #createSequential()}; the cache does not depend on the store. */
+    static ArchiveCache createSequential(Archive unusedStore) {
+        return createSequential();
     }
 
     public DiskFile open(SplitObject object) {

@@ -51,12 +51,12 @@ public final class ObjectReader {
 
     /** Opens an object for one reader that reads it in order. Only reads send requests. */
     public DiskFile open(ObjectRef ref) {
-        return open(ref, ArchiveCache.createSequential(stores.get().getFirst()));
+        return open(ref, ArchiveCache.createSequential());
     }
 
     /** Like {@link #open(ObjectRef)} for objects that are read one after the other, and so share a cache. */
     public List<DiskFile> openAll(List<ObjectRef> refs) {
-        ArchiveCache cache = ArchiveCache.createSequential(stores.get().getFirst());
+        ArchiveCache cache = ArchiveCache.createSequential();
         return refs.stream().map(ref -> open(ref, cache)).toList();
     }
 

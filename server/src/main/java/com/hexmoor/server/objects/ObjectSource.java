@@ -12,7 +12,7 @@ public interface ObjectSource {
 
     static ObjectSource ofStore(Archive store) {
         return (ref, consumer) ->
-                consumer.test(ArchiveCache.createSequential(store).open(new SplitObject(store, ref.key(), ref.size())));
+                consumer.test(ArchiveCache.createSequential().open(new SplitObject(store, ref.key(), ref.size())));
     }
 
     /** The caller closes file. */

@@ -28,7 +28,7 @@ class ReconcilerTest {
         ObjectRef ref = Reconciler.storeObject(store, Sha256::toString, content);
 
         assertThat(reader.readAll(ref)).isEqualTo(content);
-        DiskFile file = reader.open(ref, new ArchiveCache(store, 1024, 1));
+        DiskFile file = reader.open(ref, new ArchiveCache(1024, 1));
         for (int count = 0; count < 20; count++) {
             int offset = random.nextInt(size + 1);
             var range = new byte[Math.min(size - offset, random.nextInt(70_000))];
@@ -88,7 +88,7 @@ class ReconcilerTest {
 
     private byte readByte(ObjectReader objectReader, ObjectRef ref, long offset) {
         var target = new byte[1];
-        objectReader.open(ref, new ArchiveCache(store, 1024, 1)).read(offset, target, 0, 1);
+        objectReader.open(ref, new ArchiveCache(1024, 1)).read(offset, target, 0, 1);
         return target[0];
     }
 

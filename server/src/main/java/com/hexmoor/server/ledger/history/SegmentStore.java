@@ -89,8 +89,7 @@ final class SegmentStore {
         archiveReadAheadBytes = Math.min(1 << 20, 16 * pageBytes);
         archiveCache = archive == null
                 ? null
-                : new ArchiveCache(
-                        archive.getStore(), archivePageBytes, ARCHIVE_CACHE_PAGES * pageBytes / archivePageBytes);
+                : new ArchiveCache(archivePageBytes, ARCHIVE_CACHE_PAGES * pageBytes / archivePageBytes);
         maxCachedCount = Math.max(4, pageBytes >> 12);
         catalog = new SegmentCatalog(directory, this::readRange);
         digests = new SegmentDigests(directory);

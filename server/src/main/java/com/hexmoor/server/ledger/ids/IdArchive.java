@@ -47,7 +47,7 @@ final class IdArchive {
         this.runtime = runtime;
         this.objects = objects;
         this.directory = directory;
-        lastBlockCache = new ArchiveCache(objects.getStore(), IdLayout.PAGE_BYTES, 1);
+        lastBlockCache = new ArchiveCache(IdLayout.PAGE_BYTES, 1);
     }
 
     ObjectRef getObject(SealedName name) {
@@ -61,7 +61,7 @@ final class IdArchive {
 
     /** Returns a function that opens objects by file name, with one small cache for all. Only that function blocks. */
     Function<String, DiskFile> createObjectOpener() {
-        ArchiveCache cache = ArchiveCache.createSequential(objects.getStore());
+        ArchiveCache cache = ArchiveCache.createSequential();
         Map<String, DiskFile> filesByName = new ConcurrentHashMap<>();
         return name -> filesByName.computeIfAbsent(
                 name, _ -> objects.getReader().open(getObject(new SealedName(name)), cache));
