@@ -49,9 +49,9 @@ At first the state hash read no id file and no record. A file that a defect had 
 | Store it in each prefix of segments | Not built. A repair needs the digest of one segment, and a backfill would have to read each segment again. |
 | One file of cumulative digests | Chosen. With it a replica finds an altered segment alone, so the votes on segments were deleted. |
 
-No seed needed certification until `InheritedErrorFault` left the wrong replica as the only source of a copy.
+No seed needed certification until `InheritedErrorFault` left the wrong replica as the only source of a copy. Without certification, 2 of the first 24 `NO_FAULTS` seeds then failed.
 
-The id intervals and the evicted domains are not covered. They depend on when buffers were flushed, so replicas cannot compare them.
+The id intervals and the evicted domains have only checksums in memory. They depend on when buffers were flushed, so replicas cannot compare them.
 
 ## Replaced tests
 

@@ -9,6 +9,8 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.AccountState;
+import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.Transfer;
@@ -89,6 +91,38 @@ class CertifiedCheckpointTest {
 
         assertThat(first.getStatus().replicas().getFirst().waitingCount()).isPositive();
         assertThat(getCheckpointCount(first)).isGreaterThanOrEqualTo(checkpointCount + 3);
+    }
+
+    /** The debits exceed the balance, so their checks wait in a queue. One replica has loaded those from its checkpoint. */
+    @Test
+    void ledgerCertifiesWhileChecksAndAnUpdateWaitInAQueue() {
+        cluster.context.findMachines(node -> node.ledgers().contains(2)).forEach(SimulatedMachine::pause);
+        long payer = Divergence.ACCOUNT;
+        long payee = AccountUniverse.FUNDED_ACCOUNTS.getLast();
+        long amount = Divergence.OPENING_BALANCE / 3 * 2;
+        workload.submitOperations(
+                workload.getAdmin(),
+                List.of(
+                        Transfer.of(
+                                TransferId.of(9_000_001),
+                                new Leg("USD", payer, -amount),
+                                new Leg("USD", payee, amount),
+                                new Leg("GBP", payee, -1),
+                                new Leg("GBP", AccountUniverse.FUNDED_ACCOUNTS.getFirst(), 1)),
+                        Transfer.of(TransferId.of(9_000_002), "USD", payer, payee, amount),
+                        new AccountUpdate(TransferId.of(9_000_003), "USD", payer, 5L, AccountState.CLOSED),
+                        Transfer.of(TransferId.of(9_000_004), "USD", payer, payee, amount)));
+        cluster.runFor(3);
+        siblings.getLast().crash();
+        cluster.restartMachine(first, _ -> {});
+        cluster.runFor(3);
+        double checkpointCount = getCheckpointCount(first);
+
+        cluster.submitTransfers("USD", 10);
+        cluster.runFor(5);
+
+        assertThat(first.getStatus().replicas().getFirst().waitingCount()).isGreaterThanOrEqualTo(4);
+        assertThat(getCheckpointCount(first)).isGreaterThan(checkpointCount);
     }
 
     /** EUR rejects the transfer, which USD's own checks cannot show. The copy gets it in a snapshot, or in fetched history. */

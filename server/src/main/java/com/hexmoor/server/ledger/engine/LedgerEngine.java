@@ -39,6 +39,7 @@ import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.GraphCodec;
 import com.hexmoor.server.scheduling.Scheduling;
 import com.hexmoor.server.scheduling.StalledAccounts;
+import com.hexmoor.server.scheduling.UndecidedHash;
 import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -317,6 +318,12 @@ public final class LedgerEngine {
     /** Returns the hash that {@link StateHashes} describes, at the cursor. */
     public long computeDecidedHash() {
         return StateHashes.computeHash(accounts, graph, recorder.outcomeHash, getInputTerm());
+    }
+
+    /** Returns the {@link UndecidedHash} of the operations through lastPosition. */
+    public long hashUndecided(long lastPosition) {
+        graph.resolveDecidedChecks();
+        return UndecidedHash.computeHash(graph, lastPosition);
     }
 
     /** Applies other replicas' reads and outcomes. */

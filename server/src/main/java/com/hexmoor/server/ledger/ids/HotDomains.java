@@ -2,7 +2,9 @@ package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.StorageQueue;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -17,6 +19,8 @@ import java.util.function.Consumer;
 final class HotDomains {
     /** The tags of the domains that cold runs may hold. */
     final BitSet coldTags = new BitSet();
+    /** The sum of a hash of each cold tag, as it was added. */
+    private long coldTagChecksum;
 
     /** Separate, because an extraction reads all hot runs, which must not delay a flush. */
     final StorageQueue queue;
@@ -61,7 +65,20 @@ final class HotDomains {
         intervals.asList().stream()
                 .mapToInt(part -> IdKey.getTag(part.domain()))
                 .filter(tag -> !retainedTags.get(tag))
-                .forEach(coldTags::set);
+                .forEach(this::addColdTag);
+    }
+
+    void addColdTag(int tag) {
+        coldTagChecksum += coldTags.get(tag) ? 0 : IdKeys.mix(~tag);
+        coldTags.set(tag);
+    }
+
+    /** Throws {@link CorruptDataException} if the tags have changed in memory. */
+    int[] listColdTags() {
+        if (coldTags.stream().mapToLong(tag -> IdKeys.mix(~tag)).sum() != coldTagChecksum) {
+            throw new CorruptDataException("the evicted id domains fail their checksum in memory");
+        }
+        return coldTags.stream().toArray();
     }
 
     /** Writes the entries of runs that have one of tags as a live run, and passes it, or none, to onWritten. */

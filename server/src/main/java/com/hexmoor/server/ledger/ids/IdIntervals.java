@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.IdRanges;
+import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -22,9 +23,12 @@ public final class IdIntervals {
     private final IdRanges ranges;
 
     private final long idCount;
+    /** No sibling can confirm these intervals, so each use that stores or extends them verifies this. */
+    private final int checksum;
 
     private IdIntervals(IdRanges ranges) {
         this.ranges = ranges;
+        checksum = Arrays.hashCode(ranges.copyFields());
         idCount = asList().stream().mapToLong(IdInterval::idCount).sum();
     }
 
@@ -72,6 +76,7 @@ public final class IdIntervals {
     }
 
     public void encode(ByteWriter out) {
+        copyVerifiedFields();
         ranges.encode(out);
     }
 
@@ -84,7 +89,7 @@ public final class IdIntervals {
 
     List<IdInterval> asList() {
         List<IdInterval> intervals = new ArrayList<>();
-        long[] fields = ranges.copyFields();
+        long[] fields = copyVerifiedFields();
         for (int offset = 0; offset < fields.length; offset += IdRanges.FIELD_COUNT) {
             intervals.add(new IdInterval(
                     fields[offset],
@@ -107,6 +112,14 @@ public final class IdIntervals {
 
     public boolean contains(long domain, long high, long low) {
         return ranges.contains(domain, high, low);
+    }
+
+    private long[] copyVerifiedFields() {
+        long[] fields = ranges.copyFields();
+        if (Arrays.hashCode(fields) != checksum) {
+            throw new CorruptDataException("the id intervals fail their checksum in memory");
+        }
+        return fields;
     }
 
     /**

@@ -91,7 +91,7 @@ final class IdPartitions {
         }
 
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            tiers.hotDomains.coldTags.set(in.readVarintAsInt());
+            tiers.hotDomains.addColdTag(in.readVarintAsInt());
         }
     }
 
@@ -100,7 +100,7 @@ final class IdPartitions {
         out.writeVarint(partitionPositions).writeVarint(sealedPosition);
         out.writeLong(flushedEntryHash).writeLong(orderedEntryHash);
         IdCatalog current = catalog;
-        int[] coldTags = tiers.hotDomains.coldTags.stream().toArray();
+        int[] coldTags = tiers.hotDomains.listColdTags();
         directory.queue.execute(
                 () -> {
                     current.encode(out);
@@ -229,6 +229,7 @@ final class IdPartitions {
         void countClaims() {
             entryHash = buffer.verifyClaims(keyHasher);
             buffer.visitClaims(this);
+            parts.values().forEach(part -> part.histogram.finishChanges());
             Part late = parts.get(LATE);
             if (late != null) {
                 extendLocalIntervals(late.histogram.listIntervals());
@@ -263,6 +264,7 @@ final class IdPartitions {
                 return new Part(new PartitionHistogram(intervalLimit, directory.hasher, null), 1, latePosition);
             }
             PartitionHistogram histogram = histograms.computeIfAbsent(number, _ -> createHistogram(number));
+            histogram.startChanges();
             return new Part(histogram, number * partitionPositions + 1, (number + 1) * partitionPositions);
         }
 

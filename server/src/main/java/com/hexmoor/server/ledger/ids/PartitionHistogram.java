@@ -3,9 +3,11 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.SipHash;
+import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -30,6 +32,8 @@ final class PartitionHistogram {
     private final SipHash hasher;
     private int bucketCount;
     private @Nullable DomainHistogram lastDomain;
+    /** Of the intervals, as of the last {@link #finishChanges}; empty during changes. */
+    private OptionalLong checksum = OptionalLong.empty();
 
     /** Holds at most maxBucketCount buckets, and one more for each domain. */
     PartitionHistogram(int maxBucketCount, SipHash hasher, @Nullable PartitionHistogram previous) {
@@ -49,10 +53,22 @@ final class PartitionHistogram {
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             histogram.addDomain(DomainHistogram.decode(in, hasher));
         }
+        histogram.finishChanges();
         return histogram;
     }
 
+    /** Must precede a series of {@link #addId}. Throws {@link CorruptDataException} if the intervals have changed since the last one. */
+    void startChanges() {
+        verifyChecksum();
+        checksum = OptionalLong.empty();
+    }
+
+    void finishChanges() {
+        checksum = OptionalLong.of(computeChecksum());
+    }
+
     void encode(ByteWriter out) {
+        verifyChecksum();
         out.writeVarint(domains.size());
         domains.forEach(domain -> domain.encode(out));
     }
@@ -79,8 +95,10 @@ final class PartitionHistogram {
         initialShifts.put(domain, DomainHistogram.ID_BITS);
         DomainHistogram histogram = byDomain.get(domain);
         if (histogram != null) {
+            startChanges();
             bucketCount -= histogram.getBucketCount() - 1;
             histogram.coarsen(1);
+            finishChanges();
         }
     }
 
@@ -95,6 +113,7 @@ final class PartitionHistogram {
      * than intervals. Fresh ids would otherwise have to be looked up in ever more partitions.
      */
     Classification classifyIds(IdIntervals sealedIntervals, LongConsumer onRandomDomain) {
+        verifyChecksum();
         var unorderedTags = new BitSet();
         for (DomainHistogram domain : domains) {
             List<IdInterval> intervals = domain.listIntervals();
@@ -118,6 +137,16 @@ final class PartitionHistogram {
             return new Classification(List.of(), listIntervals(), unorderedTags);
         }
         return new Classification(ordered, unordered, unorderedTags);
+    }
+
+    private void verifyChecksum() {
+        if (checksum.isPresent() && checksum.getAsLong() != computeChecksum()) {
+            throw new CorruptDataException("the id intervals of an open partition fail their checksum in memory");
+        }
+    }
+
+    private long computeChecksum() {
+        return listIntervals().stream().mapToLong(IdInterval::hashCode).sum();
     }
 
     private void addDomain(DomainHistogram histogram) {

@@ -7,8 +7,6 @@ import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.scheduling.Decision;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 import com.hexmoor.server.schema.CompareState;
 import com.hexmoor.server.schema.StateMatch;
 import java.util.Set;
@@ -18,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Certifies a state once a sibling has the same hash as this engine, at that cursor or a later one. Execution is deterministic,
  * and a hash covers all earlier outcomes, so a replay from the certified state reaches a state on which two copies agree.
- * The state also has the verdicts of its undecided operations, which no replay computes again. The sibling must therefore
- * have the same verdicts for those that are still undecided.
+ * The state also has the checks and effects of its undecided operations, which no replay computes again. The sibling must therefore
+ * have the same ones for those that are still undecided.
  */
 public final class SiblingCertifier implements Certifier {
     private static final long MIN_POLL_INTERVAL_NANOS = 100_000_000;
@@ -36,7 +34,7 @@ public final class SiblingCertifier implements Certifier {
     /** The cursor of the state to certify. */
     private long statePosition;
 
-    private long verdictHash;
+    private long undecidedHash;
     private long earlierCaptureCount;
     private long nextPollNanos;
 
@@ -53,7 +51,7 @@ public final class SiblingCertifier implements Certifier {
         startNanos = runtime.getNanoTime();
         nextPollNanos = startNanos;
         statePosition = engine.getCursor().position();
-        verdictHash = hashVerdicts(statePosition);
+        undecidedHash = engine.hashUndecided(statePosition);
         earlierCaptureCount = engine.getCommonHashes().getCaptureCount();
     }
 
@@ -70,11 +68,11 @@ public final class SiblingCertifier implements Certifier {
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos
                     + Math.clamp((nowNanos - startNanos) / 2, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
-            updateVerdictHash();
+            updateUndecidedHash();
             var request = CompareState.newBuilder()
                     .setRequestId(startNanos)
                     .setPosition(statePosition)
-                    .setVerdictHash(verdictHash)
+                    .setVerdictHash(undecidedHash)
                     .setInputHash(engine.getCursor().inputHash())
                     .setCursorHash(engine.computeDecidedHash());
             engine.getCommonHashes().streamHashesSince(earlierCaptureCount).forEach(request::addCommonHashes);
@@ -93,7 +91,7 @@ public final class SiblingCertifier implements Certifier {
         boolean isMatch = commonHashes.contains(cursorHash)
                 || request.getCommonHashesList().stream().anyMatch(commonHashes::contains);
         if ((isMatch || (hasSameInput && cursorHash == engine.computeDecidedHash()))
-                && request.getVerdictHash() == hashVerdicts(request.getPosition())) {
+                && request.getVerdictHash() == engine.hashUndecided(request.getPosition())) {
             link.send(SchemaMessages.encodeMessage(
                     ledger,
                     StateMatch.newBuilder().setRequestId(request.getRequestId()).build()));
@@ -110,25 +108,13 @@ public final class SiblingCertifier implements Certifier {
         }
     }
 
-    /** An operation that has been decided leaves verdictHash, so only the state hashes that have its outcome may match. */
-    private void updateVerdictHash() {
-        long previousHash = verdictHash;
-        verdictHash = hashVerdicts(statePosition);
-        if (verdictHash != previousHash) {
+    /** An operation that has been decided leaves undecidedHash, so only the state hashes that have its outcome may match. */
+    private void updateUndecidedHash() {
+        long previousHash = undecidedHash;
+        undecidedHash = engine.hashUndecided(statePosition);
+        if (undecidedHash != previousHash) {
             earlierCaptureCount =
                     Math.max(earlierCaptureCount, engine.getCommonHashes().countUnfollowedCaptures());
         }
-    }
-
-    /** Returns the hash of the verdicts of the undecided operations through lastPosition. */
-    private long hashVerdicts(long lastPosition) {
-        long hash = 0;
-        for (Decision decision = engine.getOldestUndecided();
-                decision != null && decision.position <= lastPosition;
-                decision = engine.getNextUndecided(decision)) {
-            long term = IdKeys.mix(IdKeys.mix(decision.position) + decision.getFailure());
-            hash += IdKeys.mix(IdKeys.mix(term + decision.getOwnPassedLow()) + decision.getOwnPassedHigh());
-        }
-        return hash;
     }
 }

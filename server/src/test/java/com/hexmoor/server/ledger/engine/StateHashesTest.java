@@ -10,9 +10,13 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.runtime.CorruptDataException;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Positions 3 to 6 are FX transfers, of which the last waits in a queue for its funds. Position 6 is a common position. */
 class StateHashesTest {
@@ -51,6 +55,53 @@ class StateHashesTest {
         assertThatThrownBy(() -> loader.engine.restoreState(new ByteReader(state.toByteArray())))
                 .isInstanceOf(CorruptDataException.class)
                 .hasMessageContaining("certified state hash");
+    }
+
+    @Test
+    void undecidedHashDoesNotDependOnTheOrderOfDecisions() {
+        EngineHarness early = executeExchanges(3);
+        EngineHarness late = executeExchanges();
+        late.executeSlice(List.of(createExchange(7, 1)), 3);
+
+        assertThat(late.engine.hashUndecided(6)).isEqualTo(early.engine.hashUndecided(6));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"minimum", "maximum", "amount"})
+    void undecidedHashCoversAWaitingCheck(String fieldName) throws ReflectiveOperationException {
+        LedgerEngine engine = executeExchanges().engine;
+        long initialHash = engine.hashUndecided(6);
+
+        alterField(
+                FieldSupport.extraction().fieldValue("firstEntry", Object.class, engine.findUndecided(6)), fieldName);
+
+        assertThat(engine.hashUndecided(6)).isNotEqualTo(initialHash);
+    }
+
+    @Test
+    void undecidedHashCoversTheTermsOfAWaitingUpdate() throws ReflectiveOperationException {
+        EngineHarness harness = executeExchanges();
+        var update = new Operation();
+        update.type = Operation.UPDATE_ACCOUNT;
+        update.idLow = 7;
+        update.account = 1;
+        update.overdraftLimit = 5;
+        update.state = Operation.STATE_CLOSED;
+        harness.executeSlice(List.of(update));
+        long initialHash = harness.engine.hashUndecided(7);
+
+        alterField(
+                FieldSupport.extraction()
+                        .fieldValue("firstEntry.detail", Object.class, harness.engine.findUndecided(7)),
+                "overdraftLimit");
+
+        assertThat(harness.engine.hashUndecided(7)).isNotEqualTo(initialHash);
+    }
+
+    private static void alterField(Object owner, String fieldName) throws ReflectiveOperationException {
+        Field field = owner.getClass().getDeclaredField(fieldName);
+        field.setAccessible(true);
+        field.setLong(owner, field.getLong(owner) ^ 1);
     }
 
     private static EngineHarness executeExchanges(long... committedPositions) {

@@ -12,10 +12,16 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
+import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -178,5 +184,33 @@ class IdFileDamageTest {
         fixture.index.claim(key.hash() ^ Long.MIN_VALUE, key.space(), key.high(), key.low(), 1);
 
         assertThatThrownBy(fixture::completeCheckpoint).hasMessageContaining("fail their checksum");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sealed", "open", "evicted"})
+    void anIntervalOrDomainThatChangesInMemoryEntersNoCheckpoint(String part) throws ReflectiveOperationException {
+        addIds(2500);
+        FieldSupport fields = FieldSupport.extraction();
+        switch (part) {
+            case "sealed" ->
+                fields.fieldValue("partitions.catalog.intervals.ranges.fields", long[].class, fixture.index)[4] ^= 1024;
+            case "evicted" ->
+                fields.fieldValue("tiers.hotDomains.coldTags", BitSet.class, fixture.index)
+                        .flip(7);
+            default -> {
+                Object histogram = fields.fieldValue("partitions.histograms", TreeMap.class, fixture.index)
+                        .firstEntry()
+                        .getValue();
+                Object bucket = Stream.of(fields.fieldValue("lastDomain.table", Object[].class, histogram))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElseThrow();
+                Field maxLow = bucket.getClass().getDeclaredField("maxLow");
+                maxLow.setAccessible(true);
+                maxLow.setLong(bucket, 0);
+            }
+        }
+
+        assertThatThrownBy(fixture::completeCheckpoint).hasMessageContaining("fail their checksum in memory");
     }
 }
