@@ -170,7 +170,7 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
             };
             // A ledger node would allocate larger pages in its old generation, and collect that more often.
             new SplitObject(target, ref.key(), ref.size())
-                    .write(new ArchiveCache(target, Archive.MAX_PIECE_BYTES, 2).open(ref, verifiedCopy));
+                    .write(new ArchiveCache(Archive.MAX_PIECE_BYTES, 2).open(ref, verifiedCopy));
             return true;
         } catch (CorruptDataException damage) {
             return false;
