@@ -30,7 +30,9 @@ Such a check now waits for the outcome.
 The risk was that correct replicas never agree, because they settle checks at different times. With USD paused twice for 18 s under a load on nearly empty accounts, the
 other ledgers' nine replicas kept committing checkpoints, and no sample showed a wait for certification.
 
-The second hash does not cover the intervals of the checks that still wait, or the terms of a waiting update. That is a [known issue](../docs/known-issues.md).
+At first the second hash covered only verdicts, so a wrong interval of a waiting check, or wrong terms of a waiting update, still spread. It now also
+covers those, the operations' amounts, and the decided balance before each waiting check. Amounts enter linearly, and those of a failed operation
+not at all, because their division among legs and the time of their release differ between correct replicas. `InheritedResultTest` has four more cases.
 
 ## Paths that held on reading
 

@@ -1,59 +1,103 @@
 package com.hexmoor.server.scheduling;
 
-import org.agrona.collections.LongHashSet;
+import static com.hexmoor.server.scheduling.IdAllocator.NONE;
+import static com.hexmoor.server.scheduling.rules.IdKeys.mix;
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+import java.util.Set;
 
 /**
- * Hashes what a checkpoint stores of its undecided operations, and no replay computes again: their verdicts, their unsettled checks,
- * and their effects. Two correct replicas reach equal values once both have settled the same checks.
+ * Hashes what a checkpoint stores about its undecided operations, which no replay computes again: their verdicts, amounts and
+ * updates, and the interval and decided balance of each check that waits. The hash omits whatever depends on timing, so correct
+ * replicas converge to one value while the operations wait. It is a sum, so the order of its terms does not matter.
  */
 public final class UndecidedHash {
-    private UndecidedHash() {}
+    private final DependencyGraph graph;
+    private final long lastPosition;
+    private final Set<AccountQueue> hashedQueues = new HashSet<>();
+    private long hash;
 
-    /** Covers the operations through lastPosition. Must follow {@link DependencyGraph#resolveDecidedChecks}. */
+    private UndecidedHash(DependencyGraph graph, long lastPosition) {
+        this.graph = graph;
+        this.lastPosition = lastPosition;
+    }
+
+    /** Returns the hash of the undecided operations through lastPosition. It must follow {@link DependencyGraph#resolveDecidedChecks}. */
     public static long computeHash(DependencyGraph graph, long lastPosition) {
-        var hash = new long[1];
-        var rejectedPositions = new LongHashSet();
+        var hasher = new UndecidedHash(graph, lastPosition);
         for (Decision decision = graph.getOldest();
                 decision != null && decision.position <= lastPosition;
                 decision = graph.getNewer(decision)) {
-            hash[0] += hashValues(
-                    decision.position, decision.getFailure(), decision.getOwnPassedLow(), decision.getOwnPassedHigh());
-            if (decision.getFailure() != Decision.NO_FAILURE) {
-                rejectedPositions.add(decision.position);
-            }
-            for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
-                hash[0] += hashEntry(decision, entry);
-            }
+            hasher.addOperation(decision);
         }
-        UndecidedLegs.visitLegs(graph, (position, account, amount) -> {
-            if (amount != 0 && position <= lastPosition && !rejectedPositions.contains(position)) {
-                hash[0] += hashValues(~position, account, amount, 0);
-            }
-        });
-        return hash[0];
+        return hasher.hash;
     }
 
-    /** A settled check has no term, because one replica may keep it in an entry and another as an unordered leg. */
-    private static long hashEntry(Decision decision, Entry entry) {
-        long seed = hashValues(decision.position, entry.queue.account, entry.rank, 0);
-        long hash = 0;
-        if (entry.getCode() != Entry.SETTLED
-                && entry.getCode() != Entry.UNBOUND
-                && entry.rank < decision.getFailedRank()) {
-            hash += hashValues(seed, entry.getCode(), entry.getMinimum(), entry.getMaximum());
+    private void addOperation(Decision decision) {
+        addTerm(decision.position, decision.getFailure(), decision.getOwnPassedLow(), decision.getOwnPassedHigh());
+        for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
+            if (isWaitingCheck(entry) && hashedQueues.add(entry.queue)) {
+                addWaitingChecks(entry.queue);
+            }
         }
-        if (entry.isUpdate && decision.getFailure() == Decision.NO_FAILURE) {
-            hash += hashValues(~seed, entry.getDetail().overdraftLimit, entry.getDetail().state, 0);
+        // An operation that has failed takes no effect, and releases its amounts at a time that can differ.
+        if (decision.getFailure() == ReadSet.NO_FAILURE) {
+            addEffects(decision);
         }
-        return hash;
     }
 
-    private static long hashValues(long first, long second, long third, long fourth) {
-        return mixValue(mixValue(mixValue(mixValue(0, first), second), third), fourth);
+    private void addEffects(Decision decision) {
+        for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
+            addAmount(decision, entry.queue.account, entry.amount);
+            if (entry.isUpdate) {
+                addTerm(
+                        decision.position,
+                        entry.queue.account,
+                        entry.getDetail().overdraftLimit,
+                        entry.getDetail().state);
+            }
+        }
+        if (!decision.hasLoggedChecks) {
+            return;
+        }
+        OperationLog log = graph.log;
+        int index = log.findOperation(decision.position);
+        for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
+            int handle = log.getHandle(check);
+            if (handle != NONE) {
+                long account = handle < 0
+                        ? requireNonNull(graph.pool.sums).getAccount(~handle)
+                        : graph.pool.getEntry(handle).queue.account;
+                addAmount(decision, account, log.getAmount(check));
+            }
+        }
     }
 
-    private static long mixValue(long hash, long value) {
-        long product = (hash ^ value) * 0x9E37_79B9_7F4A_7C15L;
-        return product ^ (product >>> Integer.SIZE);
+    private void addWaitingChecks(AccountQueue queue) {
+        long decidedBalance = 0;
+        for (Entry entry = queue.sentinel.next; !entry.isSentinel(); entry = entry.next) {
+            decidedBalance += entry.delta;
+            if (isWaitingCheck(entry) && entry.position <= lastPosition) {
+                addTerm(entry.position, queue.account, entry.rank, entry.getCode());
+                addTerm(mix(entry.position) + entry.rank, decidedBalance, entry.getMinimum(), entry.getMaximum());
+            }
+        }
+    }
+
+    /** A check after its operation's first failure cannot affect the outcome. */
+    private static boolean isWaitingCheck(Entry entry) {
+        return entry.getCode() != Entry.SETTLED
+                && entry.decision != null
+                && entry.rank < entry.decision.getFailedRank();
+    }
+
+    /** The term is linear in amount, because replicas can divide one account's amount differently among its legs. */
+    private void addAmount(Decision decision, long account, long amount) {
+        hash += amount * (mix(mix(decision.position) + account) | 1);
+    }
+
+    private void addTerm(long first, long second, long third, long fourth) {
+        hash += mix(mix(mix(mix(first) + second) + third) + fourth);
     }
 }

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.AccountState;
+import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.ResultCode;
@@ -18,10 +21,13 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.scheduling.Entry;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -99,6 +105,48 @@ class InheritedResultTest {
         cluster.commitIndependentTransfers("USD", 100);
         startCopy(copy);
         requireOutcome(ResultCode.COMMITTED);
+    }
+
+    /** The wrong interval still depends on the exchange, so the replicas have the same verdicts. */
+    @ParameterizedTest
+    @EnumSource
+    void wrongIntervalOfAWaitingCheckIsNotCertified(Copy copy) {
+        var dependent = Transfer.of(
+                TransferId.of(EXCHANGE_ID + 1), new Leg("USD", PAYEE, BALANCE), new Leg("USD", ACCOUNT, -BALANCE));
+        waitBehindExchange(dependent).setCheck(Outcome.INSUFFICIENT_FUNDS, 0, BALANCE / 2);
+        copyAndRequireOutcome(copy, dependent, ResultCode.INSUFFICIENT_FUNDS);
+    }
+
+    /** The close would commit, whereas the diverged replica would leave the account open. */
+    @ParameterizedTest
+    @EnumSource
+    void wrongTermsOfAWaitingUpdateAreNotCertified(Copy copy) throws ReflectiveOperationException {
+        var close = new AccountUpdate(TransferId.of(EXCHANGE_ID + 1), "USD", ACCOUNT, null, AccountState.CLOSED);
+        Object detail = FieldSupport.extraction().fieldValue("detail", Object.class, waitBehindExchange(close));
+        Field state = detail.getClass().getDeclaredField("state");
+        state.setAccessible(true);
+        state.setInt(detail, Effects.STATE_OPEN);
+        copyAndRequireOutcome(copy, close, ResultCode.COMMITTED);
+    }
+
+    /** Returns the diverged replica's entry of operation, which depends on the outcome of FUNDED. */
+    private Entry waitBehindExchange(LedgerOperation operation) {
+        prepareLedgers();
+        eurReplicas.forEach(SimulatedMachine::pause);
+        submitOperation(FUNDED);
+        submitOperation(operation);
+        cluster.runFor(1);
+        return ReplicaMemory.findReplica(diverged, 0).orElseThrow().getEntryOfSecondUndecided();
+    }
+
+    private void copyAndRequireOutcome(Copy copy, LedgerOperation operation, ResultCode expectedCode) {
+        cluster.commitIndependentTransfers("USD", 100);
+        startCopy(copy);
+        requireOutcome(ResultCode.COMMITTED);
+        assertThat(workload.getCalls())
+                .filteredOn(call -> operation.equals(call.getOperation()))
+                .extracting(call -> call.getLastResult().code())
+                .containsExactly(expectedCode);
     }
 
     private void prepareLedgers() {

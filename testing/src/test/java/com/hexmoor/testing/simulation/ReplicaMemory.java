@@ -10,6 +10,7 @@ import com.hexmoor.server.ledger.lifecycle.Replica;
 import com.hexmoor.server.ledger.lifecycle.ReplicaHost;
 import com.hexmoor.server.ledger.shadow.HostingNode;
 import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.Entry;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.Rank;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -72,6 +73,12 @@ record ReplicaMemory(Replica replica) {
                 Rank.FIRST_LEG + legIndex,
                 LegRead.encodeFailure(Outcome.INSUFFICIENT_FUNDS));
         graph.drain();
+    }
+
+    /** Returns the newest queue entry of the second oldest undecided operation, which must have one. */
+    Entry getEntryOfSecondUndecided() {
+        DependencyGraph graph = FIELDS.fieldValue("engine.graph", DependencyGraph.class, replica);
+        return FIELDS.fieldValue("firstEntry", Entry.class, graph.getNewer(graph.getOldest()));
     }
 
     /** Makes the index attribute the admin's id to the last executed operation. Returns false if there is none. */
