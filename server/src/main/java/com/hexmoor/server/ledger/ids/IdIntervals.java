@@ -20,6 +20,11 @@ public final class IdIntervals {
     /** A gap with room for fewer ids is not worth an interval. */
     private static final double MIN_GAP_SCORE = 16_384;
 
+    @FunctionalInterface
+    interface IdPredicate {
+        boolean testId(long domain, long high, long low);
+    }
+
     private final IdRanges ranges;
 
     private final long idCount;
@@ -68,7 +73,19 @@ public final class IdIntervals {
             closeGaps(domains.get(index), quota, result);
         }
         result.sort(null);
-        return new IdIntervals(toRanges(result));
+        var cover = new IdIntervals(toRanges(result));
+        requireEndpoints(parts, cover::contains);
+        return cover;
+    }
+
+    /** Throws {@link CorruptDataException} unless the first and last id of each part pass isCovered. */
+    static void requireEndpoints(List<IdInterval> parts, IdPredicate isCovered) {
+        for (IdInterval part : parts) {
+            if (!isCovered.testId(part.domain(), part.firstHigh(), part.firstLow())
+                    || !isCovered.testId(part.domain(), part.lastHigh(), part.lastLow())) {
+                throw new CorruptDataException("the id intervals have lost a part of interval=" + part);
+            }
+        }
     }
 
     public static IdIntervals decode(ByteReader in) {

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.SettingConflictException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -229,6 +230,7 @@ final class IdPartitions {
         void countClaims() {
             entryHash = buffer.verifyClaims(keyHasher);
             buffer.visitClaims(this);
+            buffer.visitClaims(this::verifyCoverage);
             parts.values().forEach(part -> part.histogram.finishChanges());
             Part late = parts.get(LATE);
             if (late != null) {
@@ -238,13 +240,25 @@ final class IdPartitions {
 
         @Override
         public void visitClaim(long domain, long high, long low, long position) {
+            Part part = selectPart(position);
+            part.entryCount++;
+            part.histogram.addId(domain, high, low, position);
+        }
+
+        /** No sibling can confirm the intervals, and an id outside them would count as fresh. */
+        private void verifyCoverage(long domain, long high, long low, long position) {
+            if (!selectPart(position).histogram.coversId(domain, high, low)) {
+                throw new CorruptDataException("the id intervals lack the claim of position=" + position);
+            }
+        }
+
+        private Part selectPart(long position) {
             Part part = lastPart;
             if (part == null || position < part.firstPosition || position > part.lastPosition) {
                 part = parts.computeIfAbsent(position <= latePosition ? LATE : getNumber(position), this::createPart);
                 lastPart = part;
             }
-            part.entryCount++;
-            part.histogram.addId(domain, high, low, position);
+            return part;
         }
 
         void writeRuns() {
@@ -264,7 +278,6 @@ final class IdPartitions {
                 return new Part(new PartitionHistogram(intervalLimit, directory.hasher, null), 1, latePosition);
             }
             PartitionHistogram histogram = histograms.computeIfAbsent(number, _ -> createHistogram(number));
-            histogram.startChanges();
             return new Part(histogram, number * partitionPositions + 1, (number + 1) * partitionPositions);
         }
 
@@ -308,6 +321,11 @@ final class IdPartitions {
             orderedIntervals = IdIntervals.cover(classification.ordered(), intervalLimit);
             unorderedTags = classification.unorderedTags();
             unorderedCount = PartitionHistogram.countIds(classification.unordered());
+            long idCount = orderedIntervals.getIdCount() + unorderedCount;
+            if (idCount != IdRunList.countEntries(runs)) {
+                throw new CorruptDataException("the intervals of partition=%d have idCount=%d, expected=%d"
+                        .formatted(number, idCount, IdRunList.countEntries(runs)));
+            }
             extendLocalIntervals(classification.unordered());
         }
 

@@ -34,6 +34,8 @@ final class PartitionHistogram {
     private @Nullable DomainHistogram lastDomain;
     /** Of the intervals, as of the last {@link #finishChanges}; empty during changes. */
     private OptionalLong checksum = OptionalLong.empty();
+    /** During changes, the intervals before them. */
+    private List<IdInterval> previousIntervals = List.of();
 
     /** Holds at most maxBucketCount buckets, and one more for each domain. */
     PartitionHistogram(int maxBucketCount, SipHash hasher, @Nullable PartitionHistogram previous) {
@@ -57,13 +59,17 @@ final class PartitionHistogram {
         return histogram;
     }
 
-    /** Must precede a series of {@link #addId}. Throws {@link CorruptDataException} if the intervals have changed since the last one. */
+    /** Throws {@link CorruptDataException} if the intervals have changed since {@link #finishChanges}. */
     void startChanges() {
         verifyChecksum();
         checksum = OptionalLong.empty();
+        previousIntervals = listIntervals();
     }
 
+    /** Throws {@link CorruptDataException} if the changes have narrowed an interval. */
     void finishChanges() {
+        IdIntervals.requireEndpoints(previousIntervals, this::coversId);
+        previousIntervals = List.of();
         checksum = OptionalLong.of(computeChecksum());
     }
 
@@ -73,7 +79,11 @@ final class PartitionHistogram {
         domains.forEach(domain -> domain.encode(out));
     }
 
+    /** {@link #finishChanges} should follow a series of calls. */
     void addId(long domain, long high, long low, long position) {
+        if (checksum.isPresent()) {
+            startChanges();
+        }
         DomainHistogram histogram = lastDomain;
         if (histogram == null || histogram.domain != domain) {
             histogram = byDomain.get(domain);
@@ -88,6 +98,11 @@ final class PartitionHistogram {
             bucketCount += addedCount;
             limitBuckets();
         }
+    }
+
+    boolean coversId(long domain, long high, long low) {
+        DomainHistogram histogram = byDomain.get(domain);
+        return histogram != null && histogram.coversId(high, low);
     }
 
     /** Keeps only the lowest and highest id of domain, which then counts as unordered. */

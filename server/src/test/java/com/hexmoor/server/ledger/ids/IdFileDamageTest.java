@@ -213,4 +213,33 @@ class IdFileDamageTest {
 
         assertThatThrownBy(fixture::completeCheckpoint).hasMessageContaining("fail their checksum in memory");
     }
+
+    @Test
+    void aHistogramThatLosesAnIdDuringAFlushIsDetected() {
+        addIds(500);
+        var histogram = (PartitionHistogram) FieldSupport.extraction()
+                .fieldValue("partitions.histograms", TreeMap.class, fixture.index)
+                .firstEntry()
+                .getValue();
+        histogram.startChanges();
+
+        Arrays.fill(FieldSupport.extraction().fieldValue("lastDomain.table", Object[].class, histogram), null);
+
+        assertThatThrownBy(histogram::finishChanges).hasMessageContaining("have lost a part");
+    }
+
+    @Test
+    void aFlushThatCountsAClaimInAnotherDomainIsDetected() throws ReflectiveOperationException {
+        addIds(500);
+        var histogram = (PartitionHistogram) FieldSupport.extraction()
+                .fieldValue("partitions.histograms", TreeMap.class, fixture.index)
+                .firstEntry()
+                .getValue();
+        Field lastDomain = PartitionHistogram.class.getDeclaredField("lastDomain");
+        lastDomain.setAccessible(true);
+        lastDomain.set(histogram, new DomainHistogram(IdKey.getDomain(1, 0, 0), 0, fixture.index.getHasher()));
+        fixture.submitFresh(IdPattern.COUNTER, 10);
+
+        assertThatThrownBy(fixture::completeCheckpoint).hasMessageContaining("intervals lack the claim");
+    }
 }
