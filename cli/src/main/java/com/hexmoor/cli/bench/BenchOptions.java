@@ -18,7 +18,10 @@ final class BenchOptions {
         ORDERED
     }
 
-    @Option(names = "--workload", paramLabel = "NAME", description = "clearing (default), tight-makers or uniform.")
+    @Option(
+            names = "--workload",
+            paramLabel = "NAME",
+            description = "clearing (default), tight-makers, uniform or domestic.")
     String workload = Workload.CLEARING.toString();
 
     @Option(names = "--accounts", paramLabel = "N", description = "Accounts on all ledgers (default: 30000000).")

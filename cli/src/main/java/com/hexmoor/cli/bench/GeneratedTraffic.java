@@ -62,8 +62,7 @@ final class GeneratedTraffic implements Traffic {
 
     @Override
     public Request.AccountKey sampleAccount() {
-        int ledger = population.sampleLedger(random);
-        return new Request.AccountKey(ledger, population.sampleCustomer(ledger, random));
+        return population.sampleAccount(random);
     }
 
     private int fillTransfer(long indexInStream, Operation transfer) {

@@ -50,6 +50,11 @@ public final class TransferGenerator {
         long idLow = Fingerprints.mixBits(idKey + transferNumber);
         transfer.resetTransfer(Fingerprints.appendValue(idKey, idLow), idLow);
         random.state = Fingerprints.appendValue(seed, transferNumber);
+        Banks banks = population.getBanks();
+        if (banks != null && random.nextDouble() < Banks.SHARE) {
+            addBankLegs(transfer, banks);
+            return false;
+        }
         double kind = random.nextDouble();
         boolean isOverdraft = random.nextDouble() < OVERDRAFT_SHARE;
         if (kind < FX_SHARE && population.getLedgerCount() > 1) {
@@ -59,6 +64,28 @@ public final class TransferGenerator {
         boolean hasMaker = makerCount > 0 && kind < FX_SHARE + SINGLE_LEDGER_MAKER_SHARE;
         addSingleLedgerLegs(transfer, hasMaker, isOverdraft ? OVERDRAFT_AMOUNT : sampleAmount());
         return hasMaker;
+    }
+
+    /** Both directions between two banks are equally likely, so no settlement account's balance drifts. */
+    private void addBankLegs(Operation transfer, Banks banks) {
+        int firstBank = banks.sampleBank(random);
+        int secondBank;
+        do {
+            secondBank = banks.sampleBank(random);
+        } while (secondBank == firstBank);
+        boolean isFirstPaying = random.nextBoolean();
+        int payerBank = isFirstPaying ? firstBank : secondBank;
+        int payeeBank = isFirstPaying ? secondBank : firstBank;
+        long amount = sampleAmount();
+        long payer = population.getBankCustomerAccount(banks.sampleCustomer(payerBank, random));
+        long payee = population.getBankCustomerAccount(banks.sampleCustomer(payeeBank, random));
+        addPayment(transfer, Banks.LEDGER, payer, payee, amount);
+        addPayment(
+                transfer,
+                Banks.LEDGER,
+                population.getSettlementAccount(payerBank),
+                population.getSettlementAccount(payeeBank),
+                amount);
     }
 
     private void addSingleLedgerLegs(Operation transfer, boolean hasMaker, long amount) {

@@ -6,10 +6,8 @@ import com.hexmoor.protocol.codec.Texts;
 public enum Workload {
     CLEARING("clearing", 100_000_000),
     TIGHT_MAKERS("tight-makers", 150_000_000),
-    UNIFORM("uniform", 200_000_000);
-
-    /** The width of a workload's range of account numbers on each ledger. */
-    static final long MAX_ACCOUNTS_PER_LEDGER = 50_000_000;
+    UNIFORM("uniform", 200_000_000),
+    DOMESTIC("domestic", 250_000_000);
 
     private final String externalName;
     private final long firstAccount;
@@ -26,11 +24,16 @@ public enum Workload {
             }
         }
         throw new IllegalArgumentException(
-                "workload must be clearing, tight-makers or uniform, but is " + Texts.quote(name));
+                "workload must be clearing, tight-makers, uniform or domestic, but is " + Texts.quote(name));
     }
 
     long getFirstAccount() {
         return firstAccount;
+    }
+
+    /** Returns the width of the workload's range of account numbers on each ledger. */
+    long getMaxAccountsPerLedger() {
+        return this == DOMESTIC ? Integer.MAX_VALUE : 50_000_000;
     }
 
     int getMakerCount() {

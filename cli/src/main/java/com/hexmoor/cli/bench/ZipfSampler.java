@@ -12,6 +12,9 @@ final class ZipfSampler {
     /** A point at most this far below its rank is accepted without evaluating the density. */
     private static final double SAFE_DISTANCE = 2 - invertIntegral(getAcceptanceStart(2));
 
+    /** A prime above any rankCount, so that multiplying by it permutes the ranks. */
+    private static final long RANK_MULTIPLIER = 2_654_435_761L;
+
     private final int rankCount;
     private final double firstArea = getAcceptanceStart(1);
     private final double areaRange;
@@ -30,6 +33,11 @@ final class ZipfSampler {
                 return rank;
             }
         }
+    }
+
+    /** Returns an index in [0, rankCount). The busy ones are scattered, so they share no cache lines and have no shorter encoding. */
+    int sampleScatteredIndex(RandomGenerator random) {
+        return (int) (sampleRank(random) * RANK_MULTIPLIER % rankCount);
     }
 
     /** Returns the start of the interval of areas that select rank. The interval's length is rank's weight. */

@@ -31,6 +31,23 @@ class WorkloadTest {
     }
 
     @Test
+    void domesticHasTheStatedMix() {
+        Mix mix = runWorkload(Workload.DOMESTIC, 40);
+        assertThat(mix.bankPaymentCount / mix.transferCount).isCloseTo(0.9, within(0.005));
+        assertThat(mix.fxCount / mix.transferCount).isCloseTo(0.015, within(0.002));
+        assertThat(mix.largestBankCount / mix.transferCount).isCloseTo(0.30, within(0.01));
+        assertThat(mix.rejectedCount / mix.transferCount).isBetween(0.04, 0.06);
+    }
+
+    @Test
+    void domesticHasMostAccountsOnTheFirstLedger() {
+        Population population = new Population(Workload.DOMESTIC, 40, 2_000_000_000);
+        assertThat(IntStream.range(0, 40).mapToLong(population::getAccountCount).sum())
+                .isEqualTo(2_000_000_000);
+        assertThat(population.getAccountCount(0) / 2e9).isCloseTo(0.9 + 0.1 * 0.35, within(0.005));
+    }
+
+    @Test
     void uniformHasFxAndNoMakers() {
         Mix mix = runWorkload(Workload.UNIFORM, 40);
         assertThat(mix.makerCount).isZero();
@@ -128,6 +145,8 @@ class WorkloadTest {
         double fxCount;
         double makerCount;
         double usdPaymentCount;
+        double bankPaymentCount;
+        double largestBankCount;
         double rejectedCount;
         double fxRejectedCount;
         double lastLedgerRejectedCount;
@@ -146,6 +165,12 @@ class WorkloadTest {
             makerCount += (flags & Traffic.MARKET_MAKER) != 0 ? 1 : 0;
             readCount += (flags & Traffic.WITH_READ) != 0 ? 1 : 0;
             usdPaymentCount += !isFx && transfer.legLedgers[0] == 0 ? 1 : 0;
+            if (!isFx && transfer.legCount == 4) {
+                long largestBank = Workload.DOMESTIC.getFirstAccount() + Workload.DOMESTIC.getMakerCount();
+                bankPaymentCount++;
+                largestBankCount +=
+                        transfer.legAccounts[2] == largestBank || transfer.legAccounts[3] == largestBank ? 1 : 0;
+            }
             if (outcome != Outcome.COMMITTED) {
                 assertThat(Outcome.getCode(outcome)).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
                 rejectedCount++;

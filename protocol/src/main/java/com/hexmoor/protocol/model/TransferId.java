@@ -2,6 +2,10 @@ package com.hexmoor.protocol.model;
 
 import com.hexmoor.protocol.codec.Texts;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -37,6 +41,24 @@ public record TransferId(long high, long low) {
             throw new IllegalArgumentException("epochMillis=" + epochMillis + " is outside [0, 2^48)");
         }
         return new TransferId(epochMillis << 16 | 0x7000 | (randomHigh & 0xFFF), Long.MIN_VALUE | randomLow << 2 >>> 2);
+    }
+
+    /**
+     * Returns the ordered id of a payment that was created at creationTime and has a random uuid, such as an ISO 20022 UETR.
+     * A retry must pass the same two values. docs/ids.md specifies the result for other languages.
+     */
+    public static TransferId derive(Instant creationTime, UUID uuid) {
+        byte[] input = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(uuid.getMostSignificantBits())
+                .putLong(uuid.getLeastSignificantBits())
+                .array();
+        try {
+            ByteBuffer digest =
+                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(input));
+            return ofTime(creationTime.toEpochMilli(), digest.getLong(), digest.getLong());
+        } catch (NoSuchAlgorithmException cause) {
+            throw new IllegalStateException("the JDK lacks SHA-256", cause);
+        }
     }
 
     /** Returns a new UUID of version 4. */

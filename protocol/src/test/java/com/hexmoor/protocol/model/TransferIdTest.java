@@ -2,7 +2,10 @@ package com.hexmoor.protocol.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -57,5 +60,30 @@ class TransferIdTest {
             })
     void refusesOtherText(String text) {
         assertThatIllegalArgumentException().isThrownBy(() -> TransferId.parse(text));
+    }
+
+    /** The expected id is the manual's example, computed from its steps in another language. */
+    @Test
+    void derivedIdFollowsTheSpecification() {
+        var uetr = UUID.fromString("eb6305c9-1f7f-49de-aed0-16487c27b42d");
+        assertThat(TransferId.derive(Instant.parse("2027-01-09T12:00:00.250999Z"), uetr))
+                .hasToString("01a2fa51-e2fa-783a-95b7-ad137c84fe4c");
+    }
+
+    @Test
+    void derivedIdDependsOnEveryBitOfTheUuid() {
+        var uuids = new ArrayList<>(List.of(new UUID(0, 0)));
+        for (int bitIndex = 0; bitIndex < Long.SIZE; bitIndex++) {
+            uuids.add(new UUID(1L << bitIndex, 0));
+            uuids.add(new UUID(0, 1L << bitIndex));
+        }
+        assertThat(uuids).map(uuid -> TransferId.derive(Instant.EPOCH, uuid)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void creationTimeBeforeTheEpochIsRefused() {
+        assertThatThrownBy(() -> TransferId.derive(Instant.EPOCH.minusMillis(1), new UUID(1, 2)))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("epochMillis=-1");
     }
 }

@@ -31,6 +31,14 @@ class BenchCommandTest {
     }
 
     @Test
+    void domesticRunVerifies() throws IOException {
+        JsonNode report = runBench("--workload=domestic", "--accounts=3000", "--rate=500", "--duration=1");
+
+        assertThat(report.path("verified").asBoolean()).isTrue();
+        assertThat(countResults(report)).isBetween(400, 600);
+    }
+
+    @Test
     void secondRunOpensNoAccountAndUsesNewIds() throws IOException {
         runCommand("bench", "--accounts=1000", "--open-only").assertSuccess();
         long position = SharedCluster.getClient().readPosition().join();
