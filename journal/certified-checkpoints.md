@@ -51,7 +51,8 @@ At first the state hash read no id file and no record. A file that a defect had 
 
 No seed needed certification until `InheritedErrorFault` left the wrong replica as the only source of a copy. Without certification, 2 of the first 24 `NO_FAULTS` seeds then failed.
 
-The id intervals and the evicted domains have only checksums in memory. They depend on when buffers were flushed, so replicas cannot compare them.
+The id intervals and the evicted domains depend on when buffers were flushed, so replicas cannot compare them. They have checksums in memory instead, and each step
+that derives or encodes them checks that its result covers its input. Checking them against the records of a snapshot was not built: it would miss the deleted segments.
 
 ## Replaced tests
 

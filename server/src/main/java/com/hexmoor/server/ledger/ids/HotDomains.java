@@ -66,6 +66,9 @@ final class HotDomains {
                 .mapToInt(part -> IdKey.getTag(part.domain()))
                 .filter(tag -> !retainedTags.get(tag))
                 .forEach(this::addColdTag);
+        IdIntervals.requireEndpoints(
+                intervals.asList(),
+                (domain, _, _) -> coldTags.get(IdKey.getTag(domain)) || retainedTags.get(IdKey.getTag(domain)));
     }
 
     void addColdTag(int tag) {

@@ -93,8 +93,13 @@ public final class IdIntervals {
     }
 
     public void encode(ByteWriter out) {
-        copyVerifiedFields();
+        int start = out.getLength();
         ranges.encode(out);
+        var encoded = new ByteReader().wrap(out.getArray(), start, out.getLength() - start);
+        if (!Arrays.equals(copyVerifiedFields(), IdRanges.decode(encoded).copyFields())) {
+            throw new CorruptDataException(
+                    "the encoding of intervalCount=" + getCount() + " id intervals differs from them");
+        }
     }
 
     /** Returns a cover of these intervals and parts. */

@@ -75,8 +75,14 @@ final class PartitionHistogram {
 
     void encode(ByteWriter out) {
         verifyChecksum();
+        int start = out.getLength();
         out.writeVarint(domains.size());
         domains.forEach(domain -> domain.encode(out));
+        var encoded = new ByteReader().wrap(out.getArray(), start, out.getLength() - start);
+        if (decode(encoded, maxBucketCount, hasher).computeChecksum() != computeChecksum()) {
+            throw new CorruptDataException(
+                    "the encoding of domainCount=" + domains.size() + " id histograms differs from them");
+        }
     }
 
     /** {@link #finishChanges} should follow a series of calls. */
