@@ -56,7 +56,9 @@ class LostTreeTest {
     }
 
     @Test
-    void nodesThatReturnOneAtATimeCloseTheGap() { commitTransfers(4000); assertThat(loadTree().streamNodes()).hasSizeGreaterThan(1);
+    void nodesThatReturnOneAtATimeCloseTheGap() {
+        commitTransfers(4000);
+        assertThat(loadTree().streamNodes()).hasSizeGreaterThan(1);
         loseTree();
         commitTransfers(500);
         assertThat(loadTree().findLostRoot()).isNotNull();

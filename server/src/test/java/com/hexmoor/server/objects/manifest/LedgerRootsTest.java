@@ -54,9 +54,19 @@ class LedgerRootsTest {
         assertThat(roots.findStoreId(store)).isEqualTo(StoreId.NONE);
     }
 
+    /** The replicas of a fenced log upload their last records for the restore. FencedLogTest shows that it admits nothing. */
     @Test
-    void fencedStoreIsRefused() {
+    void fenceOfTheSameBranchIsAccepted() {
         ManifestStore.publish(store, MANIFEST);
+        ManifestStore.writeFence(store, new UUID(0, 2));
+        assertThat(roots.findStoreId(store)).isEqualTo(STORE_ID);
+    }
+
+    @Test
+    void fenceOfAnotherBranchIsRefused() {
+        ManifestStore.publish(store, MANIFEST);
+        ManifestStore.publish(
+                store, MANIFEST.toBuilder().setNumber(2).setBranchId(BRANCH + 1).build());
         ManifestStore.writeFence(store, new UUID(0, 2));
         assertThat(roots.findStoreId(store)).isEqualTo(StoreId.NONE);
     }
