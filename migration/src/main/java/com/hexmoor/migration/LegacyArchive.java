@@ -1,5 +1,6 @@
 package com.hexmoor.migration;
 
+import com.hexmoor.migration.legacy.ArchivedTails;
 import com.hexmoor.migration.legacy.LegacyState;
 import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.backup.ItemMapper;
@@ -22,7 +23,8 @@ public final class LegacyArchive {
 
     /**
      * Returns whether a restore must read source through this class. That includes an upgraded cluster's archive until its manifest
-     * has a root for every ledger of the old state.
+     * has a root for every ledger of the old state, and reaches the position of the old objects. The first roots can end before that,
+     * because they cover a long history in several steps.
      */
     public static boolean isRequired(Archive source) {
         if (!LegacyState.isPresent(source)) {
@@ -33,11 +35,30 @@ public final class LegacyArchive {
             return true;
         }
         Manifest manifest = head.manifest();
-        if (manifest == null || manifest.getRootsList().stream().allMatch(LedgerRoot::hasRoot)) {
+        if (manifest == null) {
             return false;
         }
-        int ledgerCount = LegacyState.read(source, _ -> {}).layout().ledgers().size();
-        return !manifest.getRootsList().stream().limit(ledgerCount).allMatch(LedgerRoot::hasRoot);
+        List<LedgerRoot> roots = manifest.getRootsList();
+        int ledgerCount = roots.stream().allMatch(LedgerRoot::hasRoot)
+                ? roots.size()
+                : LegacyState.read(source, _ -> {}).layout().ledgers().size();
+        long oldPosition =
+                findEndPosition(source, Manifests.decodeLayout(manifest).ledgers());
+        return roots.stream()
+                .limit(ledgerCount)
+                .anyMatch(root -> !root.hasRoot() || root.getCompletePosition() < oldPosition);
+    }
+
+    /** Returns the position through which the old objects have every ledger that has a tail or an end position, or 0. */
+    private static long findEndPosition(Archive source, List<String> ledgerCodes) {
+        return ledgerCodes.stream()
+                .map(code -> new ArchivedTails(source, code))
+                .mapToLong(tails -> tails.listTails().stream()
+                        .mapToLong(ArchivedTails.Tail::lastPosition)
+                        .reduce(tails.readEndPosition(), Math::max))
+                .filter(position -> position > 0)
+                .min()
+                .orElse(0);
     }
 
     /** Returns the fields of {@link #convert}'s manifest that need no history. */

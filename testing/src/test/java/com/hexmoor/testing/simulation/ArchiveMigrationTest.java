@@ -15,11 +15,16 @@ import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
+import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeBuilder;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.schema.LedgerRoot;
+import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -77,6 +82,37 @@ class ArchiveMigrationTest {
                 .allSatisfy(
                         segment -> assertThat(reader.readAll(Objects.requireNonNull(segment.findObject(".summary"))))
                                 .isNotEmpty());
+    }
+
+    /** A root adds a bounded number of segments, so the first one can end long before the old objects. */
+    @ParameterizedTest
+    @ValueSource(strings = {"format-v2", "format-v3-release"})
+    void oldObjectsAreRestoredWhileTheFirstRootsEndBeforeThem(String name) throws IOException {
+        SimulationContext context = FormatFixture.open(name).loadCluster();
+        SimulatedArchive archive = context.getCluster().getArchive();
+        long oldPosition = restoreArchive(archive, false);
+        FormatFixture.startAndReadOrder(context);
+        context.getScheduler().runFor(10 * SECOND);
+        LedgerTree tree = SimulatedRestores.loadTree(archive, 0);
+        long stepPosition =
+                Objects.requireNonNull(tree.findEntry(EntryKind.SEGMENT, 0)).lastPosition();
+        TreeBuilder builder = LedgerTree.createEmpty("USD").toBuilder();
+        tree.streamEntries(EntryKind.SEGMENT).limit(1).forEach(builder::put);
+        LedgerTree firstStep = builder.build(new LogCursor(stepPosition, 0), 0, LedgerTree.createEmpty("USD"));
+        firstStep.writeNodes(archive);
+        Manifest.Builder manifest = SimulatedRestores.readBackup(archive).manifest().toBuilder();
+        manifest.setNumber(manifest.getNumber() + 1)
+                .setRoots(
+                        0,
+                        LedgerRoot.newBuilder()
+                                .setRoot(firstStep.getRoot().toProto())
+                                .setPosition(stepPosition)
+                                .setCompletePosition(stepPosition));
+        assertThat(ManifestStore.publish(archive, manifest.build())).isTrue();
+        assertThat(SimulatedRestores.findPosition(archive)).isLessThan(oldPosition);
+
+        assertThat(LegacyArchive.isRequired(archive)).isTrue();
+        assertThat(restoreArchive(archive, false)).isEqualTo(oldPosition);
     }
 
     /** An abandoned log may have written any of these, and nothing in them shows that. */
