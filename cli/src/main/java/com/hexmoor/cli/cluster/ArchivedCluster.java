@@ -25,9 +25,34 @@ record ArchivedCluster(String url, UUID id, Archive store) {
 
     /** Returns whether the directory has a manifest or an earlier release's state, intact or not. */
     boolean isPresent() {
-        boolean hasDirectory = !(ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory directory)
+        return hasDirectory() && (ManifestStore.findHead(store) != null || needsMigration());
+    }
+
+    /**
+     * If a restore has written objects here but no manifest, takes the number of that manifest, so that the restore cannot finish.
+     * sourceFence is the fence which that restore has written.
+     */
+    void fenceUnfinishedRestore(Manifest sourceFence, UUID successorId) {
+        if (hasDirectory() && !isPresent() && !store.listConfirmed("").isEmpty()) {
+            // With this origin, a later restore skips the cluster as an unused copy.
+            var _ = ManifestStore.publish(
+                    store,
+                    sourceFence.toBuilder()
+                            .setClusterId(id.toString())
+                            .setNumber(Manifests.FIRST_NUMBER)
+                            .setSuccessorClusterId(successorId.toString())
+                            .setOrigin(RestoreOrigin.newBuilder()
+                                    .setClusterId(sourceFence.getClusterId())
+                                    .setPosition(sourceFence.getPosition())
+                                    .setTokenVersion(
+                                            Manifests.decodeTokens(sourceFence).getVersion()))
+                            .build());
+        }
+    }
+
+    private boolean hasDirectory() {
+        return !(ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory directory)
                 || Files.exists(Path.of(directory.path(), id.toString()));
-        return hasDirectory && (ManifestStore.findHead(store) != null || needsMigration());
     }
 
     boolean needsMigration() {

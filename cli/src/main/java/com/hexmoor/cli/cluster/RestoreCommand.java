@@ -220,7 +220,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 || overrides.containsKey("id_memory_percent")) {
             checkHeaps(cluster, point, target);
         }
-        if (!destination.isRehearsal && (fence.stopSource(id) || hasAdvanced(source, point))) {
+        if (!destination.isRehearsal && (fence.stopSource(id, takesOver) || hasAdvanced(source, point))) {
             point = Restore.copyStartObjects(readBackup(source, scratch), target, options);
             cluster = createConfiguration(draft, point, files);
         }

@@ -5,6 +5,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.schema.Manifest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.UUID;
@@ -46,12 +47,12 @@ final class SourceFence {
 
     /**
      * Fences the source, and returns whether it was running. It then has had the time to read its fence, and to archive what it
-     * admitted until then.
+     * admitted until then. Without takesOver, it throws IllegalArgumentException if another restore has fenced the source.
      */
-    boolean stopSource(UUID successorId) {
+    boolean stopSource(UUID successorId, boolean takesOver) {
         // A fenced cluster has no heartbeat.
         boolean isRunning = waitForHeartbeat();
-        writeFences(successorId);
+        writeFences(successorId, takesOver);
         if (isRunning) {
             onProgress.accept("waiting " + 2 * silence.toSeconds() + " s for the old cluster's last uploads");
             sleepFor(silence.multipliedBy(2));
@@ -60,19 +61,24 @@ final class SourceFence {
     }
 
     /** Fences the source, and each earlier successor in the same store. */
-    private void writeFences(UUID successorId) {
+    private void writeFences(UUID successorId, boolean takesOver) {
         for (ArchivedCluster cluster = source; ; ) {
             while (cluster.needsMigration() && LegacyArchive.publishFence(cluster.store(), successorId)) {
                 sleepFor(MIN_SILENCE);
             }
-            UUID fencingId = UUID.fromString(
-                    ManifestStore.writeFence(cluster.store(), successorId).getSuccessorClusterId());
+            Manifest fence = ManifestStore.writeFence(cluster.store(), successorId);
+            UUID fencingId = UUID.fromString(fence.getSuccessorClusterId());
             if (fencingId.equals(successorId)) {
                 onProgress.accept(
                         "fenced cluster " + cluster.id() + ", which admits nothing once it reaches its archive");
                 return;
             }
+            if (!takesOver) {
+                throw new IllegalArgumentException("cluster " + source.id() + " has been replaced by cluster "
+                        + fencingId + " during this restore; give --take-over to stop that cluster for good");
+            }
             cluster = ArchivedCluster.open(source.url(), fencingId);
+            cluster.fenceUnfinishedRestore(fence, successorId);
             if (!cluster.isPresent()) {
                 onProgress.accept("warning: cluster " + fencingId
                         + " took over earlier, and is not in this store; stop it if it runs");

@@ -6,6 +6,7 @@ import com.hexmoor.server.objects.ObjectSource;
 import com.hexmoor.server.objects.Reconciler;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.objects.tree.UploadedPositions;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.schema.Manifest;
@@ -69,7 +70,13 @@ public final class Restore {
         var restore = new Restore(backup, target, options);
         while (true) {
             try {
-                return restore.attemptCopy();
+                RestorePoint point = restore.attemptCopy();
+                // An earlier attempt may have written objects of a later position, which the new log would take for
+                // evidence of its own rollback.
+                restore.layout
+                        .ledgers()
+                        .forEach(code -> UploadedPositions.deleteObjectsAfter(target, code, point.position()));
+                return point;
             } catch (LostHistoryException loss) {
                 restore.lowerLimits(loss);
             }
@@ -107,7 +114,7 @@ public final class Restore {
                         ? cause
                         : cause + "; the objects of " + String.join(", ", codes)
                                 + " were uploaded before archive_url changed or this store was emptied, and no replica has copied them all:"
-                                + " restore from the previous store, or copy its objects to this one");
+                                + " copy the objects of the previous store to this one");
     }
 
     private boolean mayBeAdded(int ledger) {

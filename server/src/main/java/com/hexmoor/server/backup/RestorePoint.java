@@ -55,8 +55,8 @@ public record RestorePoint(
                 .setPosition(position)
                 .setCompletePosition(position)));
         if (!ManifestStore.publish(target, manifest.build())) {
-            throw new CorruptDataException(
-                    "the new archive has another object at " + ManifestStore.formatKey(Manifests.FIRST_NUMBER));
+            throw new CorruptDataException("the new archive has another object at "
+                    + ManifestStore.formatKey(Manifests.FIRST_NUMBER) + ", so another restore has taken over");
         }
     }
 

@@ -27,13 +27,27 @@ public final class UploadedPositions {
         for (Map.Entry<String, Pattern> field : POSITION_FIELDS) {
             String directory = new ObjectKeys(ledgerCode).getDirectory(field.getKey());
             for (String name : store.listConfirmed(directory).reversed()) {
-                Matcher matcher = field.getValue().matcher(name);
-                long position = matcher.lookingAt() ? HexFormat.fromHexDigitsToLong(matcher.group(1)) : 0;
+                long position = parsePosition(field.getValue(), name);
                 if (position > highestPosition && store.getSize(directory + name) != Archive.ABSENT) {
                     highestPosition = position;
                 }
             }
         }
         return highestPosition;
+    }
+
+    /** Deletes the objects from which {@link #findHighestPosition} would read a position above maxPosition. It blocks. */
+    public static void deleteObjectsAfter(Archive store, String ledgerCode, long maxPosition) {
+        for (Map.Entry<String, Pattern> field : POSITION_FIELDS) {
+            String directory = new ObjectKeys(ledgerCode).getDirectory(field.getKey());
+            store.listConfirmed(directory).stream()
+                    .filter(name -> parsePosition(field.getValue(), name) > maxPosition)
+                    .forEach(name -> store.delete(directory + name));
+        }
+    }
+
+    private static long parsePosition(Pattern field, String name) {
+        Matcher matcher = field.matcher(name);
+        return matcher.lookingAt() ? HexFormat.fromHexDigitsToLong(matcher.group(1)) : 0;
     }
 }
