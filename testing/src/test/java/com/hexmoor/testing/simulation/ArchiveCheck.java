@@ -7,6 +7,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.history.ArchivedRecords;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.LogCursor;
@@ -48,7 +49,9 @@ final class ArchiveCheck {
     void requireHistories(List<LogEntry> log) {
         for (LogEvent event : context.getCluster().getLogEvents()) {
             PromiseViolation.require(
-                    !event.name().equals("archive_conflict") || involvesDamagedMachine(event),
+                    !event.name().equals("archive_conflict")
+                            || involvesDamagedMachine(event)
+                            || rejectsReplacementOfLostTree(event),
                     "sealed segments are equal on all replicas",
                     event::toString);
         }
@@ -65,11 +68,24 @@ final class ArchiveCheck {
 
     /** Returns whether the verifier that logged conflict, or the proposer that it names, has diverged or lost data. */
     private boolean involvesDamagedMachine(LogEvent conflict) {
-        return context
-                .findMachines(node -> node.index() == conflict.nodeIndex()
-                        || conflict.fields().getLast().contains(" proposer=" + node.id() + " "))
-                .stream()
+        return context.findMachines(node -> node.index() == conflict.nodeIndex() || isProposer(node, conflict)).stream()
                 .anyMatch(supervisor::isDamaged);
+    }
+
+    /** A replica that cannot read the committed tree proposes a new one, which a verifier that has the tree must reject. */
+    private boolean rejectsReplacementOfLostTree(LogEvent conflict) {
+        return conflict.fields().getLast().contains("is not a successor")
+                && context.getCluster().getLogEvents().stream()
+                        .anyMatch(event -> event.name().equals("archive_tree_lost")
+                                && isProposer(
+                                        context.getCluster()
+                                                .getMachine(event.nodeIndex())
+                                                .getConfig(),
+                                        conflict));
+    }
+
+    private static boolean isProposer(NodeConfig node, LogEvent conflict) {
+        return conflict.fields().getLast().contains(" proposer=" + node.id() + " ");
     }
 
     /** Returns why the archive is not complete yet, or null. Wrong records are a violation at once. */
