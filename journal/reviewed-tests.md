@@ -7,7 +7,7 @@
 | `RestoreFaultTest`, deferred copy | It required that no common checkpoint is copied, but never that one exists. | It requires one after `restore --resume`. |
 | `TokenCheckerTest` | Stricter: an unconfirmed token is refused, and use no longer extends a cached verdict. | None |
 | `SequencerClockTest` | The new test covered only clocks that are ahead, and its limit had no proof. | A case for clocks that are behind, and [the proof](limits-of-lost-ledgers-and-clocks.md) |
-| `LockModel` | The third hop is the roots' vote, which the design requires. `DeadlineCheckTest` still fails a slower chain. | None |
+| `LockModel` | The third hop is the roots' vote, which the design requires. `DeadlineCheckTest` still fails a slower chain. | None; see [below](#a-chain-under-locks-near-its-deadline) |
 | `IsolatedSurvivorTest` | Stricter: it also gives the operator's consent, and keeps its assertions. | None |
 | `LogBranchTest.alteredTimeInATailKeepsTheBackup` | Deleted with its mechanism, but its fault and its promise remain. | `alteredTailKeepsTheBackup` |
 | `DivergedReplicaTest`: corrected survivors | Three cases accepted a recomputation in place of a rebuild, without the audit. | They run the audit. |
@@ -29,3 +29,11 @@ A scripted test has a fixed seed, but any change to a node shifts its delays. Ru
 | `ForeignCheckpointTest` | It failed on every run until it was ported to keys with hashes. | None |
 | `PlanPipelineThreadingTest` | On a busy machine an operation stayed undecided for 300 ms. The replica then asked its shadow, and the benchmark's runtime threw. A clock that runs 100 times faster showed it in both cases. | That runtime returns a closed link. |
 | `WorkerFaultTest` | Two sequencers stopped on a shadow's request for roots, because its peer index is no node's. | Already fixed in `RootCollector` |
+
+## A chain under locks near its deadline
+
+Seed 5008617 misses its deadline on some commits, by 205 ms on the one that was traced. It has no fault. The model allows 6.0 ms for each link, and the calls fell steadily behind it: by 0.5 s at position 231,
+0.9 s at 2,344 and 1.4 s at 3,579. A frame of retries was then refused as `overloaded`, and its client's backoff used up the slack of 1.5 s.
+
+The model gives the other hops 1.25 times the mean latency and half a tick, but the roots' vote only the mean latency, although votes have a tick of 0.5 ms.
+The same allowance would add 0.6 ms to a link, and about 0.4 s to that deadline. That loosens a limit, so it was not done without a second review.

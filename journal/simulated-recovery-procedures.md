@@ -38,4 +38,4 @@ Each row removes one part of the invariant, and runs seeds 0 to 249, a quarter o
 | A replica writes to a store that lacks the committed manifest (`LedgerRoots.verifyStore`) | 5 | The same |
 | `ObjectReader`, and the `Reconciler`'s check of its target, compare no hash | 22 | The archive holds the whole history (12), a healed cluster answers reads (9), replicas agree on a root (1) |
 
-Mutations of the leader's admission check and of the fence were not run. The random procedures include no layout change, and no restore of a cluster whose own copy is pending.
+Mutations of the leader's admission check and of the fence [fail too](simulated-divergence.md#mutations-of-all-four-invariants). The random procedures include no layout change, and no restore of a cluster whose own copy is pending.
