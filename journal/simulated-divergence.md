@@ -38,7 +38,8 @@ Divergence is now drawn with an archive too, and again in each store change, rol
 | A correct replica rebuilt: "the sealed record has no outcome" | 6 of 1,000; 5 of 3,000 | A recomputing replica reads its stored outcomes as undecided, and a cold id check took that for damage. | The retry waits for its original. `RecomputedRetryTest` |
 | A node stopped: "account already exists" | 6 of 3,000 | Its id file had lost an opening, whose retry it then executed. | That replica rebuilds. `InheritedErrorTest.replicaWhoseIdsLackAnOpeningRebuildsAtItsRetry` |
 | Sealed segments are equal | 24 of 600 with forced divergence; two were traced | The check was wrong: a correct verifier had rejected a diverged proposer's root. | The event names the proposer, and either side may be the damaged one. |
-| The same | 3 of 8,000 | The check was wrong: a replica could not read the committed tree for four intervals, and its siblings rejected its replacement. | `UnreachableTreeTest`. The replica's `archive_tree_lost` is still a false alarm. |
+| The same | 2 of 11,000 | The check was wrong: a replica could not read the committed tree for four intervals, and its siblings rejected its replacement. | `UnreachableTreeTest`. The replica's `archive_tree_lost` is still a false alarm. |
+| The same | 2 of 14,000 | A new leader passed on a proposal together with an older root than its parent, so correct verifiers reported a conflict. I first took this for the previous cause. | It waits for that root's announcement. `RootCollectorTest` |
 | Replicas kept needing their previous store | 1, forced | A rollback had undone the log's record that a restore had ended. `status` asked for `restore --resume`. | The simulated operator runs it, without the old store. |
 | `restore --resume` named a lost segment | 1, forced | The restored cluster had sealed it itself, the simulator had damaged it, and no replica had repaired it yet. | The operator repeats the command. An object of the source must still be copied at once. |
 
@@ -52,7 +53,7 @@ Each row removes one mechanism, and runs the seeds of `SimulationTest` from 0 on
 |---|---|---|---|
 | `Quorum` and `VerdictQuorum` accept one computation | First: 8 | Serial equivalence | 54 of 1,000 |
 | `Inbox` ignores the input hash | First: 44 | Replicas agree without rebuilding | 4 of 1,000 |
-| Checkpoints commit without certification | 2 of 250 | A read reflects a prefix; sealed segments are equal | 0 of 1,000 |
+| Checkpoints commit without certification | 1 of 250 | A read reflects a prefix | 0 of 1,000 |
 | `RootVerifier` compares no entry | 1 of 250 | A read reflects a prefix | |
 | The publisher accepts any head | First: 81 | An abandoned store is unchanged | 7 of 250 |
 | A replica writes to a store without the committed manifest | First: 14 | The same | 5 of 250 |

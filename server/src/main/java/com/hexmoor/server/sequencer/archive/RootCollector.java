@@ -124,10 +124,16 @@ final class RootCollector {
                 .setManifestHash(catalog.getSummary().getHash())
                 .setRestorablePosition(Manifests.getRestorablePosition(manifest));
         for (int ledger : ledgers) {
+            LedgerRoot announced = Manifests.getLedgerRoot(manifest, ledger);
+            // A proposal continues the root at the end of the log, which a new leader may not have announced yet.
+            List<RootReportProto> candidates = proposals.getOrDefault(ledger, Map.of()).values().stream()
+                    .filter(proposal ->
+                            proposal.getParentHash().equals(announced.getRoot().getHash()))
+                    .toList();
             body.addLedgers(CommittedRoots.Ledger.newBuilder()
                     .setLedger(ledger)
-                    .setCommitted(Manifests.getLedgerRoot(manifest, ledger))
-                    .addAllCandidates(proposals.getOrDefault(ledger, Map.of()).values()));
+                    .setCommitted(announced)
+                    .addAllCandidates(candidates));
         }
         MessageFragments.sendMessage(link, SchemaMessages.encodeMessage(body.build()));
     }

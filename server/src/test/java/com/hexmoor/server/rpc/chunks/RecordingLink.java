@@ -6,18 +6,18 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /** A link that keeps the sent messages until the test takes them. */
-final class RecordingLink implements Link {
+public final class RecordingLink implements Link {
     final ArrayDeque<byte[]> messages = new ArrayDeque<>();
     int maxMessageBytes = MAX_MESSAGE_BYTES;
 
     private final int peer;
     private boolean isOpen = true;
 
-    RecordingLink(int peer) {
+    public RecordingLink(int peer) {
         this.peer = peer;
     }
 
-    ByteReader takeMessage() {
+    public ByteReader takeMessage() {
         return new ByteReader(messages.removeFirst());
     }
 
