@@ -71,6 +71,14 @@ class ArchiveMigrationTest {
         SimulatedArchive archive = context.getCluster().getArchive();
 
         FormatVersionTest.verifyCluster(context, fixture.recoverOrder());
+        context.requireProgress(
+                "a root of USD is published",
+                SECOND,
+                () -> SimulatedRestores.readBackup(archive)
+                        .manifest()
+                        .getRoots(0)
+                        .hasRoot(),
+                () -> "the head manifest has none");
 
         LedgerTree tree = SimulatedRestores.loadTree(archive, 0);
         assertThat(tree.streamObjects()).contains(ObjectRef.compute(CHECKPOINT_KEY, archive.readAll(CHECKPOINT_KEY)));
