@@ -54,6 +54,7 @@ public final class History {
 
     private long retainedPosition;
     private SegmentPrefix deletable;
+    private DigestScan lastDigestScan = DigestScan.EMPTY;
 
     /** The end of the segments that the {@link SegmentDeleter} may delete without further notice. */
     long announcedDeletionPosition;
@@ -381,10 +382,14 @@ public final class History {
                 || getByteCount() - store.sealed.byteCount() > Math.max(MAX_DIGEST_SCAN_BYTES, 2 * tail.segmentBytes)) {
             onComputed.accept(OptionalLong.empty());
         } else {
+            DigestScan previous = lastDigestScan;
             scan(
                     digestQueue,
-                    scanner -> OptionalLong.of(scanner.computeDigest(isUndecided)),
-                    onComputed,
+                    scanner -> previous.continueScan(scanner, decidedPosition, isUndecided),
+                    result -> {
+                        lastDigestScan = result;
+                        onComputed.accept(OptionalLong.of(result.totalDigest()));
+                    },
                     _ -> onComputed.accept(OptionalLong.empty()));
         }
     }

@@ -6,7 +6,6 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor, for one thread, over the records that preceded a history's last mark when the cursor was created. */
@@ -222,17 +221,6 @@ public final class HistoryScanner {
                 marks = store.readMarks(++marksNumber);
             }
         }
-    }
-
-    /** Returns the {@link RecordDigest} of all records, of which no sealed one may be undecided. It reads only the unsealed ones. */
-    long computeDigest(LongPredicate isUndecided) {
-        long digest = store.digests.readPrefixDigest(sealed.segmentCount());
-        for (boolean isFound = seekPosition(sealed.lastPosition() + 1);
-                isFound && record.position <= endMark.position();
-                isFound = next()) {
-            digest += RecordDigest.hashRecord(record, !isUndecided.test(record.position));
-        }
-        return digest;
     }
 
     /** Like {@link #findMark}, for calls in any order. */
