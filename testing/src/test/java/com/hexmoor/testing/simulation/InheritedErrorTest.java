@@ -1,7 +1,9 @@
 package com.hexmoor.testing.simulation;
 
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -9,6 +11,9 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class InheritedErrorTest {
+    private static final String CHECKPOINT_PROMISE = "a committed checkpoint has the correct accounts";
+
     @ParameterizedTest
     @EnumSource
     void copyOfAWrongReplicaConfirmsNoWrongAnswer(InheritedErrorFault.Kind kind) {
@@ -52,6 +59,46 @@ class InheritedErrorTest {
                 .asString()
                 .contains("differs from the certified state");
         cluster.auditCluster();
+    }
+
+    @Test
+    @ExpectedFailure(CHECKPOINT_PROMISE)
+    void errorThatEndsBeforeTheComparisonIsNotCertified() {
+        requireCorrectCheckpoint(true);
+    }
+
+    @Test
+    void errorThatPersistsIsNotCertified() {
+        requireCorrectCheckpoint(false);
+    }
+
+    /** An overdraft limit is wrong while a replica of an idle ledger captures a checkpoint, which it then loads. */
+    private static void requireCorrectCheckpoint(boolean isErrorReverted) {
+        var cluster = new DamageCluster(Map.of());
+        SimulatedMachine wrong = cluster.replicas.getFirst();
+        long account = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+        cluster.submitTransfers("USD", 10);
+        cluster.context.getScheduler().runFor(SECOND / 5);
+        // The relays would otherwise compare the hashes first.
+        cluster.context.findMachines(node -> node.role() == Role.RELAY).forEach(SimulatedMachine::pause);
+        AccountTable table = DivergedReplicaTest.getAccountTable(wrong);
+        long limit = table.getOverdraftLimit(table.find(account));
+        table.setTerms(table.find(account), limit + 1, Operation.STATE_OPEN);
+        cluster.runFor(2);
+        if (isErrorReverted) {
+            table.setTerms(table.find(account), limit, Operation.STATE_OPEN);
+        }
+        cluster.runFor(3);
+
+        cluster.restartMachine(wrong, _ -> {});
+        cluster.waitUntil(
+                "the replica is loaded",
+                () -> ReplicaMemory.findReplica(wrong, 0).isPresent());
+
+        AccountTable loaded = DivergedReplicaTest.getAccountTable(wrong);
+        assertThat(loaded.getOverdraftLimit(loaded.find(account)))
+                .as(CHECKPOINT_PROMISE)
+                .isEqualTo(limit);
     }
 
     @Test
