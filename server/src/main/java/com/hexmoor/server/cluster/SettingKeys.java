@@ -165,6 +165,14 @@ public final class SettingKeys {
             OPERATOR,
             "`debug`, `info`, `warning` or `error`."));
 
+    public static final Setting.WithDefault<Long> ACCOUNT_SCRUB_PER_SECOND = register(new Setting.WithDefault<>(
+            "account_scrub_per_second",
+            SettingType.ofLong(1, MAX_LONG),
+            500_000L,
+            DEVELOPER,
+            "The mean rate at which a replica's [checkpoints](internals/storage.md#checkpoints) rehash accounts "
+                    + "that have not changed."));
+
     public static final Setting.WithDefault<String> ADAPTIVE_WORKERS = register(new Setting.WithDefault<>(
             "adaptive_workers",
             SettingType.ofChoice("on", "off"),

@@ -21,6 +21,8 @@ public final class AccountTableBenchmark {
     private static final int GROUP_SIZE = 128;
     private static final long[] GROUP_SLOTS = new long[GROUP_SIZE];
     private static final int UPDATE_COUNT = 1 << 24;
+    /** The legs of 20 s at 200,000 transfers a second. */
+    private static final int INCREMENT_UPDATE_COUNT = 8_000_000;
 
     private AccountTableBenchmark() {}
 
@@ -51,6 +53,13 @@ public final class AccountTableBenchmark {
         startNanos = System.nanoTime();
         table.startSnapshot(true, true, _ -> {}).advance(Integer.MAX_VALUE);
         printTime("snapshot scan", startNanos, accountCount);
+        for (int repeat = 0; repeat < 3; repeat++) {
+            measureIncrement(
+                    table,
+                    random.longs(INCREMENT_UPDATE_COUNT, 0, accountCount)
+                            .map(numbering)
+                            .toArray());
+        }
         var runtime = new BenchmarkRuntime(Path.of(arguments[0]), 1, Map.of());
         startNanos = System.nanoTime();
         writeCheckpoint(runtime, table);
@@ -66,6 +75,25 @@ public final class AccountTableBenchmark {
         if (copy.getHash() != table.getHash()) {
             throw new IllegalStateException("copy has hash=" + copy.getHash() + ", expected=" + table.getHash());
         }
+    }
+
+    /** Prints the CPU time for the updates between two checkpoints, and for the scan of their increment. */
+    private static void measureIncrement(AccountTable table, long[] numbers) {
+        var threads = ManagementFactory.getThreadMXBean();
+        long startNanos = threads.getCurrentThreadCpuTime();
+        for (int start = 0; start < numbers.length; start += GROUP_SIZE) {
+            updateGroup(table, numbers, start);
+        }
+        long scanStartNanos = threads.getCurrentThreadCpuTime();
+        AccountTable.Snapshot snapshot = table.startSnapshot(true, true, _ -> {});
+        boolean skipsUnchanged = snapshot.trySkipUnchanged();
+        snapshot.advance(Integer.MAX_VALUE);
+        System.out.printf(
+                "%d updates: %d ms; their increment: %d ms, skipsUnchanged=%b%n",
+                numbers.length,
+                (scanStartNanos - startNanos) / 1_000_000,
+                (threads.getCurrentThreadCpuTime() - scanStartNanos) / 1_000_000,
+                skipsUnchanged);
     }
 
     private static void writeCheckpoint(BenchmarkRuntime runtime, AccountTable table) {

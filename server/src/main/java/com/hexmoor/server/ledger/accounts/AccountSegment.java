@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.accounts;
 
 import com.hexmoor.server.runtime.CorruptDataException;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The accounts of one hash prefix in an {@link AccountTable}: a linear-probing table small enough to rebuild without a
@@ -10,7 +11,10 @@ import com.hexmoor.server.runtime.CorruptDataException;
  * strides cluster under it; a segment that measures long probes switches to a keyed mixed hash until its next rebuild.
  */
 final class AccountSegment {
-    static final int RECORD_LONGS = 4;
+    private static final int RECORD_SHIFT = 2;
+    private static final int WORD_SHIFT = 6;
+
+    static final int RECORD_LONGS = 1 << RECORD_SHIFT;
     /** The longs in a cache line. */
     static final int LINE_LONGS = 8;
     /** The complement of the account number, so that 0 marks an empty slot. */
@@ -40,6 +44,9 @@ final class AccountSegment {
 
     final long layout;
     final long[] records;
+    /** A bit for each slot. While its table tracks changes, every record that was written since the last checkpoint has it set. */
+    final long[] changedSlots;
+
     private final AccountPlacement placement;
     private int accountCount;
     private long totalDisplacement;
@@ -49,6 +56,7 @@ final class AccountSegment {
 
         this.depth = depth;
         this.records = new long[slotCount * RECORD_LONGS];
+        this.changedSlots = new long[Math.ceilDiv(slotCount, Long.SIZE)];
         this.layout = (long) (records.length - TAIL_LONGS) << LENGTH_SHIFT | (isMixed ? MIXED_FLAG : 0) | depth;
     }
 
@@ -81,6 +89,35 @@ final class AccountSegment {
     static long computeChecksum(long value) {
         long halves = value ^ value << 32;
         return (halves ^ halves << 16) & -1L << CHECKSUM_SHIFT;
+    }
+
+    static void markChanged(long[] changedSlots, int offset) {
+        int slotIndex = offset >>> RECORD_SHIFT;
+        changedSlots[slotIndex >>> WORD_SHIFT] |= 1L << slotIndex;
+    }
+
+    void clearChanged(int offset) {
+        int slotIndex = offset >>> RECORD_SHIFT;
+        changedSlots[slotIndex >>> WORD_SHIFT] &= ~(1L << slotIndex);
+    }
+
+    private boolean isChanged(int offset) {
+        int slotIndex = offset >>> RECORD_SHIFT;
+        return (changedSlots[slotIndex >>> WORD_SHIFT] & 1L << slotIndex) != 0;
+    }
+
+    /** Replaces the content of offsets with those of the marked records, in bit-reversed order of their words. */
+    void listChangedOffsets(IntArrayList offsets) {
+        offsets.clear();
+        int shift = Integer.numberOfLeadingZeros(changedSlots.length);
+        for (int count = 0; count <= -1 >>> shift; count++) {
+            int wordIndex = Integer.reverse(count) >>> shift;
+            for (long word = wordIndex < changedSlots.length ? changedSlots[wordIndex] : 0;
+                    word != 0;
+                    word &= word - 1) {
+                offsets.addInt((wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word)) * RECORD_LONGS);
+            }
+        }
     }
 
     int getAccountCount() {
@@ -140,11 +177,14 @@ final class AccountSegment {
             // account's probe sequence.
             verifyRecord(records, offset);
             if (isSelected(records[offset], mask, value)) {
-                target.add(
+                int targetOffset = target.add(
                         records[offset],
                         records[offset + BALANCE],
                         records[offset + LIMIT],
                         records[offset + METADATA]);
+                if (isChanged(offset)) {
+                    markChanged(target.changedSlots, targetOffset);
+                }
                 if (target.isClustered()) {
                     return copyAccounts(mask, value, newDepth, true, slotCount);
                 }

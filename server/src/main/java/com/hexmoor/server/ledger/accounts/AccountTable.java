@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,11 @@ public final class AccountTable extends Padded {
     private static final double MIN_LOAD = 0.66;
     private static final int SCAN_GROUP_LONGS = 8 * RECORD_LONGS;
 
+    /** Once more than one in this many accounts has changed, a scan of all is cheaper than tracking further changes. */
+    private static final int MIN_ACCOUNTS_PER_CHANGE = 8;
+    /** The cost of visiting a changed record, which is a cache miss, in slots of a sequential scan. */
+    private static final int CHANGE_COST_SLOTS = 3;
+
     private record Holds(long held, long incoming) {}
 
     private final int maxSegmentAccounts;
@@ -61,6 +68,7 @@ public final class AccountTable extends Padded {
     // The directory, as parallel arrays so that a lookup need not load the segment object.
     private AccountSegment[] segments = new AccountSegment[1];
     private long[][] segmentRecords = new long[1][];
+    private long[][] segmentChangedSlots = new long[1][];
     private long[] segmentLayouts = new long[1];
     private final AccountPlacement placement;
     private int directoryDepth;
@@ -68,6 +76,13 @@ public final class AccountTable extends Padded {
     private int accountCount;
     private long epoch;
     private long checkpointEpoch;
+
+    /** checkpointEpoch while every change since then is marked in its segment, and otherwise 0. */
+    private long trackedEpoch;
+    /** While changes are tracked, the sum of the terms of the records that have not been written since trackedEpoch. */
+    private long unchangedHash;
+
+    private int remainingChangeCount;
 
     public AccountTable(SipHash hasher) {
         this(hasher, 5600);
@@ -130,6 +145,7 @@ public final class AccountTable extends Padded {
         rehashIfUnsplittable(placement.hashNumber(number));
         long slot = addRecord(number, balance, overdraftLimit, checksum | metadata);
         accountCount++;
+        countChange();
         balanceSum += balance;
         stateHash += getHash(slot);
         return slot;
@@ -146,6 +162,7 @@ public final class AccountTable extends Padded {
         }
         int index = getDirectoryIndex(hash);
         int offset = segments[index].add(~number, balance, overdraftLimit, metadata);
+        AccountSegment.markChanged(segmentChangedSlots[index], offset);
         return (long) index << 32 | offset;
     }
 
@@ -246,18 +263,18 @@ public final class AccountTable extends Padded {
     public void addToBalanceAndSetTag(long slot, long amount, int tag) {
         long[] records = getRecords(slot);
         int offset = (int) slot;
-        prepareWrite(records, offset);
+        prepareWrite(slot);
         storeTag(records, offset, tag);
         balanceSum += amount;
         stateHash += amount * getBalanceWeight(records[offset + KEY]);
         setField(records, offset, BALANCE, records[offset + BALANCE] + amount);
     }
 
-    /** Passes the accounts in the first count slots to the running snapshots, as a write would. A slot may be -1. */
+    /** Passes the accounts in the first count slots to the running snapshots and the next increment, as a write would. A slot may be -1. */
     public void preserveForSnapshots(long[] slots, int count) {
-        for (int item = 0; item < count && !activeSnapshots.isEmpty(); item++) {
+        for (int item = 0; item < count && (trackedEpoch != 0 || !activeSnapshots.isEmpty()); item++) {
             if (slots[item] >= 0) {
-                prepareWrite(getRecords(slots[item]), (int) slots[item]);
+                prepareWrite(slots[item]);
             }
         }
     }
@@ -290,7 +307,7 @@ public final class AccountTable extends Padded {
         long[] records = getRecords(slot);
         int offset = (int) slot;
         long stateBits = encodeState(state);
-        prepareWrite(records, offset);
+        prepareWrite(slot);
         long previousHash = hashRecord(records, offset);
         setField(records, offset, LIMIT, overdraftLimit);
         setField(records, offset, METADATA, (records[offset + METADATA] & ~encodeState(STATE_MASK)) | stateBits);
@@ -299,7 +316,7 @@ public final class AccountTable extends Padded {
 
     /** Leaves the available amount as it is. */
     private void setHolds(long slot, long held, long incoming) {
-        prepareWrite(getRecords(slot), (int) slot);
+        prepareWrite(slot);
         AccountRecord previous = readAccount(slot);
         if ((held | incoming) == 0) {
             holdsByNumber.remove(previous.number());
@@ -362,7 +379,29 @@ public final class AccountTable extends Padded {
     /** Declares the current content checkpointed, so that the next increment omits what was just loaded. */
     public void markCheckpointed() {
         advanceEpoch();
+        if (activeSnapshots.isEmpty()) {
+            Arrays.stream(segmentChangedSlots).forEach(changedSlots -> Arrays.fill(changedSlots, 0));
+        }
+        startCheckpointEpoch();
+    }
+
+    private void startCheckpointEpoch() {
         checkpointEpoch = epoch;
+        trackedEpoch = epoch;
+        unchangedHash = stateHash;
+        remainingChangeCount = accountCount / MIN_ACCOUNTS_PER_CHANGE;
+    }
+
+    private void markFirstChange(long slot) {
+        AccountSegment.markChanged(segmentChangedSlots[(int) (slot >>> 32)], (int) slot);
+        unchangedHash -= getHash(slot);
+        countChange();
+    }
+
+    private void countChange() {
+        if (trackedEpoch != 0 && --remainingChangeCount < 0) {
+            trackedEpoch = 0;
+        }
     }
 
     /** At MAX_EPOCH it finishes the running scans, after which only the order relative to checkpointEpoch matters. */
@@ -375,6 +414,7 @@ public final class AccountTable extends Padded {
                 }
             }
             checkpointEpoch = 1;
+            trackedEpoch = Math.min(trackedEpoch, 1);
             epoch = 1;
         }
         epoch++;
@@ -400,7 +440,10 @@ public final class AccountTable extends Padded {
         advanceEpoch();
         var snapshot = new Snapshot(onlyChangedSinceLastCheckpoint ? checkpointEpoch : 0, epoch, visitor);
         if (isCheckpoint) {
-            checkpointEpoch = epoch;
+            if (onlyChangedSinceLastCheckpoint && trackedEpoch != 0) {
+                snapshot.skippableHash = OptionalLong.of(unchangedHash);
+            }
+            startCheckpointEpoch();
         }
         activeSnapshots.add(snapshot);
         return snapshot;
@@ -418,6 +461,11 @@ public final class AccountTable extends Padded {
         /** The keys of the scanned records that have moved ahead of the scan. */
         private final Set<Long> visitedKeys = new HashSet<>();
 
+        /** The sum of the terms of the unchanged accounts; empty unless this is an increment whose changes were all marked. */
+        private OptionalLong skippableHash = OptionalLong.empty();
+        /** A buffer; null unless the scan skips the unchanged accounts. */
+        private @Nullable IntArrayList changedOffsets;
+
         private long recomputedHash;
         /** Accounts whose hash prefix of MAX_DEPTH bits is below this have been scanned. Splits keep it aligned. */
         private int nextPrefix;
@@ -428,6 +476,21 @@ public final class AccountTable extends Padded {
             this.firstVisitedEpoch = firstVisitedEpoch;
             this.startEpoch = startEpoch;
             this.visitor = visitor;
+        }
+
+        /**
+         * Makes the scan of an increment read only the changed accounts, so it no longer finds damage to the others. Returns false, and has
+         * no effect, unless this is a checkpoint's increment with few changes that has visited nothing yet.
+         */
+        public boolean trySkipUnchanged() {
+            // Such a scan clears the marks, which an earlier one may still need.
+            boolean isOtherSkipping = activeSnapshots.stream().anyMatch(other -> other.changedOffsets != null);
+            if (skippableHash.isEmpty() || recomputedHash != 0 || nextPrefix != 0 || isOtherSkipping) {
+                return false;
+            }
+            recomputedHash = skippableHash.getAsLong();
+            changedOffsets = new IntArrayList();
+            return true;
         }
 
         /**
@@ -453,11 +516,34 @@ public final class AccountTable extends Padded {
         private boolean scanSegments(long slotBudget) {
             for (long remaining = slotBudget; remaining > 0 && nextPrefix < 1 << MAX_DEPTH; ) {
                 AccountSegment segment = segments[nextPrefix >>> (MAX_DEPTH - directoryDepth)];
-                scanRecords(segment.records);
+                if (changedOffsets == null) {
+                    scanRecords(segment.records);
+                    remaining -= segment.getSlotCount();
+                } else {
+                    scanChangedRecords(segment, changedOffsets);
+                    remaining -= segment.changedSlots.length + (long) CHANGE_COST_SLOTS * changedOffsets.size();
+                }
                 nextPrefix += 1 << (MAX_DEPTH - segment.depth);
-                remaining -= segment.getSlotCount();
             }
             return nextPrefix == 1 << MAX_DEPTH;
+        }
+
+        private void scanChangedRecords(AccountSegment segment, IntArrayList offsets) {
+            long[] records = segment.records;
+            segment.listChangedOffsets(offsets);
+            long sum = 0;
+            for (int index = 0; index < offsets.size(); index++) {
+                sum += records[offsets.getInt(index) + KEY] + records[offsets.getInt(index) + METADATA];
+            }
+            prefetchSum = sum;
+            for (int index = 0; index < offsets.size(); index++) {
+                int offset = offsets.getInt(index);
+                visitRecord(records, offset);
+                // A record that has been written since the start belongs to the next increment too.
+                if (decodeEpoch(records[offset + METADATA]) < startEpoch) {
+                    segment.clearChanged(offset);
+                }
+            }
         }
 
         // Groups are taken in bit-reversed order: slot order would cluster in a table that loads the output.
@@ -492,9 +578,12 @@ public final class AccountTable extends Padded {
             long metadata = records[offset + METADATA];
             long writeEpoch = decodeEpoch(metadata);
             if (writeEpoch < startEpoch && (visitedKeys.isEmpty() || !visitedKeys.contains(records[offset + KEY]))) {
-                recomputedHash += hashRecord(records, offset);
                 if (writeEpoch >= firstVisitedEpoch) {
-                    visitor.visitAccount(readRecord(records, offset));
+                    AccountRecord account = readRecord(records, offset);
+                    recomputedHash += hashValues(account);
+                    visitor.visitAccount(account);
+                } else if (changedOffsets == null) {
+                    recomputedHash += hashRecord(records, offset);
                 }
             }
         }
@@ -528,7 +617,12 @@ public final class AccountTable extends Padded {
         return (int) (hash >>> 1 >>> (63 - directoryDepth));
     }
 
-    private void prepareWrite(long[] records, int offset) {
+    private void prepareWrite(long slot) {
+        long[] records = getRecords(slot);
+        int offset = (int) slot;
+        if (decodeEpoch(records[offset + METADATA]) < trackedEpoch) {
+            markFirstChange(slot);
+        }
         if (!activeSnapshots.isEmpty()) {
             preserveRecord(records, offset);
         }
@@ -590,12 +684,14 @@ public final class AccountTable extends Padded {
         directoryDepth = depth;
         segments = new AccountSegment[1 << depth];
         segmentRecords = new long[1 << depth][];
+        segmentChangedSlots = new long[1 << depth][];
         segmentLayouts = new long[1 << depth];
     }
 
     private void setDirectoryEntry(int index, AccountSegment segment) {
         segments[index] = segment;
         segmentRecords[index] = segment.records;
+        segmentChangedSlots[index] = segment.changedSlots;
         segmentLayouts[index] = segment.layout;
     }
 

@@ -6,4 +6,9 @@ import com.hexmoor.protocol.codec.AccountRecord;
 @FunctionalInterface
 public interface AccountVisitor {
     void visitAccount(AccountRecord account);
+
+    /** Returns true while a scan should pause, because the accounts that it has passed still take too much memory. */
+    default boolean isBacklogged() {
+        return false;
+    }
 }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.archive;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.files.StorageQueue;
@@ -83,13 +84,15 @@ final class BackupUploader {
             return;
         }
         List<NodeConfig> replicas = runtime.getCluster().findReplicas(context.ledger);
-        long number = position / intervalPositions;
+        long scaledInterval = CommonCheckpoints.scaleInterval(intervalPositions, engine.getAccountCount());
+        long number = position / scaledInterval;
         // The second term also rotates the snapshots.
         int rank = (int) ((number % CHECKPOINTS_PER_SNAPSHOT + number / CHECKPOINTS_PER_SNAPSHOT) % replicas.size());
-        if (replicas.get(rank).index() != runtime.getSelf().index()) {
+        if (position % scaledInterval != 0
+                || replicas.get(rank).index() != runtime.getSelf().index()) {
             hashAccounts(position);
         } else if (upload == null || upload.isWaiting()) {
-            upload = new Upload(position);
+            upload = new Upload(position, number % CHECKPOINTS_PER_SNAPSHOT == 0);
         }
     }
 
@@ -114,29 +117,38 @@ final class BackupUploader {
         UPLOADING_SNAPSHOT
     }
 
-    private final class Upload {
+    private final class Upload implements AccountVisitor {
         private final long position;
+        private final boolean hasSnapshot;
         private final BigInteger issued = engine.getIssued();
         private final CheckpointStore store;
         private final CheckpointStore.Writer writer;
+        private final AccountVisitor encoder;
         private Step step = Step.CAPTURING;
         private long accountHash;
         private boolean isCallingArchive;
         private long nextAttemptNanos;
         private long retryIntervalNanos = RETRY_INTERVAL_NANOS;
 
-        Upload(long position) {
+        Upload(long position, boolean hasSnapshot) {
             this.position = position;
+            this.hasSnapshot = hasSnapshot;
             deleteFiles();
             store = new CheckpointStore(runtime, directory);
             writer = store.startCheckpoint(true);
-            AccountVisitor encoder = writer.createVisitor();
-            engine.captureAccounts(
-                    account -> {
-                        accountHash += AccountTable.hashValues(account);
-                        encoder.visitAccount(account);
-                    },
-                    _ -> writer.commit(new byte[0], () -> step = Step.UPLOADING_CHECKPOINT));
+            encoder = writer.createVisitor();
+            engine.captureAccounts(this, _ -> writer.commit(new byte[0], () -> step = Step.UPLOADING_CHECKPOINT));
+        }
+
+        @Override
+        public void visitAccount(AccountRecord account) {
+            accountHash += AccountTable.hashValues(account);
+            encoder.visitAccount(account);
+        }
+
+        @Override
+        public boolean isBacklogged() {
+            return writer.isBacklogged();
         }
 
         boolean isWaiting() {
@@ -178,7 +190,7 @@ final class BackupUploader {
 
         private void finishStep(TreeEntry entry) {
             pending.addEntry(entry);
-            if (step == Step.UPLOADING_CHECKPOINT && position / intervalPositions % CHECKPOINTS_PER_SNAPSHOT == 0) {
+            if (step == Step.UPLOADING_CHECKPOINT && hasSnapshot) {
                 step = Step.UPLOADING_SNAPSHOT;
             } else {
                 upload = null;

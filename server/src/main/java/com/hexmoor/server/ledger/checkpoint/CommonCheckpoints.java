@@ -44,6 +44,15 @@ public final class CommonCheckpoints {
         return Long.highestOneBit(settings.get(SettingKeys.COMMON_CHECKPOINT_POSITIONS));
     }
 
+    /**
+     * Returns the distance between the common checkpoints of a ledger with accountCount accounts. It is a multiple of intervalPositions
+     * that bounds the accounts written for each position, as the default interval does for a small ledger.
+     */
+    public static long scaleInterval(long intervalPositions, long accountCount) {
+        long accountsPerInterval = Math.max(intervalPositions, SettingKeys.COMMON_CHECKPOINT_POSITIONS.defaultValue());
+        return intervalPositions * Math.max(1, Long.highestOneBit(accountCount / accountsPerInterval));
+    }
+
     /** Returns the metadata of a checkpoint's entry, which is equal on all replicas although their files list the accounts in different orders. */
     public static ByteString encodeMetadata(long accountHash, BigInteger issued) {
         return ByteString.copyFrom(new ByteWriter()

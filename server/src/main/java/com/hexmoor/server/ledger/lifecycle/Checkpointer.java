@@ -31,7 +31,7 @@ public final class Checkpointer {
 
     private static final int BUSY_INTERVAL_DIVISOR = 5;
 
-    /** A scan takes about 30 ns for each account, so a shortened interval gives it at most 3% of the node thread. */
+    /** A scan can take 30 ns for each account, so a shortened interval gives it at most 3% of the node thread. */
     private static final long MIN_INTERVAL_NANOS_PER_ACCOUNT = 1000;
 
     /** A snapshot waits this long for the certification of a newer checkpoint. */
@@ -46,6 +46,10 @@ public final class Checkpointer {
     private final boolean isCertifying;
     private final long intervalNanos;
     private final int slotBudget;
+    private final double scrubNanosPerAccount;
+    /** When the last scan of all accounts started, or when they were loaded. */
+    private long lastScrubNanos;
+
     private long nextStartNanos;
     private long nextBusyStartNanos;
     private long checkpointedDecidedCount;
@@ -76,6 +80,8 @@ public final class Checkpointer {
         this.store = store;
         intervalNanos = runtime.getCluster().settings().get(SettingKeys.CHECKPOINT_INTERVAL_MILLIS) * 1_000_000;
         slotBudget = runtime.getCluster().settings().get(SettingKeys.SCAN_STEP_SLOTS);
+        scrubNanosPerAccount = 1e9 / runtime.getCluster().settings().get(SettingKeys.ACCOUNT_SCRUB_PER_SECOND);
+        lastScrubNanos = runtime.getNanoTime();
         checkpointPosition = engine.getCursor().position();
         checkpointDecidedPosition = loaded == null ? 0 : loaded.decidedPosition();
         history.retainAfter(checkpointDecidedPosition);
@@ -195,6 +201,10 @@ public final class Checkpointer {
             CheckpointStore.Writer started = store.startCheckpoint(full, engine.getAccountCount());
             writer = started;
             scan = engine.startCheckpointScan(full, started.createVisitor());
+            boolean isScrubDue = startNanos - lastScrubNanos >= engine.getAccountCount() * scrubNanosPerAccount;
+            if (isScrubDue || !scan.trySkipUnchanged()) {
+                lastScrubNanos = startNanos;
+            }
             history.sync(() -> historyDurable = true);
             idIndex.checkpoint(manifest -> idManifest = manifest);
             certifier.certifyState(() -> certified = true);

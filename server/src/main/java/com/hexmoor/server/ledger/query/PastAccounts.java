@@ -55,9 +55,11 @@ final class PastAccounts {
      * Returns whether query belongs on the queues for the archive. It then starts at a checkpoint, unless it names a node to
      * verify that node's own accounts.
      */
-    boolean isOld(Query query, long executedPosition) {
-        return (executedPosition - query.position()) / (query.namesNode() ? MAX_NAMED_INTERVALS : 1)
-                > intervalPositions;
+    boolean isOld(Query query, long executedPosition, long accountCount) {
+        long maxAge = query.namesNode()
+                ? MAX_NAMED_INTERVALS * intervalPositions
+                : CommonCheckpoints.scaleInterval(intervalPositions, accountCount);
+        return executedPosition - query.position() > maxAge;
     }
 
     /** Returns the accounts of earlier, if any, and those that collector keeps. */

@@ -382,7 +382,8 @@ public final class ReplicaQueries {
                         // Only a capture can omit undecided operations, and the history after those is local.
                         query.position() <= view.getDecidedPosition()
                                 && (query.position() < localPosition
-                                        || pastAccounts.isOld(query, view.getExecutedPosition()));
+                                        || pastAccounts.isOld(
+                                                query, view.getExecutedPosition(), view.getAccountCount()));
                 };
     }
 

@@ -185,6 +185,106 @@ class AccountTableTest {
         assertThat(visited).isEqualTo(Map.of(2L, new AccountRecord(2, 21, 0, 0)));
     }
 
+    /** Few of the accounts change between two checkpoints, while segments grow, split and move accounts. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void incrementsThatSkipUnchangedAccountsMatchMapModel(long seed) {
+        var random = new Random(seed);
+        long stride = STRIDES[(int) (seed % STRIDES.length)];
+        var table = new AccountTable(HASHER, 4 << (seed % 6));
+        var model = new HashMap<Long, AccountRecord>();
+        var changed = new HashMap<Long, AccountRecord>();
+        var snapshots = new ArrayList<PendingSnapshot>();
+        int skippingCount = 0;
+        for (int step = 0; step < 12_000; step++) {
+            long number = (random.nextInt(20 + step / 2) * stride) & Long.MAX_VALUE;
+            int action = random.nextInt(100);
+            if (action < 2) {
+                boolean isCheckpoint = random.nextInt(5) != 0;
+                var visited = new HashMap<Long, AccountRecord>();
+                var snapshot = table.startSnapshot(isCheckpoint, isCheckpoint, collectOnce(visited));
+                skippingCount += snapshot.trySkipUnchanged() ? 1 : 0;
+                snapshots.add(new PendingSnapshot(snapshot, new HashMap<>(isCheckpoint ? changed : model), visited));
+                changed.keySet().removeIf(_ -> isCheckpoint);
+            } else if (action < 30) {
+                snapshots.removeIf(pending -> advanceAndCheck(pending, random.nextInt(200)));
+            } else {
+                AccountRecord account = changeAccount(table, number, random);
+                model.put(number, account);
+                changed.put(number, account);
+            }
+        }
+        snapshots.forEach(pending ->
+                assertThat(advanceAndCheck(pending, Integer.MAX_VALUE)).isTrue());
+        assertThat(skippingCount).isGreaterThan(20);
+    }
+
+    private static AccountRecord changeAccount(AccountTable table, long number, Random random) {
+        long slot = table.find(number);
+        if (slot >= 0 && random.nextBoolean()) {
+            long amount = random.nextLong();
+            table.preserveForSnapshots(new long[] {slot}, 1);
+            table.addUnhashed(slot, amount, 0);
+            table.hashAmounts(new long[] {number}, new long[] {amount}, 0, 1);
+        } else {
+            table.put(new AccountRecord(number, random.nextLong(), random.nextInt(9), 0, random.nextInt(2), 0));
+        }
+        return table.readAccount(table.find(number));
+    }
+
+    @Test
+    void incrementCostsItsChangesAndNotTheTable() {
+        AccountTable table = createCheckpointedTable(500_000);
+        for (int round = 0; round < 3; round++) {
+            for (int count = 0; count < 1000; count++) {
+                table.addToBalance(table.find(round * 1000 + count), 1);
+            }
+            var visited = new HashMap<Long, AccountRecord>();
+            var snapshot = table.startSnapshot(true, true, collectOnce(visited));
+
+            assertThat(snapshot.trySkipUnchanged()).isTrue();
+            assertThat(snapshot.advance(16_384)).isTrue();
+            assertThat(visited).hasSize(1000);
+        }
+    }
+
+    @Test
+    void incrementWithManyChangesScansAllAccounts() {
+        AccountTable table = createCheckpointedTable(1000);
+        LongStream.range(0, 500).forEach(number -> table.addToBalance(table.find(number), 1));
+        var visited = new HashMap<Long, AccountRecord>();
+        var snapshot = table.startSnapshot(true, true, collectOnce(visited));
+
+        assertThat(snapshot.trySkipUnchanged()).isFalse();
+        assertThat(snapshot.advance(Integer.MAX_VALUE)).isTrue();
+        assertThat(visited).hasSize(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void incrementThatSkipsDetectsAnUnhashedWriteOrALostMark(boolean losesMark) {
+        AccountTable table = createCheckpointedTable(1000);
+        if (losesMark) {
+            table.addToBalance(table.find(7), 1);
+            Arrays.stream(FieldSupport.extraction().fieldValue("segmentChangedSlots", long[][].class, table))
+                    .forEach(changedSlots -> Arrays.fill(changedSlots, 0));
+        } else {
+            table.preserveForSnapshots(new long[] {table.find(7)}, 1);
+            table.addUnhashed(table.find(7), 1, 0);
+        }
+        var snapshot = table.startSnapshot(true, true, _ -> {});
+
+        assertThat(snapshot.trySkipUnchanged()).isTrue();
+        assertThatThrownBy(() -> snapshot.advance(Integer.MAX_VALUE)).isInstanceOf(CorruptDataException.class);
+    }
+
+    private static AccountTable createCheckpointedTable(int accountCount) {
+        var table = new AccountTable(HASHER);
+        LongStream.range(0, accountCount).forEach(number -> table.insert(number, 10, 0, 0));
+        table.markCheckpointed();
+        return table;
+    }
+
     @Test
     void snapshotDetectsCorruptRecord() {
         var table = new AccountTable(HASHER);

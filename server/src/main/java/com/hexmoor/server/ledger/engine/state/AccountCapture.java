@@ -55,7 +55,7 @@ public final class AccountCapture extends UndecidedAccounts {
 
     /** Returns whether the capture has completed. */
     boolean advance() {
-        if (!scanned && scan.advance(STEP_SLOTS)) {
+        if (!scanned && !visitor.isBacklogged() && scan.advance(STEP_SLOTS)) {
             scanned = true;
         }
         if (scanned && isDecided) {
