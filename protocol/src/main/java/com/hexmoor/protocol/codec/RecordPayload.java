@@ -55,6 +55,33 @@ public final class RecordPayload {
         return OperationCodec.decodeParticipants(in, participants);
     }
 
+    /**
+     * Returns true if the payload in [offset, limit) is a transfer that has ledger among its leading participants below 128. That
+     * covers most records in a few loads; false proves nothing, and {@link #decodeParticipants} then decides.
+     */
+    public static boolean startsWithLedger(byte[] bytes, int offset, int limit, int ledger) {
+        // A payload this long has its submitter, tag and first participant within the limit.
+        if (limit - offset < 2 * Long.BYTES) {
+            return false;
+        }
+        long lastBytes = Varints.markLastBytes(Bytes.getLong(bytes, offset));
+        if (lastBytes == 0) {
+            return false;
+        }
+        int tagOffset = offset + Varints.countBytes(lastBytes);
+        if (bytes[tagOffset] == TransferDefinition.PAIR_TAG) {
+            return bytes[tagOffset + 1] == ledger;
+        }
+        int end =
+                bytes[tagOffset] == TransferDefinition.TAG ? Math.min(limit, tagOffset + 2 + bytes[tagOffset + 1]) : 0;
+        for (int index = tagOffset + 2; index < end && bytes[index] >= 0; index++) {
+            if (bytes[index] == ledger) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the approvers of the payload that in spans. It also decodes the operation, which precedes them. */
     public static long[] decodeApprovers(ByteReader in, Operation operation) {
         decodeOperation(in, operation);

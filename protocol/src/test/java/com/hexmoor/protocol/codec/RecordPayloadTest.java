@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.hexmoor.protocol.frame.RecordPage;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RecordPayloadTest {
@@ -57,6 +58,28 @@ class RecordPayloadTest {
             assertThat(cursor.decodeApprovers(new Operation())).isEqualTo(approvers);
         }
         assertThat(page.findPrincipals().stream()).containsExactly(3, 4, 5, 6, 7, 300);
+    }
+
+    @Test
+    void startsWithLedgerAcceptsOnlyParticipants() {
+        var random = new Random(1);
+        int acceptedCount = 0;
+        for (int count = 0; count < 2000; count++) {
+            var operation = new Operation().resetTransfer(random.nextLong(), random.nextLong());
+            for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
+                int ledger = random.nextInt(random.nextBoolean() ? 40 : 400);
+                operation.addLeg(ledger, 7, -5).addLeg(ledger, 8, 5);
+            }
+            operation.collectParticipants();
+            byte[] payload = encodePayload(random.nextLong() >>> random.nextInt(1, 64), operation);
+            for (int ledger = 0; ledger < 400; ledger++) {
+                if (RecordPayload.startsWithLedger(payload, 0, payload.length, ledger)) {
+                    assertThat(operation.findParticipant(ledger)).isNotNegative();
+                    acceptedCount++;
+                }
+            }
+        }
+        assertThat(acceptedCount).isGreaterThan(1500);
     }
 
     @Test

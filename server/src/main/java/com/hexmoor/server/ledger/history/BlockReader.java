@@ -54,7 +54,7 @@ final class BlockReader {
     private void verifyLedger(SegmentStore store, long position) {
         int ledger = store.ledger;
         for (int index = 0; ledger != SegmentStore.ANY_LEDGER && index < block.getCount(); index++) {
-            if (!namesLedger(index, ledger)) {
+            if (!block.startsWithLedger(index, ledger) && !namesLedger(index, ledger)) {
                 var damage = new CorruptDataException(
                         "the history has another ledger's record at position=" + record.position);
                 block.clear();

@@ -4,6 +4,8 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
+import com.hexmoor.server.messages.InputHash;
 import com.hexmoor.server.scheduling.rules.AccountTerms;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,10 @@ final class RecordBlock {
     static final int INDEX_BITS = 8;
     static final int MAX_RECORDS = 1 << INDEX_BITS;
     private static final int TYPICAL_HEADER_BYTES = 3 * MAX_RECORDS;
+
+    private static final int PAIRS_PER_WORD = Long.BYTES / 2;
+    private static final long PAIR_DELTA_BITS = 0x00FF_00FF_00FF_00FFL;
+    private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
     /** An immutable encoding, which any thread may read. */
     record Encoded(byte[] bytes, long lastPosition, long lastTimeMillis, int payloadBytes, boolean isDecided) {}
@@ -164,6 +170,27 @@ final class RecordBlock {
         into.loadDetails(getDetails(index));
     }
 
+    /** See {@link RecordPayload#startsWithLedger}. */
+    boolean startsWithLedger(int index, int ledger) {
+        return RecordPayload.startsWithLedger(payloads, payloadOffsets[index], payloadOffsets[index + 1], ledger);
+    }
+
+    /** Returns the {@link RecordDigest} of all records, which must be decided. */
+    long computeDigest(HistoryRecord scratch) {
+        long digest = 0;
+        for (int index = 0; index < count; index++) {
+            int offset = payloadOffsets[index];
+            digest += InputHash.hashRecord(
+                            positions[index], timesMillis[index], payloads, offset, payloadOffsets[index + 1] - offset)
+                    + RecordDigest.hashOutcome(positions[index], outcomes[index]);
+            if (details[index] != null) {
+                loadRecord(index, scratch);
+                digest += RecordDigest.hashDetails(scratch);
+            }
+        }
+        return digest;
+    }
+
     /** Encodes the records through throughPosition, of which there must be one. The result is cached until they change. */
     Encoded encode(long throughPosition, ByteWriter buffer) {
         int limit = throughPosition >= getLastPosition() ? count : findIndex(throughPosition + 1);
@@ -206,9 +233,18 @@ final class RecordBlock {
         int recordCount = in.readVarintAsInt();
         long firstPosition = in.readVarint();
         long position = firstPosition;
-        for (int index = 1; index < recordCount; index++) {
-            readShortVarint(in);
-            position += readShortVarint(in);
+        readShortVarint(in);
+        for (int index = 1; index < recordCount; ) {
+            long pairs = peekShortPairs(in, recordCount - index);
+            if (pairs >= 0) {
+                position += (pairs & PAIR_DELTA_BITS) * 0x0001_0001_0001_0001L >>> 48;
+                in.skip(Long.BYTES);
+                index += PAIRS_PER_WORD;
+            } else {
+                position += readShortVarint(in);
+                readShortVarint(in);
+                index++;
+            }
         }
         return firstPosition > afterPosition && position == lastPosition;
     }
@@ -219,11 +255,23 @@ final class RecordBlock {
         count = in.readVarintAsInt();
         long position = 0;
         int payloadBytes = 0;
-        for (int index = 0; index < count; index++) {
-            position += readShortVarint(in);
-            positions[index] = position;
-            payloadOffsets[index] = payloadBytes;
-            payloadBytes += (int) readShortVarint(in);
+        for (int index = 0; index < count; ) {
+            long pairs = peekShortPairs(in, count - index);
+            if (pairs >= 0) {
+                for (int pair = 0; pair < PAIRS_PER_WORD; pair++) {
+                    position += pairs >>> (Short.SIZE * pair) & 0xFF;
+                    positions[index + pair] = position;
+                    payloadOffsets[index + pair] = payloadBytes;
+                    payloadBytes += (int) (pairs >>> (Short.SIZE * pair + Byte.SIZE)) & 0xFF;
+                }
+                in.skip(Long.BYTES);
+                index += PAIRS_PER_WORD;
+            } else {
+                position += readShortVarint(in);
+                positions[index] = position;
+                payloadOffsets[index++] = payloadBytes;
+                payloadBytes += (int) readShortVarint(in);
+            }
         }
         payloadOffsets[count] = payloadBytes;
         long timeMillis = 0;
@@ -303,6 +351,15 @@ final class RecordBlock {
         }
         out.writeByte(0);
         return isDecided;
+    }
+
+    /** Returns the position deltas and payload lengths of the next four records if each has one byte, and otherwise -1. */
+    private static long peekShortPairs(ByteReader in, int remainingCount) {
+        if (remainingCount < PAIRS_PER_WORD || in.getRemaining() < Long.BYTES) {
+            return -1;
+        }
+        long word = Bytes.getLong(in.getArray(), in.getOffset());
+        return (word & CONTINUATION_BITS) == 0 ? word : -1;
     }
 
     /** Nearly all of these values have one byte, so a predicted branch is faster than the reader's arithmetic. */

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /** A reference to a segment's file, with the index that matches it. Its records follow afterPosition. */
 record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex index) implements AutoCloseable {
-    private static final int VERIFY_READ_BYTES = 96 << 10;
+    static final int VERIFY_READ_BYTES = 96 << 10;
 
     /** Reads the index of a full segment. It takes over file, and closes it on failure. */
     static Segment open(DiskFile file, String path, long number) {
@@ -51,12 +51,7 @@ record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex 
     long computeDigest() {
         var sum = new long[1];
         var record = new HistoryRecord();
-        visitBlocks(0, block -> {
-            for (int recordIndex = 0; recordIndex < block.getCount(); recordIndex++) {
-                block.loadRecord(recordIndex, record);
-                sum[0] += RecordDigest.hashRecord(record, true);
-            }
-        });
+        visitBlocks(0, block -> sum[0] += block.computeDigest(record));
         return sum[0];
     }
 
