@@ -6,7 +6,8 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.HistorySummaryFile;
 import com.hexmoor.server.ledger.history.SegmentRange;
-import java.util.PriorityQueue;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -43,14 +44,12 @@ public final class SegmentSummary {
 
     /** Reads the entries of a summary block or of a run. */
     private static final class EntryReader {
-        final int runIndex;
         final ByteReader in;
         final ByteReader blockDeltas = new ByteReader();
         long account;
         long netAmount;
 
-        EntryReader(int runIndex, ByteReader in) {
-            this.runIndex = runIndex;
+        EntryReader(ByteReader in) {
             this.in = in;
         }
 
@@ -94,8 +93,7 @@ public final class SegmentSummary {
     private final LongArrayList accounts = new LongArrayList();
     private final IntArrayList blocks = new IntArrayList();
     private final LongArrayList amounts = new LongArrayList();
-    private final PriorityQueue<EntryReader> runs = new PriorityQueue<>((left, right) ->
-            left.account == right.account ? left.runIndex - right.runIndex : Long.compare(left.account, right.account));
+    private final List<EntryReader> runs = new ArrayList<>();
 
     private SegmentSummary() {}
 
@@ -120,7 +118,7 @@ public final class SegmentSummary {
         if (block == null) {
             return null;
         }
-        for (var entry = new EntryReader(0, block); entry.readNext() && entry.account <= account; ) {
+        for (var entry = new EntryReader(block); entry.readNext() && entry.account <= account; ) {
             if (entry.account == account) {
                 return new Postings(entry.netAmount, entry.blockDeltas);
             }
@@ -194,7 +192,7 @@ public final class SegmentSummary {
                 writer.finishEntry(keys[row]);
             }
         }
-        var run = new EntryReader(runs.size(), new ByteReader(writer.out.toByteArray()));
+        var run = new EntryReader(new ByteReader(writer.out.toByteArray()));
         if (run.readNext()) {
             runs.add(run);
         }
@@ -207,24 +205,24 @@ public final class SegmentSummary {
         openings.finishEntry(OPENINGS);
         var directory = new ByteWriter().writeVarint(OPENINGS).writeVarint(file.appendBlock(openings.out));
         var writer = new EntryWriter();
-        while (!runs.isEmpty()) {
-            long account = runs.element().account;
-            while (!runs.isEmpty() && runs.element().account == account) {
-                EntryReader run = runs.remove();
+        var merge =
+                new TournamentTree(runs.stream().mapToLong(run -> run.account).toArray());
+        while (merge.getMinKey() != TournamentTree.EXHAUSTED) {
+            long account = merge.getMinKey();
+            while (merge.getMinKey() == account) {
+                EntryReader run = runs.get(merge.getMinIndex());
                 writer.netAmount += run.netAmount;
                 for (long block = 0; run.blockDeltas.hasRemaining(); ) {
                     block += run.blockDeltas.readVarint();
                     writer.addBlock(block);
                 }
-                if (run.readNext()) {
-                    runs.add(run);
-                }
+                merge.replaceMinKey(run.readNext() ? run.account : TournamentTree.EXHAUSTED);
             }
             if (writer.out.isEmpty()) {
                 directory.writeVarint(account);
             }
             writer.finishEntry(account);
-            if (writer.out.getLength() >= BLOCK_BYTES || runs.isEmpty()) {
+            if (writer.out.getLength() >= BLOCK_BYTES || merge.getMinKey() == TournamentTree.EXHAUSTED) {
                 directory.writeVarint(file.appendBlock(writer.out));
                 writer.out.clear();
             }
