@@ -1,6 +1,5 @@
 package com.hexmoor.server.objects;
 
-import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.Arrays;
@@ -36,11 +35,6 @@ public final class ArchiveCache {
     /** Returns a cache for one reader that reads its files in order. */
     public static ArchiveCache createSequential() {
         return new ArchiveCache(SEQUENTIAL_PAGE_BYTES, 2);
-    }
-
-    /** Like {@link #createSequential()}; the cache does not depend on the store. */
-    static ArchiveCache createSequential(Archive unusedStore) {
-        return createSequential();
     }
 
     public DiskFile open(SplitObject object) {

@@ -27,6 +27,9 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
         LOST
     }
 
+    /** A file that has just had both hashes of a ref, so that either hash alone, or equal bytes, verify a copy. */
+    private record VerifiedContent(DiskFile file, byte[] index) {}
+
     public static ObjectRef storeObject(Archive target, Function<Sha256, String> formatKey, byte[] content) {
         return storeObject(target, formatKey, new ByteArrayFile(content));
     }
@@ -45,8 +48,8 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
     }
 
     private static void storeObject(Archive target, ObjectRef ref, byte @Nullable [] knownIndex, DiskFile content) {
-        if (new Reconciler(target, List.of(ObjectSource.ofFile(content))).reconcileObject(ref, knownIndex)
-                == Result.LOST) {
+        VerifiedContent known = knownIndex == null ? null : new VerifiedContent(content, knownIndex);
+        if (new Reconciler(target, List.of(ObjectSource.ofFile(content))).reconcileObject(ref, known) == Result.LOST) {
             throw new CorruptDataException("the file for key=" + ref.key() + " does not have hash=" + ref.hash());
         }
     }
@@ -70,17 +73,16 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
         return reconcileObject(ref, null);
     }
 
-    /** @param knownIndex the index of content that had both hashes of ref, so that either hash alone verifies a copy */
-    private Result reconcileObject(ObjectRef ref, byte @Nullable [] knownIndex) {
+    private Result reconcileObject(ObjectRef ref, @Nullable VerifiedContent known) {
         Result result = Result.INTACT;
-        byte[] index = verifyTarget(ref, knownIndex);
+        byte[] index = verifyTarget(ref, known);
         for (int attempt = 0; index == null; attempt++) {
             requireAttempt(attempt, ref.key());
-            if (!copyFromSources(ref, knownIndex)) {
+            if (!copyFromSources(ref, known == null ? null : known.index)) {
                 return Result.LOST;
             }
             result = Result.COPIED;
-            index = verifyTarget(ref, knownIndex);
+            index = verifyTarget(ref, known);
         }
         for (int attempt = 0; ref.indexHash() != null && !hasIndex(ref, index); attempt++) {
             requireAttempt(attempt, ref.getIndexKey());
@@ -102,18 +104,21 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
     }
 
     /** Returns the index of the target's copy, or null if that is missing or damaged. */
-    private byte @Nullable [] verifyTarget(ObjectRef ref, byte @Nullable [] knownIndex) {
+    private byte @Nullable [] verifyTarget(ObjectRef ref, @Nullable VerifiedContent known) {
         var object = new SplitObject(target, ref.key(), ref.size());
         try {
             for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
-                if (knownIndex == null) {
+                if (known == null) {
                     var hasher = new ContentHasher(ref.size());
                     object.readPieces(hasher);
                     if (hasher.matchesRef(ref)) {
                         return hasher.getIndex();
                     }
-                } else if (object.computeHash().equals(ref.hash())) {
-                    return knownIndex;
+                } else if (attempt == 0
+                        ? object.hasContent(known.file)
+                        : object.computeHash().equals(ref.hash())) {
+                    // A comparison is cheaper than a hash, but also fails if only the file has been damaged since.
+                    return known.index;
                 }
             }
         } catch (ArchiveException failure) {
@@ -156,12 +161,17 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
         return false;
     }
 
-    /** The upload reads copy again, so each block is verified then: a wrong write could replace a concurrent repair. */
+    /** The upload reads copy again, so each block of a disk file is verified then: a wrong write could replace a concurrent repair. */
     private boolean writeIfIntact(ObjectRef ref, byte @Nullable [] knownIndex, DiskFile copy) {
         try {
             byte[] indexBytes = knownIndex != null ? knownIndex : verifyFile(ref, copy);
             if (indexBytes == null) {
                 return false;
+            }
+            var object = new SplitObject(target, ref.key(), ref.size());
+            if (copy instanceof ByteArrayFile) {
+                object.write(copy);
+                return true;
             }
             var index = new BlockIndex(ref, indexBytes);
             ArchiveCache.RangeReader verifiedCopy = (fileOffset, blocks, offset, length) -> {
@@ -169,8 +179,7 @@ public record Reconciler(Archive target, List<ObjectSource> sources) {
                 index.verifyBlocks(fileOffset, blocks, offset, length);
             };
             // A ledger node would allocate larger pages in its old generation, and collect that more often.
-            new SplitObject(target, ref.key(), ref.size())
-                    .write(new ArchiveCache(Archive.MAX_PIECE_BYTES, 2).open(ref, verifiedCopy));
+            object.write(new ArchiveCache(Archive.MAX_PIECE_BYTES, 2).open(ref, verifiedCopy));
             return true;
         } catch (CorruptDataException damage) {
             return false;

@@ -1,9 +1,14 @@
 package com.hexmoor.server.objects;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import java.security.MessageDigest;
+import java.util.Arrays;
+import org.agrona.collections.MutableBoolean;
+import org.agrona.collections.MutableLong;
 
 /**
  * A file of any size in the archive, as the objects KEY, KEY.part-1 and so on, of which all but the last have the store's
@@ -42,6 +47,26 @@ public record SplitObject(Archive archive, String key, long size) {
         MessageDigest digest = Sha256.createDigest();
         readPieces((_, piece, length) -> digest.update(piece, 0, length));
         return Sha256.finishDigest(digest);
+    }
+
+    /** Reads the whole content, and returns whether it is the first size bytes of file. An unreadable file differs. */
+    boolean hasContent(DiskFile file) {
+        var expected = new ByteWriter();
+        var equalBytes = new MutableLong();
+        var isEqual = new MutableBoolean(true);
+        try {
+            readPieces((offset, piece, length) -> {
+                expected.clear().reserve(length);
+                isEqual.value = isEqual.value
+                        && offset == equalBytes.value
+                        && file.read(offset, expected.getArray(), 0, length) == length
+                        && Arrays.equals(piece, 0, length, expected.getArray(), 0, length);
+                equalBytes.value += length;
+            });
+        } catch (CorruptDataException damage) {
+            return false;
+        }
+        return isEqual.value && equalBytes.value == size;
     }
 
     private String getPartKey(long fileOffset) {

@@ -86,6 +86,21 @@ class ReconcilerTest {
         assertThat(reconciler.reconcileObject(ref)).isEqualTo(Reconciler.Result.COPIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 99_999})
+    void damagedOrTruncatedObjectIsUploadedAgain(int damagedOffset) {
+        byte[] content = createContent(100_000);
+        ObjectRef ref = Reconciler.storeObject(store, Sha256::toString, content);
+        store.getObjects().get(ref.key())[damagedOffset] ^= 1;
+        Reconciler.storeObject(store, Sha256::toString, content);
+        assertThat(store.readAll(ref.key())).isEqualTo(content);
+
+        store.getObjects().put(ref.key(), Arrays.copyOf(content, damagedOffset));
+        assertThat(Reconciler.storeIfEqual(store, ref, new ByteArrayFile(content)))
+                .isTrue();
+        assertThat(store.readAll(ref.key())).isEqualTo(content);
+    }
+
     private byte readByte(ObjectReader objectReader, ObjectRef ref, long offset) {
         var target = new byte[1];
         objectReader.open(ref, new ArchiveCache(1024, 1)).read(offset, target, 0, 1);

@@ -176,8 +176,8 @@ final class RootProposer {
         while (afterPosition < throughPosition) {
             long lastPosition = TailObjects.encodeTail(
                     scanner, afterPosition, startEnd, throughPosition, maxTailBytes, records.clear());
-            builder.put(TailObjects.storeTail(
-                    objects.getStore(), context.ledgerCode, afterPosition, lastPosition, records.toByteArray()));
+            builder.put(TailObjects.storeEncodedTail(
+                    objects.getStore(), context.ledgerCode, afterPosition, lastPosition, records));
             afterPosition = lastPosition;
         }
     }

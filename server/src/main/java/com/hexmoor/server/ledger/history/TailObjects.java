@@ -27,10 +27,16 @@ public final class TailObjects {
             Archive store, String ledgerCode, long afterPosition, long lastPosition, byte[] records) {
         var content = new ByteWriter(records.length);
         copyRecords(records, afterPosition, lastPosition, content);
+        return storeEncodedTail(store, ledgerCode, afterPosition, lastPosition, content);
+    }
+
+    /** Like {@link #storeTail} for the output of {@link #encodeTail}. */
+    public static TreeEntry storeEncodedTail(
+            Archive store, String ledgerCode, long afterPosition, long lastPosition, ByteWriter content) {
         ObjectRef ref = Reconciler.storeObject(
                 store,
                 hash -> new ObjectKeys(ledgerCode).formatTailKey(afterPosition, lastPosition, hash),
-                content.toByteArray());
+                new ByteArrayFile(content.getArray(), content.getLength()));
         return new TreeEntry(
                 EntryKind.TAIL, lastPosition, "", afterPosition, lastPosition, 0, ByteString.EMPTY, List.of(ref));
     }
@@ -62,7 +68,7 @@ public final class TailObjects {
     public static DiskFile encodeTail(HistoryScanner scanner, TreeEntry tail) {
         var out = new ByteWriter((int) Math.min(tail.objects().getFirst().size(), MAX_INITIAL_BYTES));
         encodeTail(scanner, tail.afterPosition(), 0, tail.lastPosition(), Integer.MAX_VALUE, out);
-        return new ByteArrayFile(out.toByteArray());
+        return new ByteArrayFile(out.getArray(), out.getLength());
     }
 
     /** Appends those records and id results that are in (afterPosition, throughPosition]. */
