@@ -11,6 +11,7 @@ import com.hexmoor.server.ledger.history.SegmentRange;
 import com.hexmoor.server.ledger.query.SegmentSummary;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.runtime.BackgroundQueue;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -36,6 +38,7 @@ public final class StorageBenchmark {
 
     private final BenchmarkRuntime runtime;
     private final History history;
+    private final BackgroundQueue scanQueue;
     private final SplittableRandom random = new SplittableRandom(1);
     private long position;
 
@@ -43,6 +46,7 @@ public final class StorageBenchmark {
         this.runtime = runtime;
         history = new History(runtime, "history", 0);
         history.requireLedger(LEDGER);
+        scanQueue = runtime.createBackgroundQueue("scan");
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -116,7 +120,7 @@ public final class StorageBenchmark {
 
     private long measureScan(Consumer<HistoryScanner> reader) {
         return measureJob(onDone -> history.scan(
-                runtime.createBackgroundQueue("scan"),
+                scanQueue,
                 scanner -> {
                     reader.accept(scanner);
                     return true;
@@ -129,19 +133,22 @@ public final class StorageBenchmark {
 
     /** Returns the CPU time of the other threads until the job runs its argument. */
     private long measureJob(Consumer<Runnable> startJob) {
-        long startNanos = sumBackgroundCpuNanos();
+        Map<Long, Long> startNanos = readBackgroundCpuNanos();
         var isDone = new AtomicBoolean();
         startJob.accept(() -> isDone.set(true));
         runtime.runUntil(this::doWork, isDone::get);
-        return sumBackgroundCpuNanos() - startNanos;
+        return readBackgroundCpuNanos().entrySet().stream()
+                .mapToLong(thread -> Math.max(0, thread.getValue() - startNanos.getOrDefault(thread.getKey(), 0L)))
+                .sum();
     }
 
-    private static long sumBackgroundCpuNanos() {
+    /** Returns the times by thread id, because threads end. */
+    private static Map<Long, Long> readBackgroundCpuNanos() {
         var threads = ManagementFactory.getThreadMXBean();
         return Arrays.stream(threads.getAllThreadIds())
                 .filter(id -> id != Thread.currentThread().threadId())
-                .map(id -> Math.max(0, threads.getThreadCpuTime(id)))
-                .sum();
+                .boxed()
+                .collect(Collectors.toMap(id -> id, threads::getThreadCpuTime));
     }
 
     private long doWork(long nowNanos) {
