@@ -82,3 +82,32 @@ archive keys without hashes. One needed 8,000 waiting transfers, of which a heap
 
 Three audits of 120 s ran with every kind of fault, one before the fixes and two after. The first and the third reported three violations in all, each an error of their checker. It did not
 know that `original_position` skips a claim that is itself a conflict, and names the [first use on another ledger](conflict-advice-paid-twice.md). With that rule, both recordings pass.
+
+## The archive, restore and upgrade
+
+Reading gave three hypotheses, and real processes confirmed each. The existing tests had checked what `restore` printed, or the state after an upgrade had settled.
+
+| Path | What happened | Fix | Test |
+|---|---|---|---|
+| Every node is killed at the first manifest with all roots after an upgrade | A root adds at most 256 segments, and `restore` switched to the trees as soon as each ledger had one. It ended at position 16,390 without asking for consent, although the old objects reached 24,006. | It uses the old objects until the trees reach their position. The same run then gave 24,006, from format versions 2 and 3. | `ArchiveMigrationTest` |
+| `--accept-data-loss`, with a lost segment after the snapshot | The first attempt had written roots of position 3,006, and the second ended at 1,518. The new log took those roots for evidence of its rollback, and admitted nothing. | `restore` deletes the new store's roots, tails and snapshots after its position. | `RepeatedRestoreTest` |
+| A restore is paused after its fence, and another runs with `--take-over` | The second found no manifest of the first, and only warned. Both clusters started, and paid one id. | It publishes a fence as the first manifest of the unfinished restore, which then fails. | `RepeatedRestoreTest` |
+| A restore without `--take-over` is paused after its check of the heartbeat, and another finishes | The first fenced the second's running cluster, and paid its transfer again. | It fails if the fence names another cluster. | `RepeatedRestoreTest` |
+
+Restores into different stores still cannot stop each other; the later one warns. An error also advised a restore from the previous store after a change of `archive_url`.
+The cluster does not read a fence there, so it now advises a copy of that store's objects.
+
+Each attempt below ran once, on ten processes with two ledgers. On each upgraded or restored cluster, a sample of old ids, with rejections and FX transfers, returned their first results, and `verify` passed.
+
+| Attempt | Result |
+|---|---|
+| An upgrade from version 3 after a kill of every node. One node is killed at its first progress file and at its first commit, and another has an empty disk | The cluster started. |
+| A cluster that version 3 has restored is upgraded, loses a replica's and a sequencer's disk, and then its newest manifests | The restore recomputed 1,000 positions, and lost none. |
+| A restore is killed after its fence, and repeated with `--defer-copy`. That cluster loses a replica, and is taken over under load before its copy. Both earlier stores are then deleted | No acknowledged transfer was lost. |
+| `--take-over` of a loaded cluster is killed after its fence, and repeated at once; the interval is 10 s | None was lost, although the second run waits only one interval. |
+| Every node is killed during a store change, with 2 of 93 segments copied | `restore` named the cause. After a copy of the old store over the new one, it reached the last position. |
+| The fence and the hint have a flipped bit; the fence is removed; the hint is an older manifest | The restarted source admitted nothing in each case. |
+| All sequencers are killed at the first deletion of a garbage collection, twice. A replica is killed during a snapshot's copy, and at its commit. The store returns to an earlier copy under load, with all segments still local. Then all replicas lose their disks | The replicas rebuilt, and a restore reached the last position. |
+| The 12 newest manifests are removed, among them a token's revocation | The restore recomputed 3,200 positions with 200 repeats, and revoked all tokens. |
+
+The certification of checkpoints, the refusal of a segment's input hashes and the control messages' schemas were only read in part, and no fault was aimed at them. No attempt used an S3 store.
