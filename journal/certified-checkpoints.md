@@ -54,6 +54,19 @@ No seed needed certification until `InheritedErrorFault` left the wrong replica 
 The id intervals and the evicted domains depend on when buffers were flushed, so replicas cannot compare them. They have checksums in memory instead, and each step
 that derives or encodes them checks that its result covers its input. Checking them against the records of a snapshot was not built: it would miss the deleted segments.
 
+## An error that ends before the comparison
+
+A sibling confirms a hash at the checkpoint's cursor or later. That assumed that the replica executes correctly in between. A random seed made an overdraft limit wrong
+during a capture and right again before the comparison, and the wrong checkpoint was certified.
+
+| Option | Result |
+|---|---|
+| Checkpoint only at common positions | Complete, but relays would have to end slices there, and a checkpoint whose position the siblings have forgotten would have to be abandoned. Not built. |
+| Check each checkpoint against the previous one and the history | It decodes every record once more on every copy. Not built. |
+| Check the checkpoint against the matched hash and the history between them | Chosen. The account hash is a sum, so `DecidedAccounts` adds the terms of the operations that committed in between, normally for under a second of traffic. Its cost is not measured. |
+
+The same gap remains for the stored amounts and intervals of undecided operations. It ends if a load derives them from the history's records.
+
 ## Replaced tests
 
 | Test | Replacement |

@@ -13,7 +13,6 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.ledger.accounts.AccountTable;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +61,6 @@ class InheritedErrorTest {
     }
 
     @Test
-    @ExpectedFailure(CHECKPOINT_PROMISE)
     void errorThatEndsBeforeTheComparisonIsNotCertified() {
         requireCorrectCheckpoint(true);
     }

@@ -17,6 +17,7 @@ import com.hexmoor.server.ledger.engine.plan.ResultApplier;
 import com.hexmoor.server.ledger.engine.state.AccountCaptures;
 import com.hexmoor.server.ledger.engine.state.AccountHash;
 import com.hexmoor.server.ledger.engine.state.Accounts;
+import com.hexmoor.server.ledger.engine.state.DecidedAccounts;
 import com.hexmoor.server.ledger.engine.state.OutcomeHash;
 import com.hexmoor.server.ledger.engine.state.StateHashes;
 import com.hexmoor.server.ledger.engine.state.WaitPredictor;
@@ -305,8 +306,10 @@ public final class LedgerEngine {
     /** Announces a record of the input that follows the cursor. Records must be announced in order. */
     public void announceRecord(long position, long timeMillis) {
         if (commonPositions.advanceTo(timeMillis, graph)) {
-            inputs.boundaries.addSingleListener(
-                    position - 1, () -> recorder.stateHashes.captureHash(computeDecidedHash(), graph));
+            inputs.boundaries.addSingleListener(position - 1, () -> {
+                var decided = new DecidedAccounts(position - 1, accounts, graph);
+                recorder.stateHashes.captureHash(computeHash(decided), decided, graph);
+            });
         }
     }
 
@@ -317,7 +320,22 @@ public final class LedgerEngine {
 
     /** Returns the hash that {@link StateHashes} describes, at the cursor. */
     public long computeDecidedHash() {
-        return StateHashes.computeHash(accounts, graph, recorder.outcomeHash, getInputTerm());
+        return computeHash(captureAccounts());
+    }
+
+    /** decided must be the present state. */
+    public long computeHash(DecidedAccounts decided) {
+        return StateHashes.computeHash(decided, accounts, recorder.outcomeHash, getInputTerm());
+    }
+
+    public DecidedAccounts captureAccounts() {
+        return new DecidedAccounts(getCursor().position(), accounts, graph);
+    }
+
+    /** Returns the history, after extending what its readers see through the cursor. */
+    public History markHistory() {
+        markCursor();
+        return history;
     }
 
     /** Returns the {@link UndecidedHash} of the operations through lastPosition. */

@@ -3,19 +3,26 @@ package com.hexmoor.server.ledger.recovery;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.checkpoint.Certifier;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.engine.state.DecidedAccounts;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.ReplicaClient;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.schema.CompareState;
 import com.hexmoor.server.schema.StateMatch;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Certifies a state once a sibling has the same hash as this engine, at that cursor or a later one. Execution is deterministic,
- * and a hash covers all earlier outcomes, so a replay from the certified state reaches a state on which two copies agree.
+ * Certifies a state once a sibling has the same hash as this engine, at that cursor or a later one. A hash covers all earlier
+ * outcomes, but an account could be wrong in the state and right again in the later hash. The history between the two must therefore lead from
+ * the state's accounts to those that the sibling has confirmed.
  * The state also has the checks and effects of its undecided operations, which no replay computes again. The sibling must therefore
  * have the same ones for those that are still undecided.
  */
@@ -27,12 +34,19 @@ public final class SiblingCertifier implements Certifier {
     private final int ledger;
     private final LedgerEngine engine;
     private final ReplicaClient siblings;
+    private final BackgroundQueue queue;
     private @Nullable Runnable onCertified;
     /** Also identifies the requests. */
     private long startNanos;
 
-    /** The cursor of the state to certify. */
-    private long statePosition;
+    /** The state to certify; null while there is none, and while the history is read for it. */
+    private @Nullable DecidedAccounts state;
+
+    /** The accounts behind each hash of the last request, and of the one before, whose reply may be late. */
+    private Map<Long, DecidedAccounts> offeredAccounts = Map.of();
+
+    private Map<Long, DecidedAccounts> previousOfferedAccounts = Map.of();
+    private @Nullable CorruptDataException failure;
 
     private long undecidedHash;
     private long earlierCaptureCount;
@@ -43,6 +57,7 @@ public final class SiblingCertifier implements Certifier {
         this.ledger = ledger;
         this.engine = engine;
         this.siblings = siblings;
+        queue = runtime.createBackgroundQueue("certify");
     }
 
     @Override
@@ -50,8 +65,9 @@ public final class SiblingCertifier implements Certifier {
         this.onCertified = onCertified;
         startNanos = runtime.getNanoTime();
         nextPollNanos = startNanos;
-        statePosition = engine.getCursor().position();
-        undecidedHash = engine.hashUndecided(statePosition);
+        state = engine.captureAccounts();
+        undecidedHash = engine.hashUndecided(state.getPosition());
+        engine.getCommonHashes().setKeepsAccounts(true);
         earlierCaptureCount = engine.getCommonHashes().getCaptureCount();
     }
 
@@ -60,22 +76,30 @@ public final class SiblingCertifier implements Certifier {
         return onCertified == null ? 0 : runtime.getNanoTime() - startNanos;
     }
 
-    /** Must be called between inputs, and returns a deadline. */
+    /** Must be called between inputs, and returns a deadline. Throws {@link CorruptDataException} if the state was wrong. */
     public long doWork(long nowNanos) {
-        if (onCertified == null) {
+        if (failure != null) {
+            throw failure;
+        }
+        if (state == null) {
             return Long.MAX_VALUE;
         }
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos
                     + Math.clamp((nowNanos - startNanos) / 2, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
-            updateUndecidedHash();
+            updateUndecidedHash(state.getPosition());
+            DecidedAccounts present = engine.captureAccounts();
+            long cursorHash = engine.computeHash(present);
+            previousOfferedAccounts = offeredAccounts;
+            offeredAccounts = engine.getCommonHashes().collectAccountsSince(earlierCaptureCount);
             var request = CompareState.newBuilder()
                     .setRequestId(startNanos)
-                    .setPosition(statePosition)
+                    .setPosition(state.getPosition())
                     .setVerdictHash(undecidedHash)
                     .setInputHash(engine.getCursor().inputHash())
-                    .setCursorHash(engine.computeDecidedHash());
-            engine.getCommonHashes().streamHashesSince(earlierCaptureCount).forEach(request::addCommonHashes);
+                    .setCursorHash(cursorHash)
+                    .addAllCommonHashes(offeredAccounts.keySet());
+            offeredAccounts.put(cursorHash, present);
             siblings.sendToAll(siblings.listReplicas(ledger), SchemaMessages.encodeMessage(ledger, request.build()));
         }
         return nextPollNanos;
@@ -88,28 +112,55 @@ public final class SiblingCertifier implements Certifier {
         long cursorHash = request.getCursorHash();
         Set<Long> commonHashes =
                 engine.getCommonHashes().streamHashesSince(0).boxed().collect(Collectors.toSet());
-        boolean isMatch = commonHashes.contains(cursorHash)
-                || request.getCommonHashesList().stream().anyMatch(commonHashes::contains);
-        if ((isMatch || (hasSameInput && cursorHash == engine.computeDecidedHash()))
-                && request.getVerdictHash() == engine.hashUndecided(request.getPosition())) {
+        Optional<Long> matchedHash = Stream.concat(request.getCommonHashesList().stream(), Stream.of(cursorHash))
+                .filter(commonHashes::contains)
+                .findFirst()
+                .or(() -> Optional.of(cursorHash).filter(hash -> hasSameInput && hash == engine.computeDecidedHash()));
+        if (matchedHash.isPresent() && request.getVerdictHash() == engine.hashUndecided(request.getPosition())) {
             link.send(SchemaMessages.encodeMessage(
                     ledger,
-                    StateMatch.newBuilder().setRequestId(request.getRequestId()).build()));
+                    StateMatch.newBuilder()
+                            .setRequestId(request.getRequestId())
+                            .setHash(matchedHash.get())
+                            .build()));
         }
     }
 
-    /** Handles STATE_MATCH, after its ledger. */
+    /** Handles STATE_MATCH, after its ledger. It must be called between inputs. */
     public void onStateMatch(ByteReader reply) {
+        StateMatch match = SchemaMessages.parseBody(StateMatch.parser(), reply);
+        DecidedAccounts earlier = state;
+        DecidedAccounts confirmed =
+                offeredAccounts.getOrDefault(match.getHash(), previousOfferedAccounts.get(match.getHash()));
+        if (earlier == null || confirmed == null || match.getRequestId() != startNanos) {
+            return;
+        }
+        state = null;
+        offeredAccounts = Map.of();
+        previousOfferedAccounts = Map.of();
+        engine.markHistory()
+                .scanThrough(
+                        confirmed.getPosition(),
+                        queue,
+                        scanner -> earlier.leadsTo(confirmed, scanner, ledger),
+                        isConsistent -> finishCertification(match.getRequestId(), earlier, isConsistent),
+                        _ -> state = match.getRequestId() == startNanos ? earlier : state);
+    }
+
+    private void finishCertification(long requestId, DecidedAccounts checked, boolean isConsistent) {
         Runnable callback = onCertified;
-        if (callback != null
-                && SchemaMessages.parseBody(StateMatch.parser(), reply).getRequestId() == startNanos) {
+        if (!isConsistent) {
+            failure = new CorruptDataException("the accounts at position=" + checked.getPosition()
+                    + " and the later history do not lead to the accounts that a sibling has confirmed");
+        } else if (callback != null && requestId == startNanos) {
             onCertified = null;
+            engine.getCommonHashes().setKeepsAccounts(false);
             callback.run();
         }
     }
 
     /** An operation that has been decided leaves undecidedHash, so only the state hashes that have its outcome may match. */
-    private void updateUndecidedHash() {
+    private void updateUndecidedHash(long statePosition) {
         long previousHash = undecidedHash;
         undecidedHash = engine.hashUndecided(statePosition);
         if (undecidedHash != previousHash) {

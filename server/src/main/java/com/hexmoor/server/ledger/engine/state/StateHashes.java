@@ -10,8 +10,11 @@ import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's state hashes at its recent common positions. A state hash covers the accounts without the effects of undecided
@@ -25,6 +28,9 @@ public final class StateHashes {
     /** Each takes 16 bytes for an undecided operation. */
     private static final int MAX_FOLLOWING_COUNT = 3;
 
+    /** Each takes 8 bytes for an undecided operation. */
+    private static final int MAX_KEPT_ACCOUNTS_COUNT = 16;
+
     private static final long[] NO_VALUES = {};
 
     private static final class Capture {
@@ -35,31 +41,31 @@ public final class StateHashes {
         long[] commitTerms = NO_VALUES;
 
         int undecidedCount;
+
+        @Nullable
+        DecidedAccounts decided;
     }
 
     private final ArrayDeque<Capture> recentCaptures = new ArrayDeque<>();
     private final List<Capture> followingCaptures = new ArrayList<>();
     private long lastFollowedPosition;
     private long captureCount;
+    private boolean keepsAccounts;
 
-    /** Returns the hash after the last executed operation, in time for each undecided one. inputTerm covers the ids and the unhashed input. */
-    public static long computeHash(Accounts accounts, DependencyGraph graph, OutcomeHash outcomes, long inputTerm) {
-        graph.resolveDecidedChecks();
+    /** Returns the hash of decided, which is the present state. inputTerm covers the ids and the unhashed input. */
+    public static long computeHash(DecidedAccounts decided, Accounts accounts, OutcomeHash outcomes, long inputTerm) {
         long hash = inputTerm
-                + accounts.getHash()
+                + decided.getHash()
                 + outcomes.getTotal()
                 + IdKeys.mix(accounts.getIssued().longValue());
-        for (long account : accounts.sums.listAllAccounts()) {
-            hash += hashAmount(account, accounts.computeDecidedBalance(account) - accounts.getBalance(account));
-        }
-        for (long position : graph.listUndecidedPositions()) {
+        for (long position : decided.undecidedPositions) {
             hash += RecordDigest.hashOutcome(position, Outcome.UNDECIDED);
         }
         return hash;
     }
 
-    /** Adds hash, which is the result of {@link #computeHash} after the last executed operation. */
-    public void captureHash(long hash, DependencyGraph graph) {
+    /** Adds hash, which is the result of {@link #computeHash} for decided. */
+    public void captureHash(long hash, DecidedAccounts decided, DependencyGraph graph) {
         var capture = new Capture();
         capture.value = hash;
         capture.undecidedCount = graph.getUndecidedCount();
@@ -68,7 +74,15 @@ public final class StateHashes {
         if (recentCaptures.size() > MAX_RECENT_COUNT) {
             recentCaptures.remove();
         }
+        if (keepsAccounts) {
+            capture.decided = decided;
+            recentCaptures.reversed().stream()
+                    .skip(MAX_KEPT_ACCOUNTS_COUNT)
+                    .limit(1)
+                    .forEach(older -> older.decided = null);
+        }
         if (capture.undecidedCount > 0) {
+            capture.positions = decided.undecidedPositions;
             startFollowing(capture, graph);
         }
     }
@@ -113,11 +127,29 @@ public final class StateHashes {
                 .mapToLong(capture -> capture.value);
     }
 
+    /** Forgets the accounts of the captures so far, and sets whether the later ones keep theirs. */
+    public void setKeepsAccounts(boolean keepsAccounts) {
+        this.keepsAccounts = keepsAccounts;
+        recentCaptures.forEach(capture -> capture.decided = null);
+    }
+
+    /** Returns the hashes of {@link #streamHashesSince} that have kept their accounts, oldest first. */
+    public Map<Long, DecidedAccounts> collectAccountsSince(long earlierCount) {
+        var accountsByHash = new LinkedHashMap<Long, DecidedAccounts>();
+        recentCaptures.stream()
+                .skip(Math.max(0, recentCaptures.size() - (captureCount - earlierCount)))
+                .forEach(capture -> {
+                    if (capture.decided != null) {
+                        accountsByHash.put(capture.value, capture.decided);
+                    }
+                });
+        return accountsByHash;
+    }
+
     private void startFollowing(Capture capture, DependencyGraph graph) {
         if (followingCaptures.size() == MAX_FOLLOWING_COUNT) {
             stopFollowing(0);
         }
-        capture.positions = graph.listUndecidedPositions();
         capture.commitTerms = new long[capture.positions.length];
         UndecidedLegs.visitLegs(
                 graph,
