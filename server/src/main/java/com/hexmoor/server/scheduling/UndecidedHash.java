@@ -1,7 +1,7 @@
 package com.hexmoor.server.scheduling;
 
+import static com.hexmoor.server.files.BitMixer.mix;
 import static com.hexmoor.server.scheduling.IdAllocator.NONE;
-import static com.hexmoor.server.scheduling.rules.IdKeys.mix;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;

@@ -1,6 +1,7 @@
 package com.hexmoor.server.scheduling.rules;
 
 import com.hexmoor.protocol.effect.Effects;
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.files.SipHash;
 
 /**
@@ -33,8 +34,6 @@ public record IdKeys(SipHash hasher) {
 
     /** A bijective 64-bit finalizer. Stored hashes depend on it. */
     public static long mix(long value) {
-        long mixed = (value ^ value >>> 32) * 0xD6E8FEB86659FD93L;
-        mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
-        return mixed ^ mixed >>> 32;
+        return BitMixer.mix(value);
     }
 }
