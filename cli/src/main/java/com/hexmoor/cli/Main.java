@@ -13,6 +13,7 @@ import com.hexmoor.cli.cluster.RestoreCommand;
 import com.hexmoor.cli.cluster.RotateKeysCommand;
 import com.hexmoor.cli.cluster.StatusCommand;
 import com.hexmoor.cli.cluster.VerifyCommand;
+import com.hexmoor.cli.command.ApprovalCommand;
 import com.hexmoor.cli.command.BalanceCommand;
 import com.hexmoor.cli.command.LogCommand;
 import com.hexmoor.cli.command.LookupCommand;
@@ -60,6 +61,7 @@ public final class Main implements RootCommand {
             TotalsCommand.class,
             StatementCommand.class,
             LookupCommand.class,
+            ApprovalCommand.class,
             TokenCommand.class,
             LogCommand.class,
             VerifyCommand.class,

@@ -12,6 +12,8 @@ import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountPage;
 import com.hexmoor.protocol.model.AccountRange;
+import com.hexmoor.protocol.model.ApprovalMapper;
+import com.hexmoor.protocol.model.ApprovalTerms;
 import com.hexmoor.protocol.model.Balances;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.LedgerCodes;
@@ -328,6 +330,20 @@ public final class HexmoorClient implements AutoCloseable {
     /** The bulk API: reads the positions firstPosition to lastPosition, inclusive. Long.MAX_VALUE follows the log. */
     public LogReader openLogReader(long firstPosition, long lastPosition) {
         return new LogReader(this, firstPosition, lastPosition, timeoutNanos);
+    }
+
+    /** Returns the opaque approval of terms, which their submitter passes to {@code Transfer.withApprovals}. */
+    public CompletableFuture<String> createApproval(ApprovalTerms terms) {
+        return call(
+                        Reply.Approval.class,
+                        () -> new Request.CreateApproval(ApprovalMapper.createTerms(terms, getLedgers())))
+                .thenApply(Reply.Approval::approval);
+    }
+
+    /** Ends every approval, and returns a position after which none of them is used. It needs an unscoped admin token. */
+    public CompletableFuture<Long> rotateApprovalKey() {
+        return sendRequest(new Request.RotateApprovalKey(), Reply.Position.class)
+                .thenApply(Reply.Position::position);
     }
 
     /** Creates an unscoped token, which covers every account. Only this reply has the secret. */

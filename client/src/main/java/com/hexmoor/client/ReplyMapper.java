@@ -22,6 +22,7 @@ import com.hexmoor.protocol.model.StatementPage;
 import com.hexmoor.protocol.model.TransferId;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,11 +101,18 @@ public final class ReplyMapper {
 
     public static LogEntry createLogEntry(
             RecordPage.Cursor cursor, List<String> principals, LedgerCodes ledgers, Operation scratch) {
-        cursor.decodeOperation(scratch);
+        long[] approvers = cursor.decodeApprovers(scratch);
         LedgerOperation operation = OperationMapper.createValue(scratch, ledgers);
         Result result =
                 Result.fromOutcome(operation.id(), cursor.getOutcome(), cursor.getPosition(), cursor.getTimeMillis());
-        return new LogEntry(principals.get(cursor.getPrincipal()), operation, result, cursor.getOriginalPosition());
+        List<String> approvedBy = approvers.length == 0
+                ? List.of()
+                : Arrays.stream(approvers)
+                        .distinct()
+                        .mapToObj(approver -> principals.get((int) approver))
+                        .toList();
+        return new LogEntry(
+                principals.get(cursor.getPrincipal()), operation, result, cursor.getOriginalPosition(), approvedBy);
     }
 
     public static AccessToken createToken(Reply.TokenInfo token, @Nullable String secret, LedgerCodes ledgers) {

@@ -25,6 +25,11 @@ public final class Operation extends Effects {
 
     public int textLength = NO_REFERENCE;
 
+    /** The opaque approvals that a client sends after the operation. They are not part of its content. */
+    public final byte[][] approvals = new byte[RecordPayload.MAX_APPROVERS][];
+
+    public int approvalCount;
+
     /** Starts a transfer with no legs, conditions, reference or expiry. */
     public Operation resetTransfer(long newIdHigh, long newIdLow) {
         // A store of a reference marks the collector's card table, whose lines threads share.
@@ -37,6 +42,7 @@ public final class Operation extends Effects {
         conditionCount = 0;
         expiresAtMicros = NO_EXPIRY;
         textLength = NO_REFERENCE;
+        approvalCount = 0;
         return this;
     }
 
@@ -99,6 +105,11 @@ public final class Operation extends Effects {
     @Override
     public boolean updatesAccount() {
         return type.definition.updatesAccount();
+    }
+
+    /** Returns whether the terms of an approval describe everything that this operation does to an account. */
+    public boolean allowsApprovals() {
+        return type == TRANSFER;
     }
 
     public Privilege getRequiredPrivilege() {

@@ -1,25 +1,31 @@
 package com.hexmoor.protocol.codec;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The part of a record that is the same in a chunk, a slice, a history and a page: an operation and its principals.
  *
  * <pre>
- * payload: varint submitter, operation, [approver count byte, a varint for each approver]
+ * payload: varint submitter, operation, [approver count byte, a varint for each approver, [sized approved checks]]
  * </pre>
  *
  * Principals are named by their numbers. The approvers are last, so that a record without any has no bytes for them, and a
- * reader that needs only the operation can ignore them. Only the operation is the content of an id.
+ * reader that needs only the operation can ignore them. Only the operation is the content of an id. The approved checks are a little-endian
+ * bit set of the debits and conditions that the approvers authorized: a leg's bit is its index, and the conditions follow the legs.
  */
 public final class RecordPayload {
     public static final int MAX_APPROVERS = 4;
 
     private static final int MAX_PRINCIPAL_BYTES = 10;
+    private static final int MAX_APPROVED_CHECKS_BYTES =
+            3 + (Operation.MAX_LEGS + Operation.MAX_CONDITIONS) / Byte.SIZE;
 
     /** An upper bound on the size of any payload. */
-    public static final int MAX_BYTES =
-            OperationCodec.MAX_ENCODED_BYTES + 1 + (1 + MAX_APPROVERS) * MAX_PRINCIPAL_BYTES;
+    public static final int MAX_BYTES = OperationCodec.MAX_ENCODED_BYTES
+            + 1
+            + (1 + MAX_APPROVERS) * MAX_PRINCIPAL_BYTES
+            + MAX_APPROVED_CHECKS_BYTES;
 
     private static final long[] NO_APPROVERS = {};
 
@@ -40,6 +46,13 @@ public final class RecordPayload {
                 out.writeVarint(approver);
             }
         }
+    }
+
+    /** approvers must not be empty. */
+    public static void encode(
+            long submitter, long[] approvers, BitSet approvedChecks, Operation operation, ByteWriter out) {
+        encode(submitter, approvers, operation, out);
+        out.writeSizedBytes(approvedChecks.toByteArray());
     }
 
     /** Decodes the operation of the payload at in's offset, and returns the submitter. */
@@ -91,6 +104,12 @@ public final class RecordPayload {
         var approvers = new long[OperationFields.checkCount(in.readByte(), MAX_APPROVERS)];
         Arrays.setAll(approvers, index -> in.readVarint());
         return approvers;
+    }
+
+    /** Returns the approved checks of the payload that in spans. It also decodes the operation. */
+    public static BitSet decodeApprovedChecks(ByteReader in, Operation operation) {
+        decodeApprovers(in, operation);
+        return in.hasRemaining() ? BitSet.valueOf(in.readSizedBytes()) : new BitSet();
     }
 
     /** Returns whether the payloads that first and second span have equal operations. It may overwrite scratch. */

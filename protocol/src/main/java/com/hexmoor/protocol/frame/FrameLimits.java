@@ -16,5 +16,8 @@ public final class FrameLimits {
 
     public static final int MAX_SCOPE_RANGES = 1024;
 
+    /** The length of an opaque approval. Terms with the most legs and conditions fit. */
+    public static final int MAX_APPROVAL_BYTES = 3000;
+
     private FrameLimits() {}
 }

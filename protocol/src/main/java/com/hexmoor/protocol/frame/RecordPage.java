@@ -171,6 +171,11 @@ public final class RecordPage {
             return RecordPayload.decodeApprovers(wrapPayload(), into);
         }
 
+        /** Decodes the operation too. */
+        public BitSet decodeApprovedChecks(Operation into) {
+            return RecordPayload.decodeApprovedChecks(wrapPayload(), into);
+        }
+
         private ByteReader wrapPayload() {
             return payload.wrap(in.getArray(), payloadOffset, payloadLength);
         }

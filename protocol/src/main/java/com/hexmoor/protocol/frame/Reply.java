@@ -28,6 +28,7 @@ public sealed interface Reply {
             case Nodes.KIND -> new Nodes(Lists.decode(in, () -> NodeInfo.decode(in)));
             case CreatedToken.KIND -> new CreatedToken(TokenInfo.decode(in), in.readString());
             case Tokens.KIND -> Tokens.decodeBody(in);
+            case Approval.KIND -> new Approval(in.readString());
             case CurrentLayout.KIND -> new CurrentLayout(in.readSizedBytes());
             default -> throw new MalformedDataException("unknown reply kind=" + kind);
         };
@@ -160,6 +161,16 @@ public sealed interface Reply {
         @Override
         public void encode(ByteWriter out) {
             out.writeBytes(bytes.getArray(), bytes.getOffset(), bytes.getRemaining());
+        }
+    }
+
+    /** An opaque approval, for the submitter that its terms name. */
+    record Approval(String approval) implements Reply {
+        private static final int KIND = 30;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeString(approval);
         }
     }
 

@@ -56,6 +56,8 @@ public sealed interface Request {
             case CreateToken.KIND -> new CreateToken(in.readString(), TokenRole.decode(in), ScopeRange.decodeList(in));
             case ListTokens.KIND -> new ListTokens();
             case RevokeToken.KIND -> new RevokeToken(in.readString());
+            case CreateApproval.KIND -> new CreateApproval(Terms.decode(in));
+            case RotateApprovalKey.KIND -> new RotateApprovalKey();
             case ChangeLayout.KIND -> new ChangeLayout(in.readSizedBytes());
             default -> throw new MalformedDataException("unknown request kind=" + kind);
         };
@@ -213,6 +215,26 @@ public sealed interface Request {
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeString(principal).writeByte(role.getWireValue());
             ScopeRange.encodeList(scope, out);
+        }
+    }
+
+    /** Gets a {@link Reply.Approval}. The token must be allowed to submit the debits and conditions of terms. */
+    record CreateApproval(Terms terms) implements Request {
+        private static final int KIND = 30;
+
+        @Override
+        public void encode(ByteWriter out) {
+            terms.encode(out.writeByte(KIND));
+        }
+    }
+
+    /** Ends every approval, and gets a {@link Reply.Position} after which none is used. It needs an unscoped admin token. */
+    record RotateApprovalKey() implements Request {
+        private static final int KIND = 31;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND);
         }
     }
 

@@ -1,15 +1,18 @@
 package com.hexmoor.protocol.frame;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.RecordPayload;
 
 /**
  * Encodes a submission of transfers, account openings and account updates.
  *
  * <pre>
  * frame: SUBMIT, varint first operation number, varint timeout in milliseconds, items
- * item:  varint length, operation
+ * item:  varint length, operation, [approval count byte, sized approvals]
  * </pre>
  *
  * The items have consecutive operation numbers, which the client chooses below 2^60 and {@link ResultFrame} repeats.
@@ -34,7 +37,31 @@ public final class SubmitFrame {
     public static void writeOperation(ByteWriter out, Operation operation) {
         int prefixOffset = startItem(out);
         OperationCodec.encode(operation, out);
+        if (operation.approvalCount > 0) {
+            out.writeByte(operation.approvalCount);
+            for (int index = 0; index < operation.approvalCount; index++) {
+                out.writeSizedBytes(operation.approvals[index]);
+            }
+        }
         finishItem(out, prefixOffset);
+    }
+
+    /** Reads the approvals that follow operation in item, which has remaining bytes. */
+    public static void readApprovals(ByteReader item, Operation operation) {
+        int approvalCount = item.readByte();
+        if (approvalCount < 1 || approvalCount > RecordPayload.MAX_APPROVERS) {
+            throw new MalformedDataException(
+                    "operation has " + (item.getRemaining() + 1) + " extra bytes, which start with approval count="
+                            + approvalCount + ", which is outside 1-" + RecordPayload.MAX_APPROVERS);
+        }
+        for (int index = 0; index < approvalCount; index++) {
+            operation.approvals[index] = item.readSizedBytes();
+            if (operation.approvals[index].length > FrameLimits.MAX_APPROVAL_BYTES) {
+                throw new MalformedDataException(
+                        "approvals[" + index + "] has more than " + FrameLimits.MAX_APPROVAL_BYTES + " bytes");
+            }
+        }
+        operation.approvalCount = approvalCount;
     }
 
     /** Reserves the length prefix of an item of fewer than 16,384 bytes, and returns the prefix's offset. */

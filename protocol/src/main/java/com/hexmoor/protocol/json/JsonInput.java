@@ -195,6 +195,13 @@ final class JsonInput {
         return parser.getText();
     }
 
+    boolean readBoolean() throws IOException {
+        if (!parser.currentToken().isBoolean()) {
+            throw new FieldException("expected true or false, but found " + describeValue());
+        }
+        return parser.getBooleanValue();
+    }
+
     /** Reads a string through a function that throws IllegalArgumentException for a wrong one. */
     <T> T readParsedString(Function<String, T> parse) throws IOException {
         try {

@@ -104,6 +104,7 @@ public final class JsonOutput implements Closeable, Flushable {
     public void writeTransfer(Transfer transfer) throws IOException {
         out.writeStartObject();
         writeTransferFields(transfer);
+        writeStringsField("approvals", transfer.approvals());
         out.writeEndObject();
     }
 
@@ -114,6 +115,7 @@ public final class JsonOutput implements Closeable, Flushable {
             writePositionFields(entry.position(), time);
         }
         out.writeStringField("principal", entry.principal());
+        writeStringsField("approved_by", entry.approvedBy());
         if (entry.operation() instanceof Duplicate) {
             out.writeStringField("type", "duplicate");
             writeOptionalField("id", entry.operation().id());
@@ -193,6 +195,13 @@ public final class JsonOutput implements Closeable, Flushable {
     @Override
     public void close() throws IOException {
         out.close();
+    }
+
+    /** Omits the field if values is empty. */
+    private void writeStringsField(String name, List<String> values) throws IOException {
+        if (!values.isEmpty()) {
+            writeArrayField(name, values, (json, value) -> out.writeString(value));
+        }
     }
 
     private void writePositionFields(long position, Instant time) throws IOException {

@@ -1,6 +1,7 @@
 package com.hexmoor.protocol.json;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.json.JsonInput.FieldException;
 import com.hexmoor.protocol.json.JsonInput.Schema;
@@ -23,9 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses operations. A document that is wrong as a whole throws {@link HexmoorException} with invalid_request. */
 public final class OperationJson {
-    private static final Schema TRANSFER = new Schema(2, "id", "legs", "conditions", "reference", "expires_at");
+    private static final Schema TRANSFER =
+            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals");
     private static final Schema PACED_TRANSFER =
-            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "at_us");
+            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "at_us");
     private static final Schema LEG = new Schema(3, "ledger", "account", "amount");
     private static final Schema CONDITION = new Schema(2, "ledger", "account", "min_balance", "max_balance");
     private static final Schema OPENING =
@@ -88,7 +90,8 @@ public final class OperationJson {
         }
         TransferId id = Objects.requireNonNull(fields.id);
         return new ParsedOperation.Valid(
-                new Transfer(id, fields.legs, fields.conditions, fields.reference, fields.expiresAt), fields.atMicros);
+                new Transfer(id, fields.legs, fields.conditions, fields.reference, fields.expiresAt, fields.approvals),
+                fields.atMicros);
     }
 
     private static ParsedOperation readOpening(JsonInput in) throws IOException {
@@ -105,13 +108,13 @@ public final class OperationJson {
                 new AccountOpening(fields.ledger, fields.account, fields.amount, overdraftLimit, state), -1);
     }
 
-    private static Leg readLeg(JsonInput in) throws IOException {
+    static Leg readLeg(JsonInput in) throws IOException {
         Fields fields = new Fields();
         in.readObject(LEG, fields);
         return new Leg(fields.ledger, fields.account, fields.amount);
     }
 
-    private static Condition readCondition(JsonInput in) throws IOException {
+    static Condition readCondition(JsonInput in) throws IOException {
         Fields fields = new Fields();
         in.readObject(CONDITION, fields);
         return new Condition(fields.ledger, fields.account, fields.minBalance, fields.maxBalance);
@@ -128,6 +131,7 @@ public final class OperationJson {
 
         List<Leg> legs = List.of();
         List<Condition> conditions = List.of();
+        List<String> approvals = List.of();
 
         @Nullable
         String reference;
@@ -156,6 +160,7 @@ public final class OperationJson {
                 case "conditions" -> conditions = in.readArray(Operation.MAX_CONDITIONS, OperationJson::readCondition);
                 case "reference" -> reference = in.readString();
                 case "expires_at" -> expiresAt = in.readTime();
+                case "approvals" -> approvals = in.readArray(RecordPayload.MAX_APPROVERS, JsonInput::readString);
                 case "at_us" -> atMicros = in.readNonNegativeLong();
                 case "ledger" -> ledger = in.readString();
                 case "account" -> account = in.readNonNegativeLong();

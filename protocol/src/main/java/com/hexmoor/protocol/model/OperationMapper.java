@@ -82,6 +82,7 @@ public final class OperationMapper {
             int ledger = ledgers.getIndex(condition.ledger());
             target.addCondition(ledger, condition.account(), condition.minBalance(), condition.maxBalance());
         }
+        ApprovalMapper.fillApprovals(transfer.approvals(), target);
         if (transfer.expiresAt() != null) {
             target.expiresAtMicros = convertToMicros(transfer.expiresAt());
         }
@@ -135,7 +136,7 @@ public final class OperationMapper {
     }
 
     /** Rounds up, so that the comparison with a batch's time has the same answer as for the exact time. */
-    private static long convertToMicros(Instant time) {
+    static long convertToMicros(Instant time) {
         try {
             return Math.addExact(
                     Math.multiplyExact(time.getEpochSecond(), MICROS_PER_SECOND), (time.getNano() + 999) / 1000);
@@ -144,7 +145,7 @@ public final class OperationMapper {
         }
     }
 
-    private static void checkCount(String field, int count, int maximum, String unit) {
+    static void checkCount(String field, int count, int maximum, String unit) {
         if (count > maximum) {
             throw createInvalid(field + " has " + count + " " + unit + "; the maximum is " + maximum);
         }

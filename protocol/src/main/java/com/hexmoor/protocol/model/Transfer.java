@@ -9,17 +9,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reference at most 140 bytes of UTF-8
  * @param expiresAt the transfer is rejected if its batch's time is at or after this; kept to the microsecond
+ * @param approvals up to 4 opaque approvals of other members' debits; they are not part of the id's content, and the log omits them
  */
 public record Transfer(
         TransferId id,
         List<Leg> legs,
         List<Condition> conditions,
         @Nullable String reference,
-        @Nullable Instant expiresAt)
+        @Nullable Instant expiresAt,
+        List<String> approvals)
         implements LedgerOperation {
     public Transfer {
         legs = List.copyOf(legs);
         conditions = List.copyOf(conditions);
+        approvals = List.copyOf(approvals);
+    }
+
+    public Transfer(
+            TransferId id,
+            List<Leg> legs,
+            List<Condition> conditions,
+            @Nullable String reference,
+            @Nullable Instant expiresAt) {
+        this(id, legs, conditions, reference, expiresAt, List.of());
     }
 
     public static Transfer of(TransferId id, Leg... legs) {
@@ -35,14 +47,18 @@ public record Transfer(
     }
 
     public Transfer withConditions(Condition... newConditions) {
-        return new Transfer(id, legs, List.of(newConditions), reference, expiresAt);
+        return new Transfer(id, legs, List.of(newConditions), reference, expiresAt, approvals);
     }
 
     public Transfer withReference(String newReference) {
-        return new Transfer(id, legs, conditions, newReference, expiresAt);
+        return new Transfer(id, legs, conditions, newReference, expiresAt, approvals);
     }
 
     public Transfer withExpiry(Instant newExpiresAt) {
-        return new Transfer(id, legs, conditions, reference, newExpiresAt);
+        return new Transfer(id, legs, conditions, reference, newExpiresAt, approvals);
+    }
+
+    public Transfer withApprovals(String... newApprovals) {
+        return new Transfer(id, legs, conditions, reference, expiresAt, List.of(newApprovals));
     }
 }

@@ -11,12 +11,14 @@ import com.hexmoor.server.gateway.admission.AdmissionWindow;
 import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.gateway.admission.TickIntervals;
 import com.hexmoor.server.gateway.admission.WaitProbes;
+import com.hexmoor.server.gateway.approval.ApprovalFilter;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.common.TokenLease;
 import com.hexmoor.server.gateway.connection.ClientConnections;
 import com.hexmoor.server.gateway.connection.ClientOutput;
+import com.hexmoor.server.gateway.read.ApprovalIssuer;
 import com.hexmoor.server.gateway.read.BalanceReads;
 import com.hexmoor.server.gateway.read.QueryService;
 import com.hexmoor.server.gateway.read.ReadPositions;
@@ -92,9 +94,7 @@ public final class GatewayNode implements Node {
         lookups = new RetryLookups(runtime, relayViews::getLedger, relayViews);
         retries = new RetryFilter(runtime, settings, lookups, admission, output, tokenLease);
         probes = new WaitProbes(runtime, admission, relayViews);
-        submissions = new SubmissionHandler(
-                runtime, settings, sequencer, admission, window, tracker, retries, probes, output, ticks);
-        queues = new SubmissionQueues(runtime, settings, admission, submissions, output);
+
         slowness = new SlownessDetector(sequencer, runtime.getNanoTime());
         positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers, ticks);
@@ -102,7 +102,20 @@ public final class GatewayNode implements Node {
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions, timers);
         var tokens = new TokenAdministration(runtime, sequencer, positions);
         requests = new RequestHandler(
-                runtime, settings, timers, output, admission, positions, balanceReads, queries, tokens);
+                runtime,
+                settings,
+                timers,
+                output,
+                admission,
+                positions,
+                balanceReads,
+                queries,
+                tokens,
+                new ApprovalIssuer(runtime, sequencer, positions));
+        var approvals = new ApprovalFilter(runtime, sequencer, admission, output, requests::runRequest);
+        submissions = new SubmissionHandler(
+                runtime, settings, sequencer, admission, window, tracker, retries, approvals, probes, output, ticks);
+        queues = new SubmissionQueues(runtime, settings, admission, submissions, output);
         connections = new ClientConnections(
                 runtime,
                 settings,

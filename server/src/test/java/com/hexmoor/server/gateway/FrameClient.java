@@ -72,7 +72,7 @@ final class FrameClient implements ResultFrame.Handler {
 
     long sendOperations(int timeoutMillis, Operation... operations) {
         return sendItems(
-                timeoutMillis, Stream.of(operations).map(Operations::encode).toList());
+                timeoutMillis, Stream.of(operations).map(Operations::encodeItem).toList());
     }
 
     List<Result> submitOperations(Operation... operations) {

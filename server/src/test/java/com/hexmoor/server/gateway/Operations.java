@@ -1,9 +1,11 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.SubmitFrame;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -59,5 +61,12 @@ final class Operations {
                 LongStream.of(accounts)
                         .mapToObj(account -> new Request.AccountKey(ledger, account))
                         .toList());
+    }
+
+    /** Encodes operation with its approvals, as in a SUBMIT frame. */
+    static byte[] encodeItem(Operation operation) {
+        var out = new ByteWriter();
+        SubmitFrame.writeOperation(out, operation);
+        return new ByteReader(out.toByteArray()).readSizedBytes();
     }
 }

@@ -25,6 +25,7 @@ import com.hexmoor.protocol.frame.RequestFrame;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.protocol.frame.Terms;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.frame.Welcome;
 import java.math.BigInteger;
@@ -65,6 +66,15 @@ final class SampleFrames {
                 new Request.ReadLog(2, 50),
                 new Request.ListNodes(),
                 new Request.CreateToken("bank", TokenRole.TRANSFER, List.of(new ScopeRange(USD, 1, 9))),
+                new Request.CreateApproval(new Terms(
+                        "bank",
+                        false,
+                        1,
+                        2,
+                        3,
+                        List.of(new Terms.NetAmount(EUR, 1, -5)),
+                        List.of(new Terms.BalanceCondition(USD, 2, -1, 7)))),
+                new Request.RotateApprovalKey(),
                 new Request.ListTokens(),
                 new Request.RevokeToken("22"));
     }
@@ -89,6 +99,7 @@ final class SampleFrames {
                 new Reply.Totals(9, List.of(new Reply.LedgerTotal(1, 2, BigInteger.TWO.pow(70), BigInteger.ZERO))),
                 new Reply.Nodes(List.of(new Reply.NodeInfo("standby-0", "standby", 0, "localhost", 80, List.of(0, 1)))),
                 new Reply.CreatedToken(token, "secret"),
+                new Reply.Approval("opaque"),
                 new Reply.Tokens(List.of(token)));
     }
 

@@ -153,7 +153,10 @@ public final class SimulatedMachine {
     /** Returns the duplicates that id lookups have found, in all of this machine's processes so far. */
     public long countLookupDuplicates() {
         return earlierLookupDuplicateCount
-                + (process == null ? 0 : (long) process.sumMetric("hexmoor_gateway_id_lookup_duplicates_total"));
+                + (process == null
+                        ? 0
+                        : (long) (process.sumMetric("hexmoor_gateway_id_lookup_duplicates_total")
+                                + process.sumMetric("hexmoor_gateway_approval_duplicates_total")));
     }
 
     void stopOnFailure(Throwable failure) {

@@ -3,10 +3,12 @@ package com.hexmoor.testing.audit;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.model.HexmoorException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a cluster under recorded load while the caller injects faults, and then checks the record. */
 public final class Audit implements AutoCloseable {
@@ -51,9 +53,12 @@ public final class Audit implements AutoCloseable {
     private final ReadSender reader;
     private final LoadGenerator load;
     private final CompletableFuture<Void> loadEnd;
+    private final ClientConfig config;
+    private @Nullable ApprovalLoad approvals;
 
     /** Opens the accounts and starts the load. Every gateway must be reachable. */
     public Audit(ClientConfig config, Options options, PrintWriter diagnostics) {
+        this.config = config;
         this.options = options;
         this.diagnostics = diagnostics;
         client = HexmoorClient.connect(config, ClientOptions.DEFAULTS.withTimeout(CONNECT_TIMEOUT));
@@ -70,6 +75,11 @@ public final class Audit implements AutoCloseable {
         load = new LoadGenerator(options, submitter, reader, recording, diagnostics);
         loadEnd = CompletableFuture.runAsync(
                 load, task -> Thread.ofPlatform().name("audit-load").daemon().start(task));
+    }
+
+    /** Adds exchanges under approvals to the load. They need release 3.0.0, and {@link #finish} revokes one of their tokens. */
+    public void startApprovals() {
+        approvals = new ApprovalLoad(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()));
     }
 
     public long getAcknowledgedCount() {
@@ -90,6 +100,9 @@ public final class Audit implements AutoCloseable {
                 .retryUntilFinal(FinalRetries.selectKeys(recording), report);
         submitter.close();
         reader.close();
+        if (approvals != null) {
+            checkApprovals(approvals, report);
+        }
         report.addNote(recording.describeCounts());
         recording.reportCalls(report);
         new FinalCheck(client, options.recoveryTimeout(), report, diagnostics)
@@ -101,13 +114,13 @@ public final class Audit implements AutoCloseable {
      * Checks an unused cluster that was restored from the audited one; call it after {@link #finish}. It first retries
      * earlier operations, which shows an id that the restore lost or kept from beyond its position, and sends reads.
      */
-    public AuditReport checkRestoredCluster(ClientConfig config) {
+    public AuditReport checkRestoredCluster(ClientConfig restoredConfig) {
         AuditReport report = new AuditReport();
         ClientOptions callOptions = ClientOptions.DEFAULTS.withTimeout(options.callTimeout());
-        try (var restored = HexmoorClient.connect(config, callOptions.withTimeout(CONNECT_TIMEOUT))) {
+        try (var restored = HexmoorClient.connect(restoredConfig, callOptions.withTimeout(CONNECT_TIMEOUT))) {
             long restoredPosition = HexmoorClient.await(restored.readPosition());
             report.addNote("restored position=" + restoredPosition + " of " + recording.getSeenPosition());
-            Recording calls = recordRestoredCalls(config, callOptions, report);
+            Recording calls = recordRestoredCalls(restoredConfig, callOptions, report);
             restore.expectResults(calls, workload);
             new FinalCheck(restored, options.recoveryTimeout(), report, diagnostics)
                     .checkRestore(calls, restore, restoredPosition);
@@ -117,10 +130,20 @@ public final class Audit implements AutoCloseable {
 
     @Override
     public void close() {
+        ApprovalLoad approvalLoad = approvals;
         try (client;
                 submitter;
-                reader) {
+                reader;
+                approvalLoad) {
             stopLoad();
+        }
+    }
+
+    private static void checkApprovals(ApprovalLoad approvalLoad, AuditReport report) {
+        try {
+            approvalLoad.checkCalls(report);
+        } catch (HexmoorException e) {
+            report.addViolation(Promise.RECOVERY, "the approved transfers cannot be checked: " + e.getMessage());
         }
     }
 

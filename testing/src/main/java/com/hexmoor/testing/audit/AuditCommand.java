@@ -81,6 +81,9 @@ public final class AuditCommand implements Callable<Integer> {
                 Duration.ofSeconds(recoveryTimeoutSeconds),
                 Duration.ofSeconds(upgradeSecond));
         try (var audit = new Audit(ClientConfig.load(directory.resolve("client.toml")), options, diagnostics)) {
+            if (upgradeSecond == 0) {
+                audit.startApprovals();
+            }
             diagnostics.println("load started");
             Thread.sleep(Duration.ofSeconds(durationSeconds));
             boolean hasPassed = printReport(audit.finish());

@@ -19,6 +19,7 @@ public enum Promise {
     ACCOUNT_PAGES("an account page equals serial execution through its position", "pages"),
     CUTOFFS("a time's position is the last one at or before it", "times"),
     VALID_RESPONSES("a valid call gets its answer or a retryable error", "calls"),
+    APPROVALS("each debit is within a scope or an approval, and a retry outlasts the approval", "transfers"),
     RESTORED_PREFIX("a restored cluster has a prefix of the published order", "positions"),
     REPLICAS_AGREE("every replica's accounts equal serial execution", "replicas"),
     RECOVERY("after the faults, every retry is final and every replica answers", "retries");

@@ -22,6 +22,7 @@ public final class ClientHistory {
     private final List<Submission> submissions = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
     private final Set<Long> resentPositions = new HashSet<>();
+    private AuthorizationHistory authorizations = new AuthorizationHistory();
     private long lookupDuplicateCount;
     private long observedPosition;
     private boolean isConnectionOrderWaived;
@@ -37,6 +38,7 @@ public final class ClientHistory {
      */
     public synchronized ClientHistory createContinuation() {
         var continuation = new ClientHistory(hasHiddenRetries);
+        continuation.authorizations = authorizations.createContinuation();
         submissions.stream()
                 .filter(submission -> !submission.isRefused())
                 .forEach(submission -> continuation.recordSubmission(
@@ -67,6 +69,10 @@ public final class ClientHistory {
     public synchronized void recordRead(long minPosition, Observation observation) {
         reads.add(new Read(minPosition, observation));
         observedPosition = Math.max(observedPosition, observation.position());
+    }
+
+    public synchronized AuthorizationHistory getAuthorizations() {
+        return authorizations;
     }
 
     /** Returns the highest position in any result or read so far. */

@@ -17,6 +17,7 @@ public final class HistoryChecker {
     public static void checkHistory(LedgerCodes ledgers, ClientHistory history, List<LogEntry> log) {
         var serial = new SerialHistory(ledgers, log);
         new SubmissionChecker(serial, history).checkSubmissions();
+        log.forEach(history.getAuthorizations()::checkEntry);
         history.getReads().forEach(new ReadChecker(serial)::checkRead);
     }
 }

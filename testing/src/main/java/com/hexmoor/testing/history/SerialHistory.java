@@ -127,7 +127,8 @@ final class SerialHistory {
                 entry.principal(),
                 entry.operation(),
                 Result.fromOutcome(id, outcome, entry.position(), time.toEpochMilli()),
-                executor.getOriginalPosition());
+                executor.getOriginalPosition(),
+                entry.approvedBy());
         requireEqual(expected, entry, "serial equivalence", () -> "outcome at position=" + entry.position());
         for (int index = 0; id != null && index < operation.participantCount; index++) {
             claims.putIfAbsent(

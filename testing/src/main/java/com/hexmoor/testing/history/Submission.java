@@ -4,6 +4,7 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.Status;
+import com.hexmoor.protocol.model.Transfer;
 import org.jspecify.annotations.Nullable;
 
 /** One operation that a client sent once, and the result that it got, if any. */
@@ -13,6 +14,7 @@ public final class Submission {
         Content {
             // An opening claims its account number for all principals.
             principal = operation instanceof AccountOpening ? "" : principal;
+            operation = operation instanceof Transfer transfer ? transfer.withApprovals() : operation;
         }
     }
 

@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DocumentExamplesTest {
     private static final Path CHECKOUT = Path.of(System.getProperty("hexmoor.checkout"));
     private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```(\\w*)\n(.*?)^```$");
-    private static final Pattern VARYING_VALUE = Pattern.compile("\"(position|time|next_cursor|token)\":\"[^\"]*\"");
+    private static final Pattern VARYING_VALUE =
+            Pattern.compile("\"(position|time|next_cursor|token|approval)\":\"[^\"]*\"");
 
     @TempDir
     Path workingDirectory;
@@ -33,7 +34,7 @@ class DocumentExamplesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"README.md", "docs/api.md"})
+    @ValueSource(strings = {"README.md", "docs/api.md", "docs/approvals.md"})
     void examplesProduceDocumentedOutput(String document) throws IOException, InterruptedException {
         Files.createSymbolicLink(workingDirectory.resolve(".hexmoor"), SharedCluster.getDirectory());
         List<CodeBlock> blocks = CODE_BLOCK

@@ -201,7 +201,7 @@ final class FaultCluster implements AutoCloseable {
     }
 
     /** Requires every promise to hold, equal state hashes, and no node to have stopped by itself. */
-    void checkGuarantees(Audit audit) {
+    AuditReport checkGuarantees(Audit audit) {
         nodes.waitUntilReady(HANG_TIMEOUT);
         waitForProgress(audit);
         AuditReport report = audit.finish();
@@ -213,6 +213,7 @@ final class FaultCluster implements AutoCloseable {
         for (String id : listNodes(_ -> true)) {
             assertThat(readNodeLog(id)).as("the log of %s", id).doesNotContain("fatal_error");
         }
+        return report;
     }
 
     void waitUntil(String description, BooleanSupplier condition) {

@@ -51,6 +51,38 @@ class ClientCommandsTest {
     }
 
     @Test
+    void approvalAuthorizesASubmittedLineUntilTheKeyIsRotated() throws IOException {
+        long payer = SharedCluster.openAccount("USD", 100);
+        long payee = SharedCluster.openAccount("EUR", 0);
+        long maker = SharedCluster.openAccount("EUR", 100);
+        long collector = SharedCluster.openAccount("USD", 0);
+        String makerLegs = "{'ledger':'EUR','account':%d,'amount':-9},{'ledger':'USD','account':%d,'amount':10}"
+                .formatted(maker, collector);
+        String common = "'expires_at':'2100-01-01T00:00:00Z','legs':[" + makerLegs;
+        Path terms = writeFile(("{'submitter':'admin','reusable':true,\r\n" + common + "]}").replace('\'', '"'));
+        String approval = runCommand("approval", "create", terms)
+                .assertSuccess()
+                .parseLines()
+                .getFirst()
+                .get("approval")
+                .asText();
+        String line =
+                ("{'id':'ID','approvals':['%s'],%s,{'ledger':'USD','account':%d,'amount':-10},{'ledger':'EUR','account':%d,'amount':9}]}")
+                        .formatted(approval, common, payer, payee)
+                        .replace('\'', '"');
+        UUID id = UUID.randomUUID();
+
+        runCommand("submit", writeFile(line.replace("\"ID\"", "\"" + id + "\"")))
+                .assertSuccess();
+        assertThat(runCommand("lookup", "EUR", id).assertSuccess().output()).contains("\"approved_by\":[\"admin\"]");
+        runCommand("approval", "rotate-key").assertSuccess();
+        assertThat(runCommand("submit", writeFile(line.replace("\"ID\"", "\"" + UUID.randomUUID() + "\"")))
+                        .output())
+                .contains("key was rotated");
+        runCommand("approval", "create", writeFile("{}")).assertFailure("missing field 'submitter'");
+    }
+
+    @Test
     void cutoffSelectsAPastState() throws IOException, InterruptedException {
         long payer = SharedCluster.openAccount("USD", 100);
         long payee = SharedCluster.openAccount("USD", 0);

@@ -30,6 +30,7 @@ final class Simulation {
     private final IdGenerator ids;
     private final Workload workload;
     private final TokenCheck tokenCheck;
+    private final ApprovalTraffic approvals;
     private final Reconfiguration reconfiguration;
     private final RandomChoices archiveRandom;
     private final ArchiveFaults archiveFaults;
@@ -58,6 +59,7 @@ final class Simulation {
         archiveFaults = new ArchiveFaults(context, cluster.getArchive(), archiveRandom);
         congestion = new CongestionFaults(context, workload, seed);
         tokenCheck = new TokenCheck(context, workload.getAdmin());
+        approvals = new ApprovalTraffic(context, workload, seed);
         reconfiguration = new Reconfiguration(context, workload, seed);
     }
 
@@ -78,6 +80,7 @@ final class Simulation {
             supervisor.restoreAll();
             reconfiguration.requireFinished();
             requireFinished("a healed cluster finishes every operation");
+            approvals.requireFinished();
             if (fileFaults != null) {
                 fileFaults.runLateOutcomeFault(workload);
             }
@@ -90,6 +93,7 @@ final class Simulation {
             tokenCheck.requireRevocation();
             CommonCheckpointReader.recordCheckpoints(context);
             List<LogEntry> log = new FinalAudit(context, workload.getAdmin()).auditCluster();
+            approvals.checkLog(log);
             if (!context.getCluster()
                     .getConfig()
                     .settings()
@@ -138,6 +142,7 @@ final class Simulation {
             faults.scheduleDivergence(trafficNanos, seed);
             fileFaults = faults.scheduleFileFaults(trafficNanos, seed);
             reconfiguration.scheduleChanges(trafficNanos);
+            approvals.scheduleIfDrawn(trafficNanos);
             archiveFaults.scheduleFaults(trafficNanos);
             congestion.scheduleFaults(trafficNanos);
             scheduler.runFor(trafficNanos);

@@ -2,9 +2,12 @@ package com.hexmoor.server.cluster.tokens;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.Terms;
 import com.hexmoor.protocol.frame.TokenRole;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,8 @@ public final class AccessPolicy {
     /** A larger credit would reveal the payee's balance, by whether it is rejected with balance_overflow. */
     private static final long MAX_CREDIT_OUTSIDE_SCOPE = 1_000_000_000_000_000_000L;
 
+    private static final BitSet NO_APPROVED_CHECKS = new BitSet();
+
     private final List<String> ledgerCodes;
 
     public AccessPolicy(List<String> ledgerCodes) {
@@ -25,6 +30,11 @@ public final class AccessPolicy {
 
     /** Checks a valid operation. */
     public Reply.@Nullable Failure checkOperation(Token token, Operation operation) {
+        return checkOperation(token, operation, NO_APPROVED_CHECKS);
+    }
+
+    /** approvedChecks has the legs and conditions that approvals authorize, numbered as in {@code RecordPayload}. */
+    public Reply.@Nullable Failure checkOperation(Token token, Operation operation, BitSet approvedChecks) {
         Reply.Failure refusal = switch (operation.getRequiredPrivilege()) {
             case TRANSFER -> checkRole(token, TokenRole.TRANSFER);
             case ADMIN -> checkRole(token, TokenRole.ADMIN);
@@ -33,7 +43,7 @@ public final class AccessPolicy {
         if (refusal != null || token.scope().isUnrestricted()) {
             return refusal;
         }
-        refusal = checkScope(token, operation);
+        refusal = checkScope(token, operation, approvedChecks);
         return refusal != null ? refusal : checkCredits(token, operation);
     }
 
@@ -51,20 +61,51 @@ public final class AccessPolicy {
                 : createForbidden("a transfer may credit at most 10^18 to accounts outside the token's scope");
     }
 
+    /**
+     * Returns whether token's scope, with the approvals that its own principal used, would allow it to submit record. It
+     * decodes the record into operation.
+     */
+    public boolean mayLookUp(Token token, RecordPage.Cursor record, Operation operation) {
+        BitSet approvedChecks = record.decodeApprovedChecks(operation);
+        return checkScope(
+                        token,
+                        operation,
+                        record.getPrincipal() == token.principalNumber() ? approvedChecks : NO_APPROVED_CHECKS)
+                == null;
+    }
+
+    /** Checks that token could itself submit the debits and conditions of terms. */
+    public Reply.@Nullable Failure checkTerms(Token token, Terms terms) {
+        Reply.Failure refusal = checkRole(token, TokenRole.TRANSFER);
+        for (Terms.NetAmount leg : terms.legs()) {
+            if (refusal == null && leg.amount() < 0) {
+                refusal = checkAccount(token, leg.ledger(), leg.account());
+            }
+        }
+        for (Terms.BalanceCondition condition : terms.conditions()) {
+            if (refusal == null) {
+                refusal = checkAccount(token, condition.ledger(), condition.account());
+            }
+        }
+        return refusal;
+    }
+
     /** Checks the accounts that operation debits, reads or administers. Any account may be credited. */
-    public Reply.@Nullable Failure checkScope(Token token, Operation operation) {
+    private Reply.@Nullable Failure checkScope(Token token, Operation operation, BitSet approvedChecks) {
         if (token.scope().isUnrestricted()) {
             return null;
         }
         Reply.Failure refusal =
                 operation.administersAccount() ? checkAccount(token, operation.ledger, operation.account) : null;
         for (int leg = 0; leg < operation.legCount && refusal == null; leg++) {
-            if (operation.legAmounts[leg] < 0) {
+            if (operation.legAmounts[leg] < 0 && !approvedChecks.get(leg)) {
                 refusal = checkAccount(token, operation.legLedgers[leg], operation.legAccounts[leg]);
             }
         }
         for (int index = 0; index < operation.conditionCount && refusal == null; index++) {
-            refusal = checkAccount(token, operation.conditionLedgers[index], operation.conditionAccounts[index]);
+            if (!approvedChecks.get(operation.legCount + index)) {
+                refusal = checkAccount(token, operation.conditionLedgers[index], operation.conditionAccounts[index]);
+            }
         }
         return refusal;
     }
@@ -87,7 +128,12 @@ public final class AccessPolicy {
                         ? null
                         : createForbidden("ledger " + ledgerCodes.get(list.ledger()) + " is outside the token's scope");
             case Request.ReadTotals _, Request.ReadLog _, Request.ListNodes _ -> checkUnscoped(token);
-            case Request.CreateToken _, Request.ListTokens _, Request.RevokeToken _, Request.ChangeLayout _ -> {
+            case Request.CreateApproval create -> checkTerms(token, create.terms());
+            case Request.RotateApprovalKey _,
+                    Request.CreateToken _,
+                    Request.ListTokens _,
+                    Request.RevokeToken _,
+                    Request.ChangeLayout _ -> {
                 Reply.Failure refusal = checkRole(token, TokenRole.ADMIN);
                 yield refusal != null ? refusal : checkUnscoped(token);
             }

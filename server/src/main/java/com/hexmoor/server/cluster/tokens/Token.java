@@ -14,6 +14,11 @@ import com.hexmoor.protocol.frame.TokenRole;
  */
 public record Token(
         long id, String hash, String principal, long principalNumber, TokenRole role, Scope scope, boolean revoked) {
+    /** Returns whether hash is a key of approvals. Such an entry has no secret, so no client can authenticate as it. */
+    public boolean isApprovalKey() {
+        return principalNumber == TokenTable.SYSTEM_PRINCIPAL && role == TokenRole.MONITOR;
+    }
+
     public void encode(ByteWriter out) {
         out.writeVarint(id).writeString(hash).writeString(principal).writeVarint(principalNumber);
         out.writeByte(role.getWireValue());

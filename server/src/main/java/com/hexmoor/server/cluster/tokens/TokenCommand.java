@@ -20,6 +20,11 @@ public sealed interface TokenCommand {
                         in.hasRemaining() ? in.readVarint() : 0);
     }
 
+    /** Returns the creation of an approval key, which is 64 random hexadecimal digits. */
+    static Create createApprovalKey(String key) {
+        return new Create(key, "system", TokenRole.MONITOR, Scope.UNRESTRICTED);
+    }
+
     record Create(String hash, String principal, TokenRole role, Scope scope) implements TokenCommand {
         @Override
         public TokenTable applyTo(TokenTable table) {

@@ -31,6 +31,7 @@ public final class TokenTable {
     private final List<String> principalNames;
     private final long creationCount;
     private final long revocationCount;
+    private final List<Token> approvalKeys;
 
     private TokenTable(List<Token> tokens, List<String> principalNames, long creationCount, long revocationCount) {
         this.principalNames = List.copyOf(principalNames);
@@ -43,6 +44,9 @@ public final class TokenTable {
                 tokensByHash.put(token.hash(), token);
             }
         }
+        approvalKeys = tokens.stream()
+                .filter(token -> token.isApprovalKey() && !token.revoked())
+                .toList();
     }
 
     /** Returns the tokens in id order, including the retained revoked ones. */
@@ -69,6 +73,16 @@ public final class TokenTable {
     public boolean isValid(long id) {
         Token token = findById(id);
         return token != null && !token.revoked();
+    }
+
+    /** Returns the valid approval keys, oldest first. There are several only if gateways created them concurrently. */
+    public List<Token> getApprovalKeys() {
+        return approvalKeys;
+    }
+
+    /** Returns whether id is unassigned in this version of the table, so that a later version may have it. */
+    public boolean isUnassigned(long id) {
+        return id > creationCount;
     }
 
     /** Returns whether a valid token may administer tokens. */

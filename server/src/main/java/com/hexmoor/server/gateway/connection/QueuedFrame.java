@@ -43,6 +43,15 @@ public final class QueuedFrame {
     /** The RESUME frames that followed this one. */
     public int resumeCount;
 
+    /** The cost of the approvals that were checked in the current turn, in operations. */
+    public int approvalWork;
+
+    /** Whether the leader is being asked for its token table, because an approval names an unknown token or key. */
+    public boolean awaitsTokenTable;
+
+    /** Whether the gateway has every token that was created before this frame arrived. */
+    public boolean isTokenTableCurrent;
+
     public @Nullable FrameLookups lookups;
 
     public @Nullable FrameProbe probe;

@@ -14,6 +14,7 @@ import com.hexmoor.protocol.codec.Texts;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.json.ApprovalJson;
 import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.json.OperationJson;
 import com.hexmoor.protocol.json.ParsedOperation;
@@ -82,6 +83,8 @@ final class ApiHandlers {
                     "limit"),
             new Route(GET, "/v1/log", ApiHandlers::readLog, "from", "limit"),
             new Route(POST, "/v1/tokens", request -> request.handleBody(body -> createToken(request, body))),
+            new Route(POST, "/v1/approvals", request -> request.handleBody(body -> createApproval(request, body))),
+            new Route(DELETE, "/v1/approvals/key", ApiHandlers::rotateApprovalKey),
             new Route(GET, "/v1/tokens", ApiHandlers::listTokens),
             new Route(DELETE, "/v1/tokens/{id}", ApiHandlers::revokeToken),
             new Route(GET, "/openapi.json", _ -> readOpenApi()));
@@ -300,6 +303,17 @@ final class ApiHandlers {
         }
         json.getGenerator().writeEndArray();
         return entryCount;
+    }
+
+    private static CompletableFuture<FullHttpResponse> createApproval(ApiRequest request, byte[] body) {
+        return respondWithFields(
+                request.client().createApproval(ApprovalJson.parseTerms(body)),
+                (json, approval) -> json.writeOptionalField("approval", approval));
+    }
+
+    private static CompletableFuture<FullHttpResponse> rotateApprovalKey(ApiRequest request) {
+        return respondWithFields(
+                request.client().rotateApprovalKey(), (json, position) -> json.writeLongField("position", position));
     }
 
     private static CompletableFuture<FullHttpResponse> createToken(ApiRequest request, byte[] body) {

@@ -17,6 +17,7 @@ import com.hexmoor.server.gateway.connection.PermitKind;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Validates, authorizes and admits REQUEST frames, and routes each to the component that answers it. */
@@ -30,6 +31,7 @@ public final class RequestHandler {
     private final ScopedQueries queries;
     private final TokenAdministration tokens;
 
+    private final ApprovalIssuer approvals;
     private final ReadPermits permits;
     private final RequestPacer pacer;
     private final LargeReads largeReads;
@@ -44,7 +46,8 @@ public final class RequestHandler {
             ReadPositions positions,
             BalanceReads balanceReads,
             ScopedQueries queries,
-            TokenAdministration tokens) {
+            TokenAdministration tokens,
+            ApprovalIssuer approvals) {
         this.runtime = runtime;
         this.timers = timers;
         this.output = output;
@@ -53,6 +56,7 @@ public final class RequestHandler {
         this.balanceReads = balanceReads;
         this.queries = queries;
         this.tokens = tokens;
+        this.approvals = approvals;
 
         permits = new ReadPermits(runtime, settings);
         pacer = new RequestPacer(runtime, timers, settings.maxUnplacedBytes() / 4);
@@ -93,6 +97,11 @@ public final class RequestHandler {
             output.sendReply(connection, requestId, failure);
             return;
         }
+        runRequest(connection, timeoutMillis, request, reply -> output.sendReply(connection, requestId, reply));
+    }
+
+    /** Handles request with the rights and the permits of connection, and calls onReply exactly once. */
+    public void runRequest(ClientConnection connection, int timeoutMillis, Request request, Consumer<Reply> onReply) {
         PermitKind kind = request instanceof Request.ReadBalances ? PermitKind.BALANCE_ITEMS : PermitKind.QUERIES;
         int permitCount = countPermits(request);
         List<String> ledgers = runtime.getCluster().ledgers();
@@ -105,12 +114,12 @@ public final class RequestHandler {
             refusal = cause == null ? null : cause.countRefusal();
         }
         if (refusal != null) {
-            output.sendReply(connection, requestId, refusal);
+            onReply.accept(refusal);
             return;
         }
         var call = new PendingCall(connection, timeoutMillis, runtime.getNanoTime(), timers, reply -> {
             permits.releasePermits(connection, kind, permitCount);
-            output.sendReply(connection, requestId, reply);
+            onReply.accept(reply);
         });
         routeRequest(call, request);
     }
@@ -166,6 +175,8 @@ public final class RequestHandler {
             case Request.ListNodes _ -> call.sendReply(listNodes());
             case Request.CreateToken create -> tokens.createToken(call, create);
             case Request.ChangeLayout change -> tokens.changeLayout(call, change.layout());
+            case Request.CreateApproval create -> approvals.createApproval(call, create.terms());
+            case Request.RotateApprovalKey _ -> approvals.rotateKey(call);
             case Request.ListTokens _ -> tokens.listTokens(call);
             case Request.RevokeToken revoke -> tokens.revokeToken(call, revoke.tokenId());
         }

@@ -5,6 +5,8 @@ import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.protocol.frame.Terms;
+import com.hexmoor.server.gateway.approval.ApprovalRules;
 import com.hexmoor.server.gateway.submission.OperationValidator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -44,8 +46,10 @@ public final class RequestValidator {
                         ? createInvalid("from=" + read.fromPosition() + " is negative")
                         : checkLimit(read.limit(), FrameLimits.MAX_LOG_RECORDS);
             case Request.CreateToken create ->
-                findFirst(checkPrincipal(create.principal()), checkScope(create.scope()));
+                findFirst(checkPrincipal("principal", create.principal()), checkScope(create.scope()));
+            case Request.CreateApproval create -> checkTerms(create.terms());
             case Request.ReadPosition _,
+                    Request.RotateApprovalKey _,
                     Request.CheckHistory _,
                     Request.FindPosition _,
                     Request.ListNodes _,
@@ -63,6 +67,14 @@ public final class RequestValidator {
             }
         }
         return null;
+    }
+
+    private Reply.@Nullable Failure checkTerms(Terms terms) {
+        String defect = ApprovalRules.findDefect(terms);
+        return findFirst(
+                checkPrincipal("submitter", terms.submitter()),
+                checkKeys(List.copyOf(ApprovalRules.collectAccounts(terms))),
+                defect == null ? null : createInvalid(defect));
     }
 
     private Reply.@Nullable Failure checkScope(List<ScopeRange> scope) {
@@ -86,13 +98,13 @@ public final class RequestValidator {
         return ledger >= 0 && ledger < ledgerCount ? null : OperationValidator.createUnknownLedger(ledger, ledgerCount);
     }
 
-    private static Reply.@Nullable Failure checkPrincipal(String principal) {
+    private static Reply.@Nullable Failure checkPrincipal(String field, String principal) {
         if (principal.equals("system")) {
-            return createInvalid("the principal \"system\" is reserved");
+            return createInvalid("the " + field + " \"system\" is reserved");
         }
         return PRINCIPAL_NAME.matcher(principal).matches()
                 ? null
-                : createInvalid("principal must be 1-64 letters, digits or ._@:/- and start with a letter or digit");
+                : createInvalid(field + " must be 1-64 letters, digits or ._@:/- and start with a letter or digit");
     }
 
     private static Reply.@Nullable Failure checkPosition(long position) {

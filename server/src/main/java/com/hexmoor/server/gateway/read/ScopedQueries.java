@@ -164,8 +164,7 @@ public final class ScopedQueries {
         if (!cursor.readNext()) {
             return true;
         }
-        cursor.decodeOperation(operation);
-        return new AccessPolicy(runtime.getCluster().ledgers()).checkScope(token, operation) != null;
+        return !new AccessPolicy(runtime.getCluster().ledgers()).mayLookUp(token, cursor, operation);
     }
 
     /** Adds the names of only those principals that the records use. */

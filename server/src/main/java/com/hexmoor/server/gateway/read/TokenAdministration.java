@@ -59,7 +59,7 @@ public final class TokenAdministration {
         runWithCurrentTable(
                 call,
                 table -> call.sendReply(new Reply.Tokens(table.getTokens().stream()
-                        .filter(token -> !token.revoked())
+                        .filter(token -> !token.revoked() && !token.isApprovalKey())
                         .map(TokenAdministration::describeToken)
                         .toList())));
     }
@@ -67,7 +67,7 @@ public final class TokenAdministration {
     void revokeToken(PendingCall call, String tokenId) {
         runWithCurrentTable(call, table -> {
             Token token = TOKEN_ID.matcher(tokenId).matches() ? table.findById(Long.parseLong(tokenId)) : null;
-            if (token == null) {
+            if (token == null || token.isApprovalKey()) {
                 call.sendFailure(ErrorCode.NOT_FOUND, "no token has that id");
             } else {
                 runCommand(

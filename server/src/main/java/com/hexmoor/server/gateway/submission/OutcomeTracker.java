@@ -234,10 +234,11 @@ public final class OutcomeTracker {
     }
 
     private static Reply.Failure describeRevocation(boolean isSubmitterRevoked, boolean mayBeSequenced) {
-        String message = (isSubmitterRevoked ? "the token" : "an approver's token") + " has been revoked";
+        String message = isSubmitterRevoked ? "the token has been revoked" : "an approval has just ended";
+        // After an approval's end, only a retry's lookup can tell whether the id has a first result.
         return mayBeSequenced
                 ? new Reply.Failure(ErrorCode.TIMEOUT, message + ", and the outcome is unknown")
-                : new Reply.Failure(isSubmitterRevoked ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN, message);
+                : new Reply.Failure(isSubmitterRevoked ? ErrorCode.UNAUTHENTICATED : ErrorCode.OVERLOADED, message);
     }
 
     /** Refuses the operations of the chunks after lastSentSequenceNumber, which the caller has discarded. */

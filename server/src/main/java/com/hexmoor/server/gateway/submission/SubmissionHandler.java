@@ -15,6 +15,8 @@ import com.hexmoor.server.gateway.admission.AdmissionControl;
 import com.hexmoor.server.gateway.admission.AdmissionWindow;
 import com.hexmoor.server.gateway.admission.TickIntervals;
 import com.hexmoor.server.gateway.admission.WaitProbes;
+import com.hexmoor.server.gateway.approval.ApprovalFilter;
+import com.hexmoor.server.gateway.approval.ApprovalVerifier;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.Tick;
@@ -43,6 +45,7 @@ public final class SubmissionHandler {
     private final AdmissionWindow window;
     private final OutcomeTracker tracker;
     private final RetryFilter retries;
+    private final ApprovalFilter approvals;
     private final WaitProbes probes;
     private final ClientOutput output;
     private final Histogram gatewayDurations;
@@ -71,6 +74,7 @@ public final class SubmissionHandler {
             AdmissionWindow window,
             OutcomeTracker tracker,
             RetryFilter retries,
+            ApprovalFilter approvals,
             WaitProbes probes,
             ClientOutput output,
             TickIntervals ticks) {
@@ -80,6 +84,7 @@ public final class SubmissionHandler {
         this.window = window;
         this.tracker = tracker;
         this.retries = retries;
+        this.approvals = approvals;
         this.probes = probes;
         this.output = output;
         onClusterChanged();
@@ -111,7 +116,7 @@ public final class SubmissionHandler {
         int admittedCount = 0;
         boolean hasOverflowed = false;
         for (int endIndex = Math.min(frame.itemCount, frame.nextItemIndex + maxCount);
-                frame.nextItemIndex < endIndex;
+                frame.nextItemIndex < endIndex && frame.approvalWork < maxCount;
                 frame.nextItemIndex++) {
             int offset = items.getOffset();
             int remainingBytes = items.getRemaining();
@@ -121,6 +126,15 @@ public final class SubmissionHandler {
             if (defect != null) {
                 output.addError(connection, frame.firstOperationNumber + frame.nextItemIndex, defect);
                 continue;
+            }
+            ApprovalVerifier.Verdict approval =
+                    operation.approvalCount == 0 ? null : approvals.checkOperation(token, frame, operation);
+            if (approval instanceof ApprovalVerifier.Denied denial) {
+                if (approvals.tryAnswerDenied(connection, frame, operation, denial, mayWait)) {
+                    continue;
+                }
+                items.wrap(items.getArray(), offset, remainingBytes);
+                break;
             }
             // The caller decides about a wait for a lookup when that item is the first of a turn.
             boolean mayAwaitLookup = mayWait || (frame.nextItemIndex > firstIndex && frame.awaitsLookup());
@@ -136,7 +150,7 @@ public final class SubmissionHandler {
             RefusalCause cause = admission.checkOperation(connection, operation, probes.isCleared(frame, nowNanos));
             if (cause == null) {
                 admission.admitOperation(submission, operation, length);
-                addRecord(submission, frame.nextItemIndex, token);
+                addRecord(submission, frame.nextItemIndex, token, (ApprovalVerifier.Approved) approval);
                 admittedCount++;
                 continue;
             }
@@ -220,20 +234,26 @@ public final class SubmissionHandler {
 
     private @Nullable Operation decodeValidItem(ByteReader encoded, Token token) {
         item.wrap(encoded.getArray(), encoded.getOffset(), encoded.getRemaining());
-        return checkOperation(token) == null ? operation : null;
+        boolean isValid = checkOperation(token) == null
+                && (operation.approvalCount == 0 || approvals.isApproved(token, operation));
+        return isValid ? operation : null;
     }
 
+    /** Leaves the authorization of an operation that has approvals to the caller. */
     private Reply.@Nullable Failure checkOperation(Token token) {
         Reply.Failure refusal = decodeOperation();
         if (refusal == null) {
             refusal = validator.findDefect(operation);
         }
-        return refusal != null ? refusal : policy.checkOperation(token, operation);
+        return refusal != null || operation.approvalCount > 0 ? refusal : policy.checkOperation(token, operation);
     }
 
     private Reply.@Nullable Failure decodeOperation() {
         try {
             OperationCodec.decode(item, operation);
+            if (item.hasRemaining()) {
+                SubmitFrame.readApprovals(item, operation);
+            }
         } catch (MalformedDataException e) {
             return new Reply.Failure(ErrorCode.INVALID_TRANSFER, "malformed operation: " + e.getMessage());
         }
@@ -243,10 +263,15 @@ public final class SubmissionHandler {
     }
 
     /** Encodes the operation again, because the id check compares bytes and a client's need not be canonical. */
-    private void addRecord(Submission submission, int itemIndex, Token token) {
+    private void addRecord(
+            Submission submission, int itemIndex, Token token, ApprovalVerifier.@Nullable Approved approved) {
         chunkTokens.addOperation(token.id());
         int prefixOffset = SubmitFrame.startItem(records);
-        RecordPayload.encode(token.principalNumber(), operation, records);
+        if (approved == null) {
+            RecordPayload.encode(token.principalNumber(), operation, records);
+        } else {
+            approved.encodeRecord(token.principalNumber(), operation, records, chunkTokens);
+        }
         SubmitFrame.finishItem(records, prefixOffset);
         openChunk.addOperation(submission, itemIndex, operation);
         if (records.getLength() > fullChunkBytes) {
