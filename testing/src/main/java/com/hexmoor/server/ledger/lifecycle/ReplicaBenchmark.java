@@ -21,6 +21,8 @@ import com.hexmoor.server.scheduling.Rank;
 import com.hexmoor.server.scheduling.rules.IdKeys;
 import com.hexmoor.testing.benchmark.BenchmarkRuntime;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +48,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     private static final int ROUND_OPERATIONS = 2_000_000;
     private static final long ROUND_TIMEOUT_NANOS = 60_000_000_000L;
     private static final long TIME_MILLIS = 1_800_000_000_000L;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final BenchmarkRuntime runtime;
     private final Replica replica;
@@ -70,6 +73,9 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
 
     private long position;
     private long inputHash;
+
+    /** The node thread's CPU time in the timed parts, which a busy machine distorts less than their duration. */
+    private long cpuNanos;
 
     private ReplicaBenchmark(BenchmarkRuntime runtime, int sliceOperations, int answerDelaySlices, long pauseNanos) {
         this.runtime = runtime;
@@ -153,6 +159,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     private void runTransfers(Population population, long transferCount) {
         var generator = new TransferGenerator(population, 1, 1);
         sliceNanos.clear();
+        cpuNanos = 0;
         long transferNumber = 0;
         long totalNanos = 0;
         long reportNanos = 0;
@@ -180,6 +187,9 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 sortedNanos[sortedNanos.length / 2] / 1e6,
                 sortedNanos[sortedNanos.length * 99 / 100] / 1e6,
                 sortedNanos[sortedNanos.length - 1] / 1e6);
+        System.out.printf(
+                "median slice: %.0f ns a transfer; node thread CPU: %.0f ns a transfer%n",
+                sortedNanos[sortedNanos.length / 2] / (double) sliceOperations, cpuNanos / (double) transferCount);
         System.out.printf(
                 "%.0f transfers/s; state hash %016x; history %.1f B per operation%n",
                 transferCount * 1e9 / totalNanos,
@@ -224,6 +234,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
             Collections.rotate(delayedAnswers, -1);
             byte[] answers = scratch.toByteArray();
             LockSupport.parkNanos(pauseNanos);
+            long startCpuNanos = THREADS.getCurrentThreadCpuTime();
             long startNanos = System.nanoTime();
             var in = new ByteReader(sliceBytes);
             replica.inbox.addSlice(Slice.decode(in), true);
@@ -231,6 +242,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
             runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), replica.inbox::isEmpty);
             replica.engine.collectPublication(true).drainTo(record.clear());
             sliceNanos.addLong(System.nanoTime() - startNanos);
+            cpuNanos += THREADS.getCurrentThreadCpuTime() - startCpuNanos;
             totalNanos += sliceNanos.getLong(sliceNanos.size() - 1);
             ResultStream.decode(new ByteReader().wrap(record.getArray(), 0, record.getLength()), this);
         }
