@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.TransferDefinition;
 import com.hexmoor.protocol.codec.Varints;
-import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.PendingSums;
 import com.hexmoor.server.scheduling.Rank;
@@ -42,8 +41,8 @@ final class OrdinaryTransfers {
         decodeId(plan, operation, principal, bytes, idOffset);
         int check = plan.getCheckStart(operation);
         plan.reserveChecks(check + 2);
-        plan.checks.setCheck(check, PlanChecks.LEG, Rank.FIRST_LEG, firstAccount, amount);
-        plan.checks.setCheck(check + 1, PlanChecks.LEG, Rank.FIRST_LEG + 1, secondAccount, -amount);
+        plan.checks.setOrdinaryLeg(check, Rank.FIRST_LEG, firstAccount, amount, false);
+        plan.checks.setOrdinaryLeg(check + 1, Rank.FIRST_LEG + 1, secondAccount, -amount, false);
         plan.describeOperation(operation, PAIR_SHAPE, 0, Plan.ORDINARY_FLAG, Plan.DIRECT, check + 2);
         return true;
     }
@@ -71,6 +70,7 @@ final class OrdinaryTransfers {
         int firstCheck = plan.getCheckStart(operation);
         int check = firstCheck;
         plan.reserveChecks(check + legCount);
+        boolean awaitsOtherLedgers = participantCount > 1 && !plan.isRecord(operation);
         int amountOffset = 0;
         int sign = 0;
         for (int leg = 0; leg < legCount; leg++) {
@@ -89,7 +89,7 @@ final class OrdinaryTransfers {
                 if (!PendingSums.isSummable(amount) || plan.checks.findAccount(account, firstCheck, check) >= 0) {
                     return false;
                 }
-                plan.checks.setCheck(check++, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, amount);
+                plan.checks.setOrdinaryLeg(check++, Rank.FIRST_LEG + leg, account, amount, awaitsOtherLedgers);
             }
         }
 

@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.engine.plan;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.ledger.engine.state.PartitionedChecks;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.runtime.CacheLines;
@@ -41,6 +42,7 @@ public final class Plan extends Padded {
     boolean hasKnownOutcomes;
 
     PlanChecks checks = new PlanChecks(1);
+    final PartitionedChecks partitionedChecks = new PartitionedChecks();
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
@@ -184,7 +186,7 @@ public final class Plan extends Padded {
         }
         Arrays.fill(isRepeat, 0, count, false);
         Arrays.fill(isPending, 0, count, false);
-        Arrays.fill(checks.awaitsOtherLedgers, false);
+        checks.markAllSerial();
     }
 
     void reserveChecks(int checkCount) {
@@ -204,19 +206,21 @@ public final class Plan extends Padded {
         idFields[ID_FIELD_COUNT * operation + 2] = low;
     }
 
+    /** Returns whether the operation comes from a history, and so never takes the REMOTE route. */
+    boolean isRecord(int operation) {
+        return getKnownOutcome(operation) != Outcome.UNDECIDED || input.inHistory;
+    }
+
     /** Completes the decoding of an operation, whose checks end before checkLimit. A known outcome overrides route. */
     void describeOperation(int operation, int shape, int idRank, int flags, byte route, int checkLimit) {
         int knownOutcome = getKnownOutcome(operation);
         // A replayed record has no slot, so only the general decision can store its outcome.
         byte knownRoute = knownOutcome == Outcome.COMMITTED ? DIRECT : GENERAL;
-        boolean isRecord = knownOutcome != Outcome.UNDECIDED || input.inHistory;
+        boolean isRecord = isRecord(operation);
         hasKnownOutcomes |= isRecord;
         routes[operation] = (flags & EXPIRED_FLAG) != 0 ? GENERAL : isRecord ? knownRoute : route;
         descriptors[operation] = shape | idRank << ID_RANK_SHIFT | flags;
         checkStarts[operation + 1] = checkLimit;
-        for (int check = checkStarts[operation]; routes[operation] == REMOTE && check < checkLimit; check++) {
-            checks.awaitsOtherLedgers[check] = true;
-        }
     }
 
     void writeRecords(History history) {

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.engine.plan;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.engine.state.Accounts;
+import com.hexmoor.server.ledger.engine.state.OrdinaryChecks;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.ledger.engine.state.WaitPredictor;
 import com.hexmoor.server.ledger.history.History;
@@ -13,7 +14,8 @@ import java.util.List;
 
 /** Executes plans whose ids are claimed, operation by operation. This is the only stage that reads accounts. */
 public final class PlanRunner extends Padded {
-    private final Accounts accounts;
+    final Accounts accounts;
+    private final OrdinaryChecks ordinaryChecks;
     private final DependencyGraph graph;
     private final Decider decider;
     private final OutcomeRecorder recorder;
@@ -34,6 +36,7 @@ public final class PlanRunner extends Padded {
             History history,
             List<WaitPredictor> predictors) {
         this.accounts = accounts;
+        ordinaryChecks = new OrdinaryChecks(accounts);
         this.graph = graph;
         this.decider = decider;
         this.recorder = recorder;
@@ -49,20 +52,27 @@ public final class PlanRunner extends Padded {
 
     /** plan must lie in one range of the outcome hash. */
     void runPlan(Plan plan) {
-        accounts.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
+        ordinaryChecks.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
         if (outcomes.length < plan.operationCount) {
             outcomes = new int[plan.routes.length];
             selectedOperations = new int[plan.routes.length];
         }
         firstUnrecorded = 0;
         for (int operation = 0, ordinaryLimit = 0; operation < plan.operationCount; operation++) {
-            if (plan.hasOnlyTransfers) {
-                ordinaryLimit = plan.findOrdinaryLimit(Math.max(operation, ordinaryLimit));
+            if (operation >= ordinaryLimit) {
+                ordinaryLimit = plan.findOrdinaryLimit(operation);
+                if (!plan.hasOnlyTransfers) {
+                    ordinaryChecks.refreshSlots(plan.checks, plan.getCheckStart(operation), plan.getCheckStart(ordinaryLimit));
+                }
+            }
+            if (operation < ordinaryLimit) {
                 operation = runOrdinaryOperations(plan, operation, ordinaryLimit);
-            } else {
-                prepareAmidAdministration(plan, operation);
             }
             if (operation < plan.operationCount) {
+                if (!plan.hasOnlyTransfers) {
+                    prepareAmidAdministration(plan, operation);
+                }
+                ordinaryChecks.removeEarlyLegs(plan.checks, plan.getCheckStart(operation), plan.getCheckLimit(operation));
                 runOperation(plan, operation);
             }
         }
@@ -96,14 +106,14 @@ public final class PlanRunner extends Padded {
      */
     private int runOrdinaryOperations(Plan plan, int start, int limit) {
         PlanChecks checks = plan.checks;
-        int checkLimit = accounts.addOrdinaryLegs(checks, plan.getCheckStart(start), plan.getCheckStart(limit));
+        int checkLimit = ordinaryChecks.addLegs(checks, plan.getCheckStart(start), plan.getCheckStart(limit));
         int end = start;
         int remoteCount = 0;
         for (; end < limit && plan.getCheckLimit(end) <= checkLimit; end++) {
             selectedOperations[remoteCount] = end;
             remoteCount += plan.routes[end] - Plan.DIRECT;
         }
-        accounts.completeLegs(checks, plan.getCheckStart(start), plan.getCheckStart(end), checkLimit);
+        ordinaryChecks.completeLegs(checks, plan.getCheckStart(start), plan.getCheckStart(end), checkLimit);
         for (int item = 0; item < remoteCount; item++) {
             addPassedOperation(plan, selectedOperations[item]);
         }

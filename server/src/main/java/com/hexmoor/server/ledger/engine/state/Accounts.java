@@ -92,51 +92,6 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         table.markCheckpointed();
     }
 
-    /** Sets the slots of the first count checks, loads their accounts into the cache, and prepares those for writes. */
-    public void prepareChecks(PlanChecks checks, int count) {
-        findSlots(checks.accounts, checks.slots, count);
-        table.preserveForSnapshots(checks.slots, count);
-    }
-
-    /**
-     * The shortcut for nearly all transfers. Adds the ordinary legs from start on to their accounts, as long as each clearly
-     * passes on an account without a queue, and returns the index after them. {@link #completeLegs} must follow.
-     */
-    public int addOrdinaryLegs(PlanChecks checks, int start, int limit) {
-        for (int check = start; check < limit; check++) {
-            long slot = checks.slots[check];
-            if (slot < 0 || table.getState(slot) != Operation.STATE_OPEN) {
-                return check;
-            }
-            int tag = getTag(checks.accounts[check], slot);
-            long amount = checks.amounts[check];
-            long lowestBalance = sums.getLowestBalance(tag, table.getBalance(slot));
-            long overdraftLimit = table.getOverdraftLimit(slot);
-            if (!sums.acceptsUnorderedLeg(tag)
-                    || !BalanceCheck.passesAtLowerBound(lowestBalance, overdraftLimit, amount)) {
-                return check;
-            }
-            if (checks.awaitsOtherLedgers[check]) {
-                checks.reads[check] = BalanceCheck.encodePassingRead(lowestBalance, overdraftLimit, amount);
-                tag = tag == 0 ? sums.createTag(checks.accounts[check]) : tag;
-                checks.handles[check] = sums.addUnorderedLeg(tag, amount);
-            }
-            table.addUnhashed(slot, amount, tag);
-        }
-        return limit;
-    }
-
-    /** Keeps the legs in [start, keptLimit) that {@link #addOrdinaryLegs} has added, and removes those up to addedLimit. */
-    public void completeLegs(PlanChecks checks, int start, int keptLimit, int addedLimit) {
-        table.hashAmounts(checks.accounts, checks.amounts, start, addedLimit);
-        for (int check = keptLimit; check < addedLimit; check++) {
-            table.addToBalance(checks.slots[check], -checks.amounts[check]);
-            if (checks.awaitsOtherLedgers[check]) {
-                sums.removeUnorderedLeg(checks.handles[check], checks.amounts[check]);
-            }
-        }
-    }
-
     /** Sets and returns check's read as of the last executed operation. Changes no account. */
     public long evaluate(PlanChecks checks, int check) {
         long slot = checks.slots[check];

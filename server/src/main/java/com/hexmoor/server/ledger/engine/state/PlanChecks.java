@@ -14,21 +14,27 @@ public final class PlanChecks {
 
     public static final int NO_HANDLE = 0;
 
-    private static final int KIND_BITS = 3;
+    // A check's descriptor is (rank << RANK_SHIFT | flags | kind).
+    private static final int KIND_BITS = 4;
+    private static final int ORDINARY_FLAG = 1 << KIND_BITS;
+    private static final int AWAITING_FLAG = 2 << KIND_BITS;
+    private static final int RANK_SHIFT = KIND_BITS + 2;
 
     // Written by decoding.
     public final long[] accounts;
     /** A leg's net amount or an opening balance; otherwise 0. */
     public final long[] amounts;
 
-    /** Whether the leg's operation stays undecided even if all of its checks here pass. */
-    public final boolean[] awaitsOtherLedgers;
-
     // Written by execution.
     public final long[] slots;
     public final long[] reads;
     /** For an undecided operation: the check's entry or unordered leg in the graph, or NO_HANDLE. */
     public final int[] handles;
+
+    /** Whether the checks outside serialBits are early legs; see {@link AccountPartition}. Otherwise all are serial. */
+    boolean hasEarlyLegs;
+
+    final long[] serialBits;
 
     private final int[] descriptors;
     /** Two for each check: a condition's minimum and maximum, or an open's or update's overdraft limit and state. */
@@ -38,7 +44,7 @@ public final class PlanChecks {
         accounts = new long[capacity];
         amounts = new long[capacity];
         descriptors = new int[capacity];
-        awaitsOtherLedgers = new boolean[capacity];
+        serialBits = new long[capacity / Long.SIZE + 1];
         slots = new long[capacity];
         reads = new long[capacity];
         handles = new int[capacity];
@@ -50,7 +56,6 @@ public final class PlanChecks {
         System.arraycopy(accounts, 0, copy.accounts, 0, accounts.length);
         System.arraycopy(amounts, 0, copy.amounts, 0, amounts.length);
         System.arraycopy(descriptors, 0, copy.descriptors, 0, descriptors.length);
-        System.arraycopy(awaitsOtherLedgers, 0, copy.awaitsOtherLedgers, 0, awaitsOtherLedgers.length);
         copy.parameters = Arrays.copyOf(parameters, parameters.length == 0 ? 0 : 2 * capacity);
         return copy;
     }
@@ -68,14 +73,52 @@ public final class PlanChecks {
     public void setCheck(int check, int kind, int rank, long account, long amount) {
         accounts[check] = account;
         amounts[check] = amount;
-        descriptors[check] = rank << KIND_BITS | kind;
+        descriptors[check] = rank << RANK_SHIFT | kind;
+    }
+
+    /** Like {@link #setCheck} for a leg of an ordinary transfer. */
+    public void setOrdinaryLeg(int check, int rank, long account, long amount, boolean awaitsOtherLedgers) {
+        setCheck(check, LEG | ORDINARY_FLAG | (awaitsOtherLedgers ? AWAITING_FLAG : 0), rank, account, amount);
+    }
+
+    boolean isOrdinaryLeg(int check) {
+        return (descriptors[check] & ORDINARY_FLAG) != 0;
+    }
+
+    /** Returns whether check is an ordinary leg whose operation stays undecided even if all of its checks here pass. */
+    boolean awaitsOtherLedgers(int check) {
+        return (descriptors[check] & AWAITING_FLAG) != 0;
+    }
+
+    public void markAllSerial() {
+        hasEarlyLegs = false;
+    }
+
+    /** Precedes {@link AccountPartition#copyResults}, which marks the exceptions. */
+    public void markAllEarly() {
+        hasEarlyLegs = true;
+        Arrays.fill(serialBits, 0);
+    }
+
+    boolean isEarly(int check) {
+        return hasEarlyLegs && (serialBits[check / Long.SIZE] >>> check & 1) == 0;
+    }
+
+    /** Returns the first serial check from start on, or at least limit if there is none before limit. It requires hasEarlyLegs. */
+    int findSerialCheck(int start, int limit) {
+        for (int check = start; check < limit; check = (check | (Long.SIZE - 1)) + 1) {
+            long bits = serialBits[check >>> 6] >>> check;
+            if (bits != 0) {
+                return check + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        return limit;
     }
 
     /** Loads what decoding wrote of the first count checks. The caller must consume the result. */
     public long loadDecoded(int count) {
         return CacheLines.load(accounts, 0, count)
                 + CacheLines.load(amounts, 0, count)
-                + CacheLines.load(awaitsOtherLedgers, 0, count)
                 + CacheLines.load(descriptors, 0, count);
     }
 
@@ -92,7 +135,7 @@ public final class PlanChecks {
     }
 
     public int getRank(int check) {
-        return descriptors[check] >>> KIND_BITS;
+        return descriptors[check] >>> RANK_SHIFT;
     }
 
     long getMinimum(int condition) {
