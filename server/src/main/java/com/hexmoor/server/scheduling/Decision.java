@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** A replica's undecided operation: its reads, its participants and its entries. */
 public final class Decision extends ReadSet {
 
-    /** The result of {@link #packParticipants} for too many or too high ledgers. */
-    public static final long NOT_PACKED = -1;
-
     public static final int PACKED_LEDGER_BITS = 12;
     public static final int MAX_PACKED_PARTICIPANTS = Long.SIZE / PACKED_LEDGER_BITS;
 
@@ -66,30 +63,43 @@ public final class Decision extends ReadSet {
         this.id = id;
     }
 
-    /** Returns the first count ledgers in one long, or NOT_PACKED. */
-    public static long packParticipants(int[] ledgers, int count) {
+    /** Returns as many of the ledgers in [start, limit) as fit in one long. Each ledger of a cluster fits in PACKED_LEDGER_BITS. */
+    public static long packParticipants(int[] ledgers, int start, int limit) {
         long packed = 0;
-        int combinedBits = 0;
-        for (int index = 0; index < count; index++) {
-            packed |= (long) ledgers[index] << (index * PACKED_LEDGER_BITS);
-            combinedBits |= ledgers[index];
+        for (int index = 0; index < Math.min(limit - start, MAX_PACKED_PARTICIPANTS); index++) {
+            packed |= (long) ledgers[start + index] << (index * PACKED_LEDGER_BITS);
         }
-        return count > MAX_PACKED_PARTICIPANTS || combinedBits >>> PACKED_LEDGER_BITS != 0 ? NOT_PACKED : packed;
+        return packed;
+    }
+
+    private static int unpackParticipant(long packed, int index) {
+        return (int) (packed >>> (index * PACKED_LEDGER_BITS)) & ((1 << PACKED_LEDGER_BITS) - 1);
     }
 
     /** Sets the participating ledgers of an operation that has several. */
     public void setParticipants(int[] ledgers, int count) {
         participantCount = (byte) count;
-        packedParticipants = packParticipants(ledgers, count);
-        if (packedParticipants == NOT_PACKED) {
+        packedParticipants = packParticipants(ledgers, 0, count);
+        int combinedBits = 0;
+        for (int index = 0; index < count; index++) {
+            combinedBits |= ledgers[index];
+        }
+        if (count > MAX_PACKED_PARTICIPANTS || combinedBits >>> PACKED_LEDGER_BITS != 0) {
             participants = Arrays.copyOf(ledgers, count);
         }
     }
 
-    /** The shape must be set. */
-    void setPackedParticipants(long packed) {
+    /** Sets the participants from start on that packed holds. The shape must be set. */
+    void setPackedParticipants(int start, long packed) {
         participantCount = (byte) OperationCodec.getParticipantCount(shape);
         packedParticipants = packed;
+        if (participantCount > MAX_PACKED_PARTICIPANTS) {
+            int[] ledgers = participants == null ? new int[participantCount] : participants;
+            for (int index = start; index < Math.min(participantCount, start + MAX_PACKED_PARTICIPANTS); index++) {
+                ledgers[index] = unpackParticipant(packed, index - start);
+            }
+            participants = ledgers;
+        }
     }
 
     /** Returns 0 for an operation on one ledger. */
@@ -98,9 +108,7 @@ public final class Decision extends ReadSet {
     }
 
     public int getParticipant(int index) {
-        return participants != null
-                ? participants[index]
-                : (int) (packedParticipants >>> (index * PACKED_LEDGER_BITS)) & ((1 << PACKED_LEDGER_BITS) - 1);
+        return participants != null ? participants[index] : unpackParticipant(packedParticipants, index);
     }
 
     /** Keeps the operation undecided until {@link DependencyGraph#completeIdCheck}, unless its outcome proves the id fresh. */

@@ -84,10 +84,15 @@ final class DecisionTable {
 
         decision.repairNanos = log.getRepairNanos(index);
         decision.setShape(log.getShape(index) >>> Byte.SIZE);
-        decision.setPackedParticipants(log.getPackedParticipants(index));
+        decision.setPackedParticipants(0, log.getPackedParticipants(index));
         decision.markPassed(log.getShape(index) & 0xFF);
-        for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
-            decision.markPassed(log.getRank(check));
+        for (int check = log.getFirstCheck(index), start = 0; check < log.getCheckLimit(index); check++) {
+            if (log.getRank(check) == OperationLog.PARTICIPANTS_RANK) {
+                start += Decision.MAX_PACKED_PARTICIPANTS;
+                decision.setPackedParticipants(start, log.getAmount(check));
+            } else {
+                decision.markPassed(log.getRank(check));
+            }
         }
         decision.hasLoggedChecks = true;
         log.setDecisionId(index, decision.id);

@@ -129,6 +129,13 @@ public final class DependencyGraph {
         log.appendPassed(position, repairNanos, packedParticipants, shape << Byte.SIZE | idRank, historySlot);
     }
 
+    /** Must follow {@link #addPassedOperation} if its packedParticipants lacks some of the first count ledgers. */
+    public void addUnpackedParticipants(int[] ledgers, int count) {
+        for (int start = Decision.MAX_PACKED_PARTICIPANTS; start < count; start += Decision.MAX_PACKED_PARTICIPANTS) {
+            log.appendCheck(OperationLog.PARTICIPANTS_RANK, NONE, Decision.packParticipants(ledgers, start, count));
+        }
+    }
+
     /** handle is from {@link PendingSums#addPassedLeg}, or 0 for a check without an amount. */
     public void addPassedCheck(int rank, int handle, long amount) {
         log.appendCheck(rank, handle, amount);

@@ -12,6 +12,9 @@ import java.util.Arrays;
  * <p>A search first tries the last operation found and its successor. Operations are hashed in bulk, when that fails.
  */
 final class OperationLog {
+    /** Marks an item among the checks whose amount packs further participants. It has no handle. */
+    static final int PARTICIPANTS_RANK = 0xFF;
+
     // An operation's fields.
     private static final int POSITION = 0;
 

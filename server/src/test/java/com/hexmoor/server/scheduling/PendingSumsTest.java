@@ -20,7 +20,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     /** Two participants and two legs. */
     private static final int SHAPE = 2 | 2 << 6;
 
-    private static final long PARTICIPANTS = Decision.packParticipants(new int[] {3, 7}, 2);
+    private static final long PARTICIPANTS = Decision.packParticipants(new int[] {3, 7}, 0, 2);
 
     private final QueuePool pool = new QueuePool(Scheduling.DEFERRED, this);
     private final PendingSums sums = new PendingSums(pool, this);

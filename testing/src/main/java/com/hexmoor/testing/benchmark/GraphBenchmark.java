@@ -29,7 +29,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     /** Two participants and two legs. */
     private static final int SHAPE = 2 | 2 << 6;
 
-    private static final long PARTICIPANTS = Decision.packParticipants(new int[] {0, 1}, 2);
+    private static final long PARTICIPANTS = Decision.packParticipants(new int[] {0, 1}, 0, 2);
 
     private final QueuePool pool = new QueuePool(Scheduling.DEFERRED, this);
     private final PendingSums sums = new PendingSums(pool, this);

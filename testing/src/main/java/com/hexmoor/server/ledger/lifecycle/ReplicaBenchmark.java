@@ -43,6 +43,8 @@ import org.agrona.collections.LongArrayList;
  * slice, millions of transfers, and any settings as NAME=VALUE.
  * With one ledger there is no FX. Two more NAME=VALUE arguments imitate a cluster: answer_delay_slices spreads the answers over
  * that many later slices, out of order, and pause_micros is an untimed pause before each slice, in which the workers park.
+ * Two others change the transfers: merged_transfers joins the legs of that many into one, and conditions adds that many
+ * minimum balances of 0 on the accounts of its first legs.
  */
 public final class ReplicaBenchmark implements ResultStream.Handler {
     private static final int ROUND_OPERATIONS = 2_000_000;
@@ -67,7 +69,9 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     /** The legs on other ledgers, as bit sets, of the operations in slices; indexed by position modulo its length. */
     private final long[] remoteLegs = new long[ROUND_OPERATIONS];
 
+    private final short[] remoteConditions = new short[ROUND_OPERATIONS];
     private final byte[] localIdRanks = new byte[ROUND_OPERATIONS];
+    private final byte[] participantCounts = new byte[ROUND_OPERATIONS];
 
     private final LongArrayList sliceNanos = new LongArrayList();
 
@@ -76,6 +80,9 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
 
     /** The node thread's CPU time in the timed parts, which a busy machine distorts less than their duration. */
     private long cpuNanos;
+
+    /** The legs and conditions on the measured ledger. */
+    private long checkCount;
 
     private ReplicaBenchmark(BenchmarkRuntime runtime, int sliceOperations, int answerDelaySlices, long pauseNanos) {
         this.runtime = runtime;
@@ -107,12 +114,14 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
         int answerDelaySlices = Integer.parseInt(requireNonNullElse(settings.remove("answer_delay_slices"), "1"));
         long pauseNanos = 1000 * Long.parseLong(requireNonNullElse(settings.remove("pause_micros"), "0"));
+        int mergedCount = Integer.parseInt(requireNonNullElse(settings.remove("merged_transfers"), "1"));
+        int conditionCount = Integer.parseInt(requireNonNullElse(settings.remove("conditions"), "0"));
         var runtime = new BenchmarkRuntime(Path.of(arguments[0]), Integer.parseInt(arguments[1]), settings);
         var population = new Population(
                 Workload.parseName(arguments[2]), Integer.parseInt(arguments[3]), Long.parseLong(arguments[4]));
         var benchmark = new ReplicaBenchmark(runtime, Integer.parseInt(arguments[5]), answerDelaySlices, pauseNanos);
         benchmark.openAccounts(population);
-        benchmark.runTransfers(population, Long.parseLong(arguments[6]) * 1_000_000);
+        benchmark.runTransfers(population, Long.parseLong(arguments[6]) * 1_000_000, mergedCount, conditionCount);
         benchmark.replica.close();
         return benchmark.replica.engine.getStateHash();
     }
@@ -129,14 +138,16 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
             return;
         }
         scratch.clear();
-        // Each other ledger has two legs.
-        for (int rank = 0; rank <= Long.bitCount(remoteLegs[index]) / 2; rank++) {
+        for (int rank = 0; rank < participantCounts[index]; rank++) {
             if (rank != localIdRanks[index]) {
                 scratch.writeByte(rank).writeSignedVarint(LegRead.PASSED);
             }
         }
         for (long legs = remoteLegs[index]; legs != 0; legs &= legs - 1) {
             scratch.writeByte(Rank.FIRST_LEG + Long.numberOfTrailingZeros(legs)).writeSignedVarint(LegRead.PASSED);
+        }
+        for (int bits = Short.toUnsignedInt(remoteConditions[index]); bits != 0; bits &= bits - 1) {
+            scratch.writeByte(Rank.FIRST_CONDITION + Integer.numberOfTrailingZeros(bits)).writeSignedVarint(LegRead.PASSED);
         }
         selectAnswers(readPosition).addReads(readPosition, 1, scratch.getArray(), 0, scratch.getLength());
     }
@@ -156,10 +167,12 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         System.out.printf("opened %,d accounts: %,.0f/s%n", position, position * 1e9 / nanos);
     }
 
-    private void runTransfers(Population population, long transferCount) {
+    private void runTransfers(Population population, long transferCount, int mergedCount, int conditionCount) {
         var generator = new TransferGenerator(population, 1, 1);
         sliceNanos.clear();
         cpuNanos = 0;
+        checkCount = 0;
+        var part = new Operation();
         long transferNumber = 0;
         long totalNanos = 0;
         long reportNanos = 0;
@@ -167,6 +180,15 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         for (long count = 1; count <= transferCount; count++) {
             do {
                 generator.fillTransfer(transferNumber++, operation);
+                for (int index = 1; index < mergedCount; index++) {
+                    generator.fillTransfer(transferNumber++, part);
+                    for (int leg = 0; leg < part.legCount; leg++) {
+                        operation.addLeg(part.legLedgers[leg], part.legAccounts[leg], part.legAmounts[leg]);
+                    }
+                }
+                for (int leg = 0; leg < Math.min(conditionCount, operation.legCount); leg++) {
+                    operation.addCondition(operation.legLedgers[leg], operation.legAccounts[leg], 0, Long.MAX_VALUE);
+                }
                 operation.collectParticipants();
             } while (operation.findParticipant(0) < 0);
             addOperation();
@@ -188,8 +210,8 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 sortedNanos[sortedNanos.length * 99 / 100] / 1e6,
                 sortedNanos[sortedNanos.length - 1] / 1e6);
         System.out.printf(
-                "median slice: %.0f ns a transfer; node thread CPU: %.0f ns a transfer%n",
-                sortedNanos[sortedNanos.length / 2] / (double) sliceOperations, cpuNanos / (double) transferCount);
+                "median slice: %.0f ns a transfer; node thread CPU: %.0f ns a transfer, %.0f ns a leg or condition%n",
+                sortedNanos[sortedNanos.length / 2] / (double) sliceOperations, cpuNanos / (double) transferCount, cpuNanos / (double) checkCount);
         System.out.printf(
                 "%.0f transfers/s; state hash %016x; history %.1f B per operation%n",
                 transferCount * 1e9 / totalNanos,
@@ -209,6 +231,13 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         for (int leg = 0; leg < operation.legCount; leg++) {
             remoteLegs[index] |= operation.legLedgers[leg] == 0 ? 0 : 1L << leg;
         }
+        int conditionBits = 0;
+        for (int condition = 0; condition < operation.conditionCount; condition++) {
+            conditionBits |= operation.conditionLedgers[condition] == 0 ? 0 : 1 << condition;
+        }
+        remoteConditions[index] = (short) conditionBits;
+        participantCounts[index] = (byte) operation.participantCount;
+        checkCount += operation.legCount + operation.conditionCount - Long.bitCount(remoteLegs[index]) - Integer.bitCount(conditionBits);
         if (position % sliceOperations == 0) {
             finishSlice();
         }

@@ -4,13 +4,14 @@ import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.TransferDefinition;
 import com.hexmoor.protocol.codec.Varints;
+import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.PendingSums;
 import com.hexmoor.server.scheduling.Rank;
 
 /**
- * Decodes <i>ordinary</i> transfers straight into a plan, and skips their legs on other ledgers. They have no conditions and at
- * most five ledgers, and their legs on this one have distinct accounts and amounts that {@link PendingSums} can hold.
+ * Decodes <i>ordinary</i> transfers straight into a plan, and skips their legs on other ledgers. Their net amounts
+ * on this ledger's accounts are ones that {@link PendingSums} can hold.
  */
 final class OrdinaryTransfers {
     private static final int ID_BYTES = 2 * Long.BYTES;
@@ -55,22 +56,22 @@ final class OrdinaryTransfers {
         for (int index = 0; index < participantCount; index++) {
             long ledger = Varints.decodeShort(bytes, offset);
             offset = Varints.findShortEnd(bytes, offset);
-            packedParticipants |= ledger << (index * Decision.PACKED_LEDGER_BITS);
+            packedParticipants |= index < Decision.MAX_PACKED_PARTICIPANTS ? ledger << (index * Decision.PACKED_LEDGER_BITS) : 0;
             idRank |= index & (int) (((ledger ^ plan.ledger) - 1) >> 63);
         }
         int legCount = bytes[offset + ID_BYTES];
         int encodedFlags = bytes[offset + ID_BYTES + 1];
-        if (participantCount > Decision.MAX_PACKED_PARTICIPANTS
-                || (encodedFlags & TransferDefinition.CONDITION_COUNT_MASK) != 0) {
-            return false;
-        }
+        int conditionCount = encodedFlags & TransferDefinition.CONDITION_COUNT_MASK;
         decodeId(plan, operation, principal, bytes, offset);
         offset += ID_BYTES + 2;
 
-        int firstCheck = plan.getCheckStart(operation);
-        int check = firstCheck;
+        // The conditions follow the legs in the encoding, but precede them among the checks.
+        int firstLeg = plan.getCheckStart(operation) + conditionCount;
+        int check = firstLeg;
         plan.reserveChecks(check + legCount);
+        PlanChecks checks = plan.checks;
         boolean awaitsOtherLedgers = participantCount > 1 && !plan.isRecord(operation);
+        long accountFilter = 0;
         int amountOffset = 0;
         int sign = 0;
         for (int leg = 0; leg < legCount; leg++) {
@@ -86,23 +87,47 @@ final class OrdinaryTransfers {
             if ((header & ~TransferDefinition.NEGATES_PREVIOUS) == idRank) {
                 long account = Varints.decode(bytes, accountOffset);
                 long amount = sign * Varints.decodeSigned(bytes, amountOffset);
-                if (!PendingSums.isSummable(amount) || plan.checks.findAccount(account, firstCheck, check) >= 0) {
+                int earlier = (accountFilter >>> account & 1) == 0 ? -1 : checks.findAccount(account, firstLeg, check);
+                accountFilter |= 1L << account;
+                if (earlier < 0) {
+                    checks.setOrdinaryLeg(check++, Rank.FIRST_LEG + leg, account, amount, awaitsOtherLedgers);
+                } else {
+                    amount = checks.netLeg(check++, Rank.FIRST_LEG + leg, earlier, amount);
+                }
+                if (!PendingSums.isSummable(amount)) {
                     return false;
                 }
-                plan.checks.setOrdinaryLeg(check++, Rank.FIRST_LEG + leg, account, amount, awaitsOtherLedgers);
             }
+        }
+        if (conditionCount > 0) {
+            int conditionLimit = firstLeg - conditionCount;
+            for (int condition = 0; condition < conditionCount; condition++) {
+                boolean isLocal = bytes[offset] == idRank;
+                offset = decodeCondition(checks, conditionLimit, Rank.FIRST_CONDITION + condition, bytes, offset + 1);
+                conditionLimit += isLocal ? 1 : 0;
+            }
+            check = checks.moveLegs(firstLeg, check, conditionLimit);
         }
 
         boolean hasExpiry = (encodedFlags & TransferDefinition.HAS_EXPIRY) != 0;
         plan.packedParticipants[operation] = packedParticipants;
         plan.describeOperation(
                 operation,
-                OperationCodec.packShape(participantCount, legCount, 0),
+                OperationCodec.packShape(participantCount, legCount, conditionCount),
                 idRank,
                 Plan.ORDINARY_FLAG | (hasExpiry ? plan.getExpiryFlag(operation, Bytes.getLong(bytes, offset)) : 0),
                 participantCount > 1 ? Plan.REMOTE : Plan.DIRECT,
                 check);
         return true;
+    }
+
+    /** Sets check to the condition whose account is at offset, and returns the offset after it. */
+    private static int decodeCondition(PlanChecks checks, int check, int rank, byte[] bytes, int offset) {
+        int minimumOffset = Varints.findEnd(bytes, offset);
+        int maximumOffset = Varints.findEnd(bytes, minimumOffset);
+        checks.setCheck(check, PlanChecks.CONDITION, rank, Varints.decode(bytes, offset), 0);
+        checks.setParameters(check, Varints.decodeSigned(bytes, minimumOffset), Varints.decodeSigned(bytes, maximumOffset));
+        return Varints.findEnd(bytes, maximumOffset);
     }
 
     private static void decodeId(Plan plan, int operation, long principal, byte[] bytes, int offset) {

@@ -46,9 +46,8 @@ final class PlanDecoder {
         byte route = Plan.DIRECT;
         int idRank = 0;
         if (decoded.participantCount > 1) {
-            long packed = Decision.packParticipants(decoded.participants, decoded.participantCount);
-            plan.packedParticipants[operation] = packed;
-            route = packed == Decision.NOT_PACKED ? Plan.GENERAL : Plan.REMOTE;
+            plan.packedParticipants[operation] = Decision.packParticipants(decoded.participants, 0, decoded.participantCount);
+            route = Plan.REMOTE;
             idRank = decoded.findParticipant(plan.ledger);
         }
         int flags =
@@ -83,9 +82,7 @@ final class PlanDecoder {
         if (earlier < 0) {
             checks.setCheck(checkIndex, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
         } else {
-            // Validation guarantees that the final net fits, so a wrapped partial sum is harmless.
-            checks.amounts[earlier] += decoded.legAmounts[leg];
-            checks.setCheck(checkIndex, PlanChecks.NETTED_LEG, Rank.FIRST_LEG + leg, account, 0);
+            checks.netLeg(checkIndex, Rank.FIRST_LEG + leg, earlier, decoded.legAmounts[leg]);
         }
     }
 

@@ -1,6 +1,10 @@
 package com.hexmoor.server.ledger.engine.plan;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.engine.state.OrdinaryChecks;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
@@ -9,6 +13,7 @@ import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.messages.ReservationIds;
 import com.hexmoor.server.runtime.Padded;
+import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import java.util.List;
 
@@ -25,6 +30,7 @@ public final class PlanRunner extends Padded {
     /** The operations of the plan from this one on have taken a fast route, and their commits are not yet recorded. */
     private int firstUnrecorded;
 
+    private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
     private int[] selectedOperations = {};
     private int[] outcomes = {};
 
@@ -205,6 +211,10 @@ public final class PlanRunner extends Padded {
                 plan.getIdRank(operation),
                 plan.packedParticipants[operation],
                 plan.getHistorySlot(operation));
+        if (OperationCodec.getParticipantCount(plan.getShape(operation)) > Decision.MAX_PACKED_PARTICIPANTS) {
+            ByteReader payload = plan.wrapPayload(operation, new ByteReader());
+            graph.addUnpackedParticipants(participants, RecordPayload.decodeParticipants(payload, participants));
+        }
         recorder.results.addPassed(position, plan.getIdRank(operation), plan.findTightestRead(operation));
         PlanChecks checks = plan.checks;
         for (int check = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); check < limit; check++) {

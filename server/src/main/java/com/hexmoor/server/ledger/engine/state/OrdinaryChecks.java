@@ -78,7 +78,7 @@ public final class OrdinaryChecks extends Padded {
     public void completeLegs(PlanChecks checks, int start, int keptLimit, int addedLimit) {
         table.hashAmounts(checks.accounts, checks.amounts, start, keptLimit);
         for (int check = keptLimit; check < addedLimit; check++) {
-            if (!checks.isEarly(check)) {
+            if (!checks.isEarly(check) && checks.amounts[check] != 0) {
                 removeLeg(checks, check);
             }
         }
@@ -103,12 +103,17 @@ public final class OrdinaryChecks extends Padded {
     }
 
     private boolean tryAddLeg(PlanChecks checks, int check) {
+        long amount = checks.amounts[check];
+        if (amount == 0) {
+            // A condition or a netted leg changes no account.
+            checks.handles[check] = PlanChecks.NO_HANDLE;
+            return accounts.evaluate(checks, check) >= 0;
+        }
         long slot = checks.slots[check];
         if (slot < 0 || table.getState(slot) != Operation.STATE_OPEN) {
             return false;
         }
         int tag = accounts.getTag(checks.accounts[check], slot);
-        long amount = checks.amounts[check];
         long lowestBalance = sums.getLowestBalance(tag, table.getBalance(slot));
         long overdraftLimit = table.getOverdraftLimit(slot);
         if (!sums.acceptsUnorderedLeg(tag) || !BalanceCheck.passesAtLowerBound(lowestBalance, overdraftLimit, amount)) {

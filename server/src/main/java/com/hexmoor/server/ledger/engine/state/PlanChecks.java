@@ -81,6 +81,24 @@ public final class PlanChecks {
         setCheck(check, LEG | ORDINARY_FLAG | (awaitsOtherLedgers ? AWAITING_FLAG : 0), rank, account, amount);
     }
 
+    /** Sets check to a further leg on the account of the earlier check, adds amount to that one, and returns their net. */
+    public long netLeg(int check, int rank, int earlier, long amount) {
+        setCheck(check, NETTED_LEG, rank, accounts[earlier], 0);
+        // Validation guarantees that the final net fits, so a wrapped partial sum is harmless.
+        amounts[earlier] += amount;
+        return amounts[earlier];
+    }
+
+    /** Moves the legs in [start, limit) down to target, and returns the index after them. */
+    public int moveLegs(int start, int limit, int target) {
+        for (int offset = 0; target < start && offset < limit - start; offset++) {
+            accounts[target + offset] = accounts[start + offset];
+            amounts[target + offset] = amounts[start + offset];
+            descriptors[target + offset] = descriptors[start + offset];
+        }
+        return target + limit - start;
+    }
+
     boolean isOrdinaryLeg(int check) {
         return (descriptors[check] & ORDINARY_FLAG) != 0;
     }
@@ -138,11 +156,11 @@ public final class PlanChecks {
         return descriptors[check] >>> RANK_SHIFT;
     }
 
-    long getMinimum(int condition) {
+    public long getMinimum(int condition) {
         return parameters[2 * condition];
     }
 
-    long getMaximum(int condition) {
+    public long getMaximum(int condition) {
         return parameters[2 * condition + 1];
     }
 

@@ -7,6 +7,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.files.SipHash;
+import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.PendingSums;
 import com.hexmoor.server.scheduling.rules.BalanceCheck;
@@ -83,21 +84,26 @@ class OrdinaryTransfersTest {
         for (int check = 0; check < plan.getCheckLimit(0); check++) {
             fields.addAll(List.of(plan.checks.getKind(check), plan.checks.getRank(check)));
             fields.addAll(List.of(plan.checks.accounts[check], plan.checks.amounts[check]));
+            if (plan.checks.getKind(check) == PlanChecks.CONDITION) {
+                fields.addAll(List.of(plan.checks.getMinimum(check), plan.checks.getMaximum(check)));
+            }
         }
         return fields;
     }
 
     private Operation createTransfer() {
         Operation transfer = new Operation().resetTransfer(random.nextLong(), random.nextLong());
-        int[] ledgers = random.ints(random.nextInt(1, 8), 0, 300).toArray();
+        int[] ledgers = random.ints(random.nextInt(1, 12), 0, 300).toArray();
         long amount = drawSigned();
         for (int remaining = random.nextBoolean() ? 2 : random.nextInt(2, 12); remaining > 0; remaining--) {
             transfer.addLeg(ledgers[random.nextInt(ledgers.length)], drawMagnitude(), amount);
             amount = random.nextInt(3) > 0 ? -amount : drawSigned();
         }
+        for (int remaining = random.nextInt(-8, 5); remaining > 0; remaining--) {
+            transfer.addCondition(ledgers[random.nextInt(ledgers.length)], drawMagnitude(), drawSigned(), drawSigned());
+        }
         switch (random.nextInt(8)) {
-            case 0 -> transfer.addCondition(ledgers[0], 1, 0, 100);
-            case 1 -> transfer.expiresAtMicros = 1000 * TIME_MILLIS + random.nextInt(-1, 2);
+            case 0, 1 -> transfer.expiresAtMicros = 1000 * TIME_MILLIS + random.nextInt(-1, 2);
             case 2 -> transfer.textLength = random.nextInt(20);
             default -> {}
         }
