@@ -15,6 +15,9 @@ public final class Varints {
         if (lastBytes != 0) {
             return offset + countBytes(lastBytes);
         }
+        if (hasNineOrTenBytes(bytes, offset)) {
+            return offset + Long.BYTES + (bytes[offset + Long.BYTES] < 0 ? 2 : 1);
+        }
         ByteReader in = wrapFrom(bytes, offset);
         in.readShortVarint();
         return in.getOffset();
@@ -23,9 +26,21 @@ public final class Varints {
     public static long decode(byte[] bytes, int offset) {
         long word = loadWord(bytes, offset);
         long lastBytes = markLastBytes(word);
-        return lastBytes != 0
-                ? joinBytes(word, lastBytes)
-                : wrapFrom(bytes, offset).readShortVarint();
+        return lastBytes != 0 ? joinBytes(word, lastBytes) : decodeLong(bytes, offset);
+    }
+
+    /** The open bound of a condition has ten bytes. */
+    private static long decodeLong(byte[] bytes, int offset) {
+        if (!hasNineOrTenBytes(bytes, offset)) {
+            return wrapFrom(bytes, offset).readShortVarint();
+        }
+        // The ninth byte's continuation bit equals bit 63 of the value.
+        return joinBytes(Bytes.getLong(bytes, offset), 0) | (long) bytes[offset + Long.BYTES] << 56;
+    }
+
+    /** Given that no varint ends in the word at offset, returns whether it ends in the next two bytes, which bytes must have. */
+    private static boolean hasNineOrTenBytes(byte[] bytes, int offset) {
+        return offset < bytes.length - Long.BYTES - 1 && (bytes[offset + Long.BYTES] >= 0 || bytes[offset + Long.BYTES + 1] == 1);
     }
 
     /** Like {@link #decode}, but faster for a varint that nearly always has one byte. */

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.engine;
 
 import static com.hexmoor.server.ledger.engine.EngineHarness.createExchange;
 import static com.hexmoor.server.ledger.engine.EngineHarness.createOpening;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.AccountRecord;
@@ -13,6 +14,7 @@ import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.Rank;
 import com.hexmoor.server.scheduling.ReadSet;
@@ -20,12 +22,29 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerEngineTest {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 6, 10, 11, Operation.MAX_PARTICIPANTS})
+    void passedTransferKeepsAllOfItsParticipants(int participantCount) {
+        var harness = new EngineHarness(Map.of());
+        Operation transfer = new Operation().resetTransfer(0, 1);
+        int[] expected = IntStream.range(0, participantCount).map(index -> 31 * index).toArray();
+        for (int ledger : expected) {
+            transfer.addLeg(ledger, 1, -1).addLeg(ledger, 2, 1);
+        }
+        harness.executeSlice(List.of(EngineHarness.createOpening(1, 1), EngineHarness.createOpening(2, 0), transfer));
+
+        Decision decision = requireNonNull(harness.engine.findUndecided(3));
+        assertThat(IntStream.range(0, decision.getParticipantCount()).map(decision::getParticipant).toArray()).isEqualTo(expected);
+    }
+
     @Test
     void repeatsOfAnUndecidedTransferTakeNoMemory() {
         var harness = new EngineHarness(Map.of());

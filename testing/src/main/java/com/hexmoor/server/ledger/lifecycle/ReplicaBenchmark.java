@@ -43,7 +43,7 @@ import org.agrona.collections.LongArrayList;
  * slice, millions of transfers, and any settings as NAME=VALUE.
  * With one ledger there is no FX. Two more NAME=VALUE arguments imitate a cluster: answer_delay_slices spreads the answers over
  * that many later slices, out of order, and pause_micros is an untimed pause before each slice, in which the workers park.
- * Two others change the transfers: merged_transfers joins the legs of that many into one, and conditions adds that many
+ * Two others change the transfers: merged_transfers joins the legs of up to that many into one, and conditions adds that many
  * minimum balances of 0 on the accounts of its first legs.
  */
 public final class ReplicaBenchmark implements ResultStream.Handler {
@@ -182,7 +182,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 generator.fillTransfer(transferNumber++, operation);
                 for (int index = 1; index < mergedCount; index++) {
                     generator.fillTransfer(transferNumber++, part);
-                    for (int leg = 0; leg < part.legCount; leg++) {
+                    for (int leg = 0; leg < part.legCount && operation.legCount - leg + part.legCount <= Operation.MAX_LEGS; leg++) {
                         operation.addLeg(part.legLedgers[leg], part.legAccounts[leg], part.legAmounts[leg]);
                     }
                 }

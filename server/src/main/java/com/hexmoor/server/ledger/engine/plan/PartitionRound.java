@@ -24,14 +24,12 @@ final class PartitionRound {
     /** The completed phases of all partitions. A phase starts once every partition has completed the previous one. */
     private final AtomicInteger completedCount = new AtomicInteger();
 
+    private int copiedPlanCount;
+
     PartitionRound(List<AccountPartition> partitions, List<PartitionedChecks> plans) {
         this.partitions = partitions;
         this.plans = plans;
         startedCounts = new AtomicIntegerArray(partitions.size());
-    }
-
-    int getPlanCount() {
-        return plans.size();
     }
 
     boolean isComplete() {
@@ -71,12 +69,13 @@ final class PartitionRound {
         partitions.forEach(AccountPartition::releaseUnusedTags);
     }
 
-    /** Tells the checks of the plan at planIndex which of them are serial. */
-    void copyResults(int planIndex, PlanChecks checks) {
+    /** Tells the checks of the next plan which of them are serial, on the running thread. */
+    void copyNextResults(PlanChecks checks) {
         checks.markAllEarly();
         for (AccountPartition partition : partitions) {
-            partition.copyResults(planIndex, checks);
+            partition.copyResults(copiedPlanCount, checks);
         }
+        copiedPlanCount++;
     }
 
     private int getPhase() {

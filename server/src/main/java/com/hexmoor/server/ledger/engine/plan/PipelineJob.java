@@ -115,11 +115,7 @@ final class PipelineJob {
                 }
                 Plan plan = pipeline.getPlan(planNumber);
                 plan.prefetchDecoded();
-                if (isPartitioned) {
-                    PartitionRound completed = requireNonNull(round);
-                    completed.copyResults(planNumber - (roundLimit - completed.getPlanCount()), plan.checks);
-                }
-                pipeline.runner.runPlan(plan);
+                pipeline.runner.runPlan(plan, isPartitioned ? round : null);
                 runCount = planNumber + 1;
             }
             step.afterPlans();

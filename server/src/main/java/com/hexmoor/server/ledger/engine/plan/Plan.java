@@ -186,7 +186,6 @@ public final class Plan extends Padded {
         }
         Arrays.fill(isRepeat, 0, count, false);
         Arrays.fill(isPending, 0, count, false);
-        checks.markAllSerial();
     }
 
     void reserveChecks(int checkCount) {

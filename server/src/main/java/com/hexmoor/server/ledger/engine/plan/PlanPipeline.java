@@ -92,7 +92,7 @@ public final class PlanPipeline {
             for (int start = 0; start < input.count; start += MAX_PLAN_OPERATIONS) {
                 Plan plan = decodePlan(0, input, start, MAX_PLAN_OPERATIONS);
                 idChecker.claimIds(plan);
-                runner.runPlan(plan);
+                runner.runPlan(plan, null);
             }
             step.afterPlans();
         }

@@ -16,6 +16,7 @@ import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Executes plans whose ids are claimed, operation by operation. This is the only stage that reads accounts. */
 public final class PlanRunner extends Padded {
@@ -31,6 +32,7 @@ public final class PlanRunner extends Padded {
     private int firstUnrecorded;
 
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
+    private PlanChecks lastChecks = new PlanChecks(0);
     private int[] selectedOperations = {};
     private int[] outcomes = {};
 
@@ -56,8 +58,13 @@ public final class PlanRunner extends Padded {
         graph.drain();
     }
 
-    /** plan must lie in one range of the outcome hash. */
-    void runPlan(Plan plan) {
+    /** plan must lie in one range of the outcome hash. round is null unless plan is the next one of that completed round. */
+    void runPlan(Plan plan, @Nullable PartitionRound round) {
+        plan.checks.startExecution(lastChecks);
+        lastChecks = plan.checks;
+        if (round != null) {
+            round.copyNextResults(plan.checks);
+        }
         ordinaryChecks.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
         if (outcomes.length < plan.operationCount) {
             outcomes = new int[plan.routes.length];

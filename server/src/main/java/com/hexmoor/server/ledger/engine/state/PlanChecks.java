@@ -25,16 +25,16 @@ public final class PlanChecks {
     /** A leg's net amount or an opening balance; otherwise 0. */
     public final long[] amounts;
 
-    // Written by execution.
-    public final long[] slots;
-    public final long[] reads;
+    // Written by execution. All plans of a ledger share these arrays, which therefore stay in the running thread's cache.
+    public long[] slots = {};
+    public long[] reads = {};
     /** For an undecided operation: the check's entry or unordered leg in the graph, or NO_HANDLE. */
-    public final int[] handles;
+    public int[] handles = {};
 
     /** Whether the checks outside serialBits are early legs; see {@link AccountPartition}. Otherwise all are serial. */
     boolean hasEarlyLegs;
 
-    final long[] serialBits;
+    long[] serialBits = {};
 
     private final int[] descriptors;
     /** Two for each check: a condition's minimum and maximum, or an open's or update's overdraft limit and state. */
@@ -44,10 +44,16 @@ public final class PlanChecks {
         accounts = new long[capacity];
         amounts = new long[capacity];
         descriptors = new int[capacity];
-        serialBits = new long[capacity / Long.SIZE + 1];
-        slots = new long[capacity];
-        reads = new long[capacity];
-        handles = new int[capacity];
+    }
+
+    /** Prepares for execution with the arrays of previous, which has run, and with no early legs. */
+    public void startExecution(PlanChecks previous) {
+        boolean isLargeEnough = previous.slots.length >= accounts.length;
+        slots = isLargeEnough ? previous.slots : new long[accounts.length];
+        reads = isLargeEnough ? previous.reads : new long[accounts.length];
+        handles = isLargeEnough ? previous.handles : new int[accounts.length];
+        serialBits = isLargeEnough ? previous.serialBits : new long[accounts.length / Long.SIZE + 1];
+        hasEarlyLegs = false;
     }
 
     /** Returns a larger copy of what decoding has written. */
@@ -106,10 +112,6 @@ public final class PlanChecks {
     /** Returns whether check is an ordinary leg whose operation stays undecided even if all of its checks here pass. */
     boolean awaitsOtherLedgers(int check) {
         return (descriptors[check] & AWAITING_FLAG) != 0;
-    }
-
-    public void markAllSerial() {
-        hasEarlyLegs = false;
     }
 
     /** Precedes {@link AccountPartition#copyResults}, which marks the exceptions. */
