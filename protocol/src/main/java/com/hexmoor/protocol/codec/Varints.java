@@ -40,7 +40,8 @@ public final class Varints {
 
     /** Given that no varint ends in the word at offset, returns whether it ends in the next two bytes, which bytes must have. */
     private static boolean hasNineOrTenBytes(byte[] bytes, int offset) {
-        return offset < bytes.length - Long.BYTES - 1 && (bytes[offset + Long.BYTES] >= 0 || bytes[offset + Long.BYTES + 1] == 1);
+        return offset < bytes.length - Long.BYTES - 1
+                && (bytes[offset + Long.BYTES] >= 0 || bytes[offset + Long.BYTES + 1] == 1);
     }
 
     /** Like {@link #decode}, but faster for a varint that nearly always has one byte. */

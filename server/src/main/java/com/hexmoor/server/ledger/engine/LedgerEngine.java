@@ -2,7 +2,6 @@ package com.hexmoor.server.ledger.engine;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
@@ -20,7 +19,6 @@ import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.engine.state.DecidedAccounts;
 import com.hexmoor.server.ledger.engine.state.OutcomeHash;
 import com.hexmoor.server.ledger.engine.state.StateHashes;
-import com.hexmoor.server.ledger.engine.state.WaitPredictor;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.RecordDigest;
@@ -39,7 +37,6 @@ import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.GraphCodec;
 import com.hexmoor.server.scheduling.Scheduling;
-import com.hexmoor.server.scheduling.StalledAccounts;
 import com.hexmoor.server.scheduling.UndecidedHash;
 import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.math.BigInteger;
@@ -48,7 +45,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +68,7 @@ public final class LedgerEngine {
     private final DependencyGraph graph;
     private final ChainPublisher publisher;
     private final AccountCaptures captures;
-    private final StalledAccounts stalledAccounts;
-    private final WaitPredictor predictor;
-    private final WaitPredictor strictPredictor;
+    private final WaitProbes probes;
 
     private final int ledger;
     private final History history;
@@ -104,21 +98,14 @@ public final class LedgerEngine {
         recorder = new OutcomeRecorder(ledger, history, accounts, new OutcomeHash(hashRangeBits));
         graph = new DependencyGraph(accounts.queues, recorder);
         captures = new AccountCaptures(accounts, graph);
-        stalledAccounts = new StalledAccounts(graph);
-        predictor = new WaitPredictor(ledger, accounts, stalledAccounts);
-        strictPredictor = new WaitPredictor(ledger, accounts, null);
+        probes = new WaitProbes(ledger, accounts, graph);
         applier = new ResultApplier(graph, recorder);
 
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
         var runner = new PlanRunner(
-                accounts,
-                graph,
-                new Decider(graph, recorder, history),
-                recorder,
-                history,
-                List.of(predictor, strictPredictor));
+                accounts, graph, new Decider(graph, recorder, history), recorder, history, probes.predictors);
         var pipeline = new PlanPipeline(
                 runner,
                 idIndex,
@@ -213,31 +200,8 @@ public final class LedgerEngine {
         return hashes;
     }
 
-    /** See {@link DependencyGraph#findSaturatedAccounts}. */
-    public int findSaturatedAccounts(int maxUnsettledCount, List<Long> saturatedAccounts) {
-        return graph.findSaturatedAccounts(maxUnsettledCount, saturatedAccounts);
-    }
-
-    /** Returns {@link WaitPredictor#predictWait}, for use until the next call of this engine. */
-    public Predicate<Operation> startWaitProbe(long nowNanos) {
-        stalledAccounts.updateAccounts();
-        return operation -> predictor.predictWait(operation, nowNanos);
-    }
-
-    /** Returns {@link WaitPredictor#predictWait} of a strict predictor. */
-    public boolean predictWaitStrictly(Operation operation, long nowNanos) {
-        return strictPredictor.predictWait(operation, nowNanos);
-    }
-
-    /** Calls {@link WaitPredictor#releaseDebit} of both predictors. */
-    public void releaseDebit(long idHigh, long idLow, long account) {
-        predictor.releaseDebit(idHigh, idLow, account);
-        strictPredictor.releaseDebit(idHigh, idLow, account);
-    }
-
-    /** Returns whether an operation stalled in the second before the last {@link #startWaitProbe}. */
-    public boolean hasRecentStall() {
-        return stalledAccounts.hasRecentStall();
+    public WaitProbes getWaitProbes() {
+        return probes;
     }
 
     public long getStateHash() {
@@ -428,9 +392,7 @@ public final class LedgerEngine {
     public long doWork(long nowNanos) {
         long deadline = graph.rescanIfDue(nowNanos);
         graph.drain();
-        predictor.expireReservations(nowNanos);
-        strictPredictor.expireReservations(nowNanos);
-        stalledAccounts.samplePosition(getCursor().position(), nowNanos);
+        probes.doWork(getCursor().position(), nowNanos);
         if (nowNanos >= nextTrimNanos) {
             nextTrimNanos = nowNanos + TRIM_INTERVAL_NANOS;
             long maxSpareBytes = runtime.getMemoryBytes()

@@ -155,7 +155,7 @@ public final class InputRunner {
 
     public ReplicaReport createReport(boolean available) {
         var saturatedAccounts = new ArrayList<Long>();
-        int stalledCheckCount = engine.findSaturatedAccounts(maxUnsettledPerAccount, saturatedAccounts);
+        int stalledCheckCount = engine.getWaitProbes().findSaturatedAccounts(maxUnsettledPerAccount, saturatedAccounts);
         boolean saturated = memory.isSaturated()
                 || stalledCheckCount >= MAX_STALLED_CHECKS
                 || (memory.isStalled() && engine.getUndecidedCount() >= maxUndecidedCount / 2);
@@ -187,13 +187,13 @@ public final class InputRunner {
         var waitingItems = new BitSet();
         var uncertainItems = new BitSet();
         var operation = new Operation();
-        Predicate<Operation> mayWait = engine.startWaitProbe(nowNanos);
+        Predicate<Operation> mayWait = engine.getWaitProbes().startWaitProbe(nowNanos);
         while (request.hasRemaining()) {
             int itemIndex = request.readVarintAsInt();
             OperationCodec.decode(request.readSection(), operation);
             if (mayWait.test(operation)) {
                 waitingItems.set(itemIndex);
-            } else if (engine.predictWaitStrictly(operation, nowNanos)) {
+            } else if (engine.getWaitProbes().predictWaitStrictly(operation, nowNanos)) {
                 uncertainItems.set(itemIndex);
             }
         }
@@ -204,7 +204,7 @@ public final class InputRunner {
     /** Handles a RELEASE_DEBITS message, after its ledger. */
     public void onReleaseDebits(ByteReader message) {
         while (message.hasRemaining()) {
-            engine.releaseDebit(message.readLong(), message.readLong(), message.readLong());
+            engine.getWaitProbes().releaseDebit(message.readLong(), message.readLong(), message.readLong());
         }
     }
 
@@ -212,7 +212,7 @@ public final class InputRunner {
     private boolean needsStrictProbes(long nowNanos) {
         // The engine samples ages, so it notices the first stall later.
         long waitNanos = nowNanos - lastProgressNanos;
-        boolean hasRecentStall = engine.hasRecentStall()
+        boolean hasRecentStall = engine.getWaitProbes().hasRecentStall()
                 || (engine.getUndecidedCount() > 0
                         && waitNanos >= SUSPECTED_STALL_NANOS
                         && waitNanos < 5 * STALL_NANOS);

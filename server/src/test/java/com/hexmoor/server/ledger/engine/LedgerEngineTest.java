@@ -35,14 +35,18 @@ class LedgerEngineTest {
     void passedTransferKeepsAllOfItsParticipants(int participantCount) {
         var harness = new EngineHarness(Map.of());
         Operation transfer = new Operation().resetTransfer(0, 1);
-        int[] expected = IntStream.range(0, participantCount).map(index -> 31 * index).toArray();
+        int[] expected =
+                IntStream.range(0, participantCount).map(index -> 31 * index).toArray();
         for (int ledger : expected) {
             transfer.addLeg(ledger, 1, -1).addLeg(ledger, 2, 1);
         }
         harness.executeSlice(List.of(EngineHarness.createOpening(1, 1), EngineHarness.createOpening(2, 0), transfer));
 
         Decision decision = requireNonNull(harness.engine.findUndecided(3));
-        assertThat(IntStream.range(0, decision.getParticipantCount()).map(decision::getParticipant).toArray()).isEqualTo(expected);
+        assertThat(IntStream.range(0, decision.getParticipantCount())
+                        .map(decision::getParticipant)
+                        .toArray())
+                .isEqualTo(expected);
     }
 
     @Test

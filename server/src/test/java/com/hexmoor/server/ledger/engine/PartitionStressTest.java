@@ -44,12 +44,18 @@ class PartitionStressTest {
     @ParameterizedTest
     @CsvSource({"1, 512", "4, 4", "5, 16", "8, 2", "8, 64"})
     void outcomesAndBalancesEqualSerialExecution(int workerCount, String parallelThreshold) {
-        var harness = new EngineHarness(Map.of("parallel_threshold", parallelThreshold), new ThreadedWorkerPool(workerCount));
+        var harness =
+                new EngineHarness(Map.of("parallel_threshold", parallelThreshold), new ThreadedWorkerPool(workerCount));
         LedgerEngine engine = harness.engine;
-        harness.executeSlice(Stream.generate(this::openAccount).limit(INITIAL_ACCOUNT_COUNT).toList());
+        harness.executeSlice(
+                Stream.generate(this::openAccount).limit(INITIAL_ACCOUNT_COUNT).toList());
         var captures = new ArrayList<Capture>();
         for (int round = 0; expectedOutcomes.size() < OPERATION_COUNT; round++) {
-            engine.executeSlices(IntStream.range(0, random.nextInt(1, 3)).mapToObj(_ -> createSlice()).toList(), true);
+            engine.executeSlices(
+                    IntStream.range(0, random.nextInt(1, 3))
+                            .mapToObj(_ -> createSlice())
+                            .toList(),
+                    true);
             engine.collectPublication(round % 2 == 0).clear();
             if (round % 20 == 0) {
                 captures.add(startCapture(engine));
@@ -71,7 +77,9 @@ class PartitionStressTest {
             harness.history.read(position, record);
             assertThat(record.outcome).as("position=%d", position).isEqualTo(expectedOutcomes.getInt(position - 1));
         }
-        assertThat(expectedOutcomes.stream().filter(outcome -> outcome != Outcome.COMMITTED).count())
+        assertThat(expectedOutcomes.stream()
+                        .filter(outcome -> outcome != Outcome.COMMITTED)
+                        .count())
                 .isBetween(OPERATION_COUNT / 20L, OPERATION_COUNT / 2L);
     }
 
@@ -79,7 +87,10 @@ class PartitionStressTest {
 
     private Capture startCapture(LedgerEngine engine) {
         var capture = new Capture(Map.copyOf(balances), new HashMap<>());
-        engine.captureAccounts(account -> assertThat(capture.actual.put(account.number(), account.balance())).isNull(), _ -> {});
+        engine.captureAccounts(
+                account -> assertThat(capture.actual.put(account.number(), account.balance()))
+                        .isNull(),
+                _ -> {});
         return capture;
     }
 
@@ -153,7 +164,8 @@ class PartitionStressTest {
         for (int leg = 0; leg < transfer.legCount; leg++) {
             Long balance = balances.get(transfer.legAccounts[leg]);
             if (balance == null || balance + netAmounts.getOrDefault(transfer.legAccounts[leg], 0L) < 0) {
-                return Outcome.encodeLegFailure(balance == null ? Outcome.ACCOUNT_NOT_FOUND : Outcome.INSUFFICIENT_FUNDS, leg);
+                return Outcome.encodeLegFailure(
+                        balance == null ? Outcome.ACCOUNT_NOT_FOUND : Outcome.INSUFFICIENT_FUNDS, leg);
             }
         }
         return Outcome.COMMITTED;

@@ -89,7 +89,8 @@ class WaitProbeTest {
     void strictProbeClearsOnlyWhatTheDecidedFundsCover() {
         startExchange(3, 4);
         Operation debit = createPayment(5, 6, 60);
-        Predicate<Operation> mayWait = operation -> harness.engine.predictWaitStrictly(operation, nowNanos);
+        Predicate<Operation> mayWait =
+                operation -> harness.engine.getWaitProbes().predictWaitStrictly(operation, nowNanos);
 
         assertThat(List.of(createPayment(4, 6, 101), createPayment(5, 6, 101), createPayment(7, 6, 1)))
                 .allMatch(mayWait);
@@ -101,7 +102,8 @@ class WaitProbeTest {
 
     @Test
     void reusedIdDoesNotReplaceTheReservationOfAnotherAmount() {
-        Predicate<Operation> mayWait = operation -> harness.engine.predictWaitStrictly(operation, nowNanos);
+        Predicate<Operation> mayWait =
+                operation -> harness.engine.getWaitProbes().predictWaitStrictly(operation, nowNanos);
         Operation original = createPayment(5, 6, 90);
         Operation conflicting = createPayment(5, 6, 1);
         conflicting.idLow = original.idLow;
@@ -121,7 +123,7 @@ class WaitProbeTest {
                 payers.stream().map(payer -> createOpening(payer, 100)).toList());
 
         List<Boolean> predictions = payers.stream()
-                .map(payer -> harness.engine.predictWaitStrictly(createPayment(payer, 6, 1), nowNanos))
+                .map(payer -> harness.engine.getWaitProbes().predictWaitStrictly(createPayment(payer, 6, 1), nowNanos))
                 .toList();
 
         assertThat(predictions.subList(0, 8192)).containsOnly(false);
@@ -131,7 +133,7 @@ class WaitProbeTest {
     }
 
     private boolean predictWait(Operation operation) {
-        return harness.engine.startWaitProbe(nowNanos).test(operation);
+        return harness.engine.getWaitProbes().startWaitProbe(nowNanos).test(operation);
     }
 
     private void startExchange(long payer, long payee) {

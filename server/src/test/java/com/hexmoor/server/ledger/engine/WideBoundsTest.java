@@ -37,8 +37,10 @@ class WideBoundsTest {
         submitCredits(1L << 62);
         runEngine(harness, 0, 200);
 
-        assertThat(harness.engine.predictWaitStrictly(createPayment(3, 2), 0)).isTrue();
-        assertThat(harness.engine.predictWaitStrictly(createPayment(4, 1), 0)).isFalse();
+        assertThat(harness.engine.getWaitProbes().predictWaitStrictly(createPayment(3, 2), 0))
+                .isTrue();
+        assertThat(harness.engine.getWaitProbes().predictWaitStrictly(createPayment(4, 1), 0))
+                .isFalse();
     }
 
     /** The two committed debits sum to 2 - 2^64, which the queue stores as 2. Serial execution rejects the last debit. */

@@ -147,7 +147,8 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
             scratch.writeByte(Rank.FIRST_LEG + Long.numberOfTrailingZeros(legs)).writeSignedVarint(LegRead.PASSED);
         }
         for (int bits = Short.toUnsignedInt(remoteConditions[index]); bits != 0; bits &= bits - 1) {
-            scratch.writeByte(Rank.FIRST_CONDITION + Integer.numberOfTrailingZeros(bits)).writeSignedVarint(LegRead.PASSED);
+            scratch.writeByte(Rank.FIRST_CONDITION + Integer.numberOfTrailingZeros(bits))
+                    .writeSignedVarint(LegRead.PASSED);
         }
         selectAnswers(readPosition).addReads(readPosition, 1, scratch.getArray(), 0, scratch.getLength());
     }
@@ -182,7 +183,9 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 generator.fillTransfer(transferNumber++, operation);
                 for (int index = 1; index < mergedCount; index++) {
                     generator.fillTransfer(transferNumber++, part);
-                    for (int leg = 0; leg < part.legCount && operation.legCount - leg + part.legCount <= Operation.MAX_LEGS; leg++) {
+                    for (int leg = 0;
+                            leg < part.legCount && operation.legCount - leg + part.legCount <= Operation.MAX_LEGS;
+                            leg++) {
                         operation.addLeg(part.legLedgers[leg], part.legAccounts[leg], part.legAmounts[leg]);
                     }
                 }
@@ -211,7 +214,9 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 sortedNanos[sortedNanos.length - 1] / 1e6);
         System.out.printf(
                 "median slice: %.0f ns a transfer; node thread CPU: %.0f ns a transfer, %.0f ns a leg or condition%n",
-                sortedNanos[sortedNanos.length / 2] / (double) sliceOperations, cpuNanos / (double) transferCount, cpuNanos / (double) checkCount);
+                sortedNanos[sortedNanos.length / 2] / (double) sliceOperations,
+                cpuNanos / (double) transferCount,
+                cpuNanos / (double) checkCount);
         System.out.printf(
                 "%.0f transfers/s; state hash %016x; history %.1f B per operation%n",
                 transferCount * 1e9 / totalNanos,
@@ -237,7 +242,10 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         }
         remoteConditions[index] = (short) conditionBits;
         participantCounts[index] = (byte) operation.participantCount;
-        checkCount += operation.legCount + operation.conditionCount - Long.bitCount(remoteLegs[index]) - Integer.bitCount(conditionBits);
+        checkCount += operation.legCount
+                + operation.conditionCount
+                - Long.bitCount(remoteLegs[index])
+                - Integer.bitCount(conditionBits);
         if (position % sliceOperations == 0) {
             finishSlice();
         }

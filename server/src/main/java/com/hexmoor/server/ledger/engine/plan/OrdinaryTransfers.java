@@ -56,7 +56,8 @@ final class OrdinaryTransfers {
         for (int index = 0; index < participantCount; index++) {
             long ledger = Varints.decodeShort(bytes, offset);
             offset = Varints.findShortEnd(bytes, offset);
-            packedParticipants |= index < Decision.MAX_PACKED_PARTICIPANTS ? ledger << (index * Decision.PACKED_LEDGER_BITS) : 0;
+            packedParticipants |=
+                    index < Decision.MAX_PACKED_PARTICIPANTS ? ledger << (index * Decision.PACKED_LEDGER_BITS) : 0;
             idRank |= index & (int) (((ledger ^ plan.ledger) - 1) >> 63);
         }
         int legCount = bytes[offset + ID_BYTES];
@@ -126,7 +127,8 @@ final class OrdinaryTransfers {
         int minimumOffset = Varints.findEnd(bytes, offset);
         int maximumOffset = Varints.findEnd(bytes, minimumOffset);
         checks.setCheck(check, PlanChecks.CONDITION, rank, Varints.decode(bytes, offset), 0);
-        checks.setParameters(check, Varints.decodeSigned(bytes, minimumOffset), Varints.decodeSigned(bytes, maximumOffset));
+        checks.setParameters(
+                check, Varints.decodeSigned(bytes, minimumOffset), Varints.decodeSigned(bytes, maximumOffset));
         return Varints.findEnd(bytes, maximumOffset);
     }
 

@@ -110,7 +110,8 @@ final class PipelineJob {
         for (PlanPipeline.Step step : steps) {
             for (; planNumber < ranges.size() && ranges.get(planNumber).input.equals(step.getInput()); planNumber++) {
                 boolean isPartitioned = ranges.get(planNumber).isPartitioned;
-                if ((isPartitioned && planNumber >= roundLimit && !runRound(planNumber)) || !prepareThrough(planNumber)) {
+                if ((isPartitioned && planNumber >= roundLimit && !runRound(planNumber))
+                        || !prepareThrough(planNumber)) {
                     return;
                 }
                 Plan plan = pipeline.getPlan(planNumber);
@@ -127,7 +128,9 @@ final class PipelineJob {
         var plans = new ArrayList<PartitionedChecks>();
         PlanInput input = ranges.get(firstNumber).input;
         int checkCount = 0;
-        for (int planNumber = firstNumber; canDecode(planNumber) && ranges.get(planNumber).input.equals(input); planNumber++) {
+        for (int planNumber = firstNumber;
+                canDecode(planNumber) && ranges.get(planNumber).input.equals(input);
+                planNumber++) {
             if (!decodeThrough(planNumber)) {
                 return false;
             }
@@ -178,7 +181,8 @@ final class PipelineJob {
     }
 
     private boolean hasRemainingRounds() {
-        return partitionedLimit > 0 && (roundLimit < partitionedLimit || !requireNonNull(round).isComplete());
+        return partitionedLimit > 0
+                && (roundLimit < partitionedLimit || !requireNonNull(round).isComplete());
     }
 
     private boolean hasAvailablePhase() {
@@ -238,7 +242,8 @@ final class PipelineJob {
                 PlanRange range = ranges.get(planNumber);
                 Plan plan = pipeline.decodePlan(planNumber, range.input, range.firstIndex, planOperationCount);
                 if (range.isPartitioned) {
-                    plan.partitionedChecks.groupChecks(plan.checks, plan.getCheckStart(plan.operationCount), partitions.size());
+                    plan.partitionedChecks.groupChecks(
+                            plan.checks, plan.getCheckStart(plan.operationCount), partitions.size());
                 }
                 decodedLimits.set(planNumber % ringLength, planNumber + 1);
                 return true;

@@ -46,7 +46,8 @@ final class PlanDecoder {
         byte route = Plan.DIRECT;
         int idRank = 0;
         if (decoded.participantCount > 1) {
-            plan.packedParticipants[operation] = Decision.packParticipants(decoded.participants, 0, decoded.participantCount);
+            plan.packedParticipants[operation] =
+                    Decision.packParticipants(decoded.participants, 0, decoded.participantCount);
             route = Plan.REMOTE;
             idRank = decoded.findParticipant(plan.ledger);
         }

@@ -112,7 +112,12 @@ public final class PlanPipeline {
             partitions.add(new AccountPartition(runner.accounts));
         }
         var job = new PipelineJob(
-                this, workers, steps, Math.min(parallelThreshold, MAX_PLAN_OPERATIONS), ringLength, List.copyOf(partitions.subList(0, partitionCount)));
+                this,
+                workers,
+                steps,
+                Math.min(parallelThreshold, MAX_PLAN_OPERATIONS),
+                ringLength,
+                List.copyOf(partitions.subList(0, partitionCount)));
         workers.runAll(taskCount, job::runTask);
     }
 

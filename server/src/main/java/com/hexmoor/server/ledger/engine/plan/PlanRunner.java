@@ -75,7 +75,8 @@ public final class PlanRunner extends Padded {
             if (operation >= ordinaryLimit) {
                 ordinaryLimit = plan.findOrdinaryLimit(operation);
                 if (!plan.hasOnlyTransfers) {
-                    ordinaryChecks.refreshSlots(plan.checks, plan.getCheckStart(operation), plan.getCheckStart(ordinaryLimit));
+                    ordinaryChecks.refreshSlots(
+                            plan.checks, plan.getCheckStart(operation), plan.getCheckStart(ordinaryLimit));
                 }
             }
             if (operation < ordinaryLimit) {
@@ -85,7 +86,8 @@ public final class PlanRunner extends Padded {
                 if (!plan.hasOnlyTransfers) {
                     prepareAmidAdministration(plan, operation);
                 }
-                ordinaryChecks.removeEarlyLegs(plan.checks, plan.getCheckStart(operation), plan.getCheckLimit(operation));
+                ordinaryChecks.removeEarlyLegs(
+                        plan.checks, plan.getCheckStart(operation), plan.getCheckLimit(operation));
                 runOperation(plan, operation);
             }
         }

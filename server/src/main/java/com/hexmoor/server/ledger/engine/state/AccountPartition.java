@@ -80,7 +80,9 @@ public final class AccountPartition extends Padded {
         for (int plan = 0; plan < planCount; plan++) {
             PartitionedChecks checks = plans.get(plan);
             long[] items = checks.items;
-            for (int offset = checks.getStartOffset(partition), limit = checks.getLimitOffset(partition); offset < limit; offset += STRIDE) {
+            for (int offset = checks.getStartOffset(partition), limit = checks.getLimitOffset(partition);
+                    offset < limit;
+                    offset += STRIDE) {
                 numbers[count] = items[offset + ACCOUNT];
                 amounts[count] = items[offset + AMOUNT];
                 references[count++] = (int) items[offset + REFERENCE];
@@ -144,7 +146,8 @@ public final class AccountPartition extends Padded {
                 int tag = accounts.getTag(numbers[item], slot);
                 long lowestBalance = sums.getLowestBalance(tag, table.getBalance(slot)) - credits;
                 long overdraftLimit = table.getOverdraftLimit(slot);
-                if (sums.acceptsEarlyLeg(tag) && BalanceCheck.passesAtLowerBound(lowestBalance, overdraftLimit, amount)) {
+                if (sums.acceptsEarlyLeg(tag)
+                        && BalanceCheck.passesAtLowerBound(lowestBalance, overdraftLimit, amount)) {
                     if ((references[item] & 1) != 0) {
                         tag = tag == 0 ? sums.assignTag(reservedTags[usedTagCount++], numbers[item]) : tag;
                         sums.addUnorderedLeg(tag, amount);

@@ -39,7 +39,9 @@ public final class OrdinaryChecks extends Padded {
             serialChecks = new int[checks.accounts.length];
         }
         int serialCount = 0;
-        for (int check = checks.findSerialCheck(0, count); check < count; check = checks.findSerialCheck(check + 1, count)) {
+        for (int check = checks.findSerialCheck(0, count);
+                check < count;
+                check = checks.findSerialCheck(check + 1, count)) {
             serialNumbers[serialCount] = checks.accounts[check];
             serialChecks[serialCount++] = check;
         }

@@ -25,7 +25,8 @@ public final class PlanChecks {
     /** A leg's net amount or an opening balance; otherwise 0. */
     public final long[] amounts;
 
-    // Written by execution. All plans of a ledger share these arrays, which therefore stay in the running thread's cache.
+    // Written by execution. All plans of a ledger share these arrays, which therefore stay in the running thread's
+    // cache.
     public long[] slots = {};
     public long[] reads = {};
     /** For an undecided operation: the check's entry or unordered leg in the graph, or NO_HANDLE. */
