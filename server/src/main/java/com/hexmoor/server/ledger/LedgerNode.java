@@ -7,10 +7,9 @@ import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.files.DiskReserve;
-import com.hexmoor.server.ledger.input.ParallelInputs;
 import com.hexmoor.server.ledger.lifecycle.CapacityWarnings;
 import com.hexmoor.server.ledger.lifecycle.NodeServices;
-import com.hexmoor.server.ledger.lifecycle.RelayConnection;
+import com.hexmoor.server.ledger.lifecycle.ReadyList;
 import com.hexmoor.server.ledger.lifecycle.RelayConnections;
 import com.hexmoor.server.ledger.lifecycle.Replica;
 import com.hexmoor.server.ledger.lifecycle.ReplicaHost;
@@ -26,6 +25,7 @@ import com.hexmoor.server.messages.ShadowLink;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.ObservedRuntime;
 import com.hexmoor.server.schema.DurablePositions;
 import com.hexmoor.server.schema.FetchLogEnd;
 import com.hexmoor.server.schema.LogEnd;
@@ -43,7 +43,6 @@ public final class LedgerNode implements HostingNode {
 
     private final NodeRuntime runtime;
     private final NodeServices services;
-    private final ParallelInputs parallelInputs;
 
     private final List<ReplicaHost> hosts = new ArrayList<>();
     private final @Nullable ReplicaHost[] hostsByLedger = new ReplicaHost[LedgerLists.MAX_LEDGER_COUNT];
@@ -56,6 +55,7 @@ public final class LedgerNode implements HostingNode {
     private final BitSet answeringSequencers = new BitSet();
 
     private final RelayConnections relays;
+    private final ReadyList readyList;
 
     /** Null if this node is itself a shadow. */
     private final @Nullable ShadowHost shadow;
@@ -69,8 +69,8 @@ public final class LedgerNode implements HostingNode {
 
     public LedgerNode(NodeRuntime runtime) {
         this.runtime = runtime;
-        services = NodeServices.create(runtime);
-        parallelInputs = new ParallelInputs(runtime);
+        readyList = new ReadyList(runtime);
+        services = NodeServices.create(runtime, readyList::requestSweep);
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         warnings = new CapacityWarnings(runtime.getArchive() != null);
         runtime.registerMetric(
@@ -103,25 +103,29 @@ public final class LedgerNode implements HostingNode {
         long nowNanos = runtime.getNanoTime();
         MessageType type = MessageType.read(message);
         if (type == MessageType.FEED) {
-            relays.onFeed(
-                    link,
-                    message,
-                    nowNanos,
-                    (relay, kind, ledger, body) -> getHost(ledger).onFeedSection(relay, kind, body, nowNanos));
+            relays.onFeed(link, message, nowNanos, (relay, kind, ledger, body) -> {
+                getHost(ledger).onFeedSection(relay, kind, body, nowNanos);
+                readyList.onFeedSection(ledger, kind);
+            });
             return;
         }
         switch (type) {
-            case COMMITTED_ROOTS -> services.roots().onCommittedRoots(message);
+            case COMMITTED_ROOTS -> {
+                services.roots().onCommittedRoots(message);
+                readyList.requestSweep();
+            }
             case LOG_END -> {
                 answeringSequencers.set(link.getPeer());
                 LogEnd reply = SchemaMessages.parseBody(LogEnd.parser(), message);
                 hosts.forEach(host -> host.onLogEnd(link.getPeer(), reply.getRequestNanos(), reply.getLastPosition()));
+                readyList.requestSweep();
             }
             default -> { // The sender's configuration may be older, and still place the ledger here.
                 int ledger = message.readVarintAsInt();
                 ReplicaHost host = hostsByLedger[ledger];
                 if (host != null) {
                     host.onMessage(link, type, message, nowNanos);
+                    readyList.requestWork(ledger);
                 } else if (type == MessageType.POSITION) {
                     retiredReplicas.onStatus(link.getPeer(), ledger, SiblingStatus.decode(message));
                 }
@@ -131,7 +135,8 @@ public final class LedgerNode implements HostingNode {
 
     @Override
     public void onClosed(Link link) {
-        // doWork, which follows, finds the closed links.
+        // The sweep finds the closed links.
+        readyList.requestSweep();
     }
 
     @Override
@@ -149,6 +154,7 @@ public final class LedgerNode implements HostingNode {
         hosts.forEach(ReplicaHost::applyHeapShare);
         openHosts();
         relays.updateConfiguration();
+        readyList.requestSweep();
         nextHousekeepingNanos = 0;
         if (shadow != null) {
             shadow.onClusterChanged();
@@ -178,15 +184,7 @@ public final class LedgerNode implements HostingNode {
         // Between the two thresholds, gateways refuse new work while the sequenced work finishes.
         boolean diskLow = freeDiskBytes < diskReserveBytes;
         boolean diskFull = freeDiskBytes < diskReserveBytes / 4;
-        if (!diskFull) {
-            hosts.forEach(host -> host.addInput(parallelInputs));
-            parallelInputs.executeInputs(nowNanos);
-        }
-        for (int index = 0; index < hosts.size(); index++) {
-            RelayConnection preferredRelay = relays.chooseRelay(hosts.get(index).ledger, nowNanos);
-
-            deadline = Math.min(deadline, hosts.get(index).doWork(nowNanos, preferredRelay, diskLow, diskFull));
-        }
+        deadline = Math.min(deadline, readyList.runTurn(hosts, relays, nowNanos, diskLow, diskFull));
         deadline = Math.min(deadline, services.transfers().doWork(nowNanos));
         deadline = Math.min(deadline, addReports(runtime.getNanoTime()));
         relays.flush(nowNanos);
@@ -236,7 +234,8 @@ public final class LedgerNode implements HostingNode {
     private void openHosts() {
         for (int ledger : runtime.getSelf().ledgers()) {
             if (hostsByLedger[ledger] == null) {
-                var host = new ReplicaHost(runtime, ledger, services);
+                var host = new ReplicaHost(
+                        new ObservedRuntime(runtime, () -> readyList.requestWork(ledger)), ledger, services);
                 hosts.add(host);
                 hostsByLedger[ledger] = host;
                 unopenedHosts.add(host);
@@ -253,12 +252,8 @@ public final class LedgerNode implements HostingNode {
     }
 
     private long addReports(long nowNanos) {
-        long progress = 0;
-        for (int index = 0; index < hosts.size(); index++) {
-            progress += hosts.get(index).getExecutedPosition();
-        }
         return relays.addReportsIfDue(
-                progress,
+                readyList.getProgress(),
                 this::createReport,
                 ledger -> getHost(ledger)
                         .findReplica()

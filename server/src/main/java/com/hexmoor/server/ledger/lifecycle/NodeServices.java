@@ -9,6 +9,7 @@ import com.hexmoor.server.objects.manifest.RootClient;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.ObservedRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,7 +38,9 @@ public record NodeServices(
         List<BackgroundQueue> loadQueues) {
     private static final long MAX_QUEUED_BYTES = 1 << 20;
 
-    public static NodeServices create(NodeRuntime runtime) {
+    /** onCompletion runs after each completion on a shared queue, except the frequent ones of id checks. */
+    public static NodeServices create(NodeRuntime parent, Runnable onCompletion) {
+        var runtime = new ObservedRuntime(parent, onCompletion);
         var peers = new PeerLinks(runtime);
         return new NodeServices(
                 new HeapBudget(runtime),
@@ -46,7 +49,7 @@ public record NodeServices(
                 new PeerLinks(runtime),
                 new TransferQueue(runtime),
                 new QueryQueues(runtime),
-                new IdCheckQueues(runtime),
+                new IdCheckQueues(parent),
                 new HistoryVolume(runtime),
                 new RootClient(runtime, peers),
                 runtime.createBackgroundQueue("generations"),

@@ -239,10 +239,9 @@ public final class Replica implements ReplicaView {
         }
     }
 
-    /** diskFull stops the input and the checkpoints, but not the answers. */
+    /** Runs the whole duty cycle. diskFull stops the input and the checkpoints, but not the answers. */
     long doWork(long nowNanos, boolean diskFull) {
-        long deadline = Math.min(outcomeCheck.doWork(nowNanos), input.doWork(nowNanos, diskFull));
-        conservation.checkImbalance(accounts.getImbalance(), getExecutedPosition(), durablePosition);
+        long deadline = executeInput(nowNanos, diskFull);
         if (archiver != null) {
             deadline = Math.min(
                     deadline,
@@ -252,16 +251,29 @@ public final class Replica implements ReplicaView {
                             getDecidedPosition(),
                             !diskFull && !isRecovering() && !catchUp.isActive()));
         }
-        deadline = Math.min(deadline, queries.doWork(nowNanos));
-        deadline = Math.min(deadline, repair.doWork(nowNanos));
-        deadline = Math.min(deadline, Math.min(retryServer.doWork(nowNanos), idRepair.doWork(nowNanos)));
         snapshotServer.doWork(nowNanos);
-
         if (!isRecovering() && !diskFull) {
-            deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));
-            deadline = Math.min(deadline, certifier.doWork(nowNanos));
+            deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), certifier.doWork(nowNanos)));
         }
         deadline = Math.min(deadline, maintenance.doWork(nowNanos, getDecidedPosition()));
+        return Math.min(deadline, advanceStorage(nowNanos, diskFull));
+    }
+
+    /** Runs the part of the duty cycle that must follow input at once. */
+    long doInputWork(long nowNanos, boolean diskFull) {
+        return Math.min(executeInput(nowNanos, diskFull), advanceStorage(nowNanos, diskFull));
+    }
+
+    /** Executes input, and serves the requests that waited for it. */
+    private long executeInput(long nowNanos, boolean diskFull) {
+        long deadline = Math.min(outcomeCheck.doWork(nowNanos), input.doWork(nowNanos, diskFull));
+        conservation.checkImbalance(accounts.getImbalance(), getExecutedPosition(), durablePosition);
+        deadline = Math.min(deadline, Math.min(queries.doWork(nowNanos), repair.doWork(nowNanos)));
+        return Math.min(deadline, Math.min(retryServer.doWork(nowNanos), idRepair.doWork(nowNanos)));
+    }
+
+    private long advanceStorage(long nowNanos, boolean diskFull) {
+        long deadline = isRecovering() || diskFull ? Long.MAX_VALUE : syncHistory(nowNanos);
         return Math.min(deadline, Math.min(history.doWork(nowNanos, getDecidedPosition()), idIndex.doWork(nowNanos)));
     }
 

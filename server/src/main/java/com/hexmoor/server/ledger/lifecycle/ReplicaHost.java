@@ -101,7 +101,7 @@ public final class ReplicaHost {
         return replica == null ? 0 : replica.getExecutedPosition();
     }
 
-    public void addInput(ParallelInputs inputs) {
+    void addInput(ParallelInputs inputs) {
         if (replica != null) {
             inputs.addRunner(replica.input);
         }
@@ -166,7 +166,29 @@ public final class ReplicaHost {
         }
     }
 
-    public long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
+    /** Returns whether the replica serves from a relay's feed, so that only a sweep need poll its recovery. */
+    boolean isSteady() {
+        return replica != null && isServing() && !replica.catchUp.isActive() && !snapshots.isCopying();
+    }
+
+    /** Returns whether input waits for something that the replicas share: heap, or the queues of id checks. */
+    boolean hasWaitingInput() {
+        return replica != null && (!replica.inbox.isEmpty() || replica.idIndex.hasPendingChecks());
+    }
+
+    /** Does the part of {@link #doWork} that input needs. It requires {@link #isSteady}. */
+    long doInputWork(long nowNanos, boolean diskFull) {
+        try {
+            long deadline = getReplica().doInputWork(nowNanos, diskFull);
+            feed.publish(getReplica());
+            return deadline;
+        } catch (CorruptDataException cause) {
+            rebuild(cause);
+            return nowNanos;
+        }
+    }
+
+    long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
         Replica current = replica;
         if (current == null) {
             return backoff.isScheduled() ? advanceBackoff(nowNanos) : Long.MAX_VALUE;

@@ -96,7 +96,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 runtime,
                 0,
                 replicaDirectory,
-                NodeServices.create(runtime),
+                NodeServices.create(runtime, () -> {}),
                 LoadedCheckpoint.load(runtime, replicaDirectory.getCurrentGeneration(), false),
                 new ConservationCheck());
         runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), () -> !replica.isRecovering());
