@@ -14,8 +14,10 @@ import com.hexmoor.server.runtime.WorkerPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
@@ -32,6 +34,7 @@ final class ScratchRuntime implements NodeRuntime {
         private final ClusterConfig cluster;
         private final Map<Integer, Node> nodes = new TreeMap<>();
         private final ArrayDeque<Runnable> events = new ArrayDeque<>();
+        private final Set<MemoryLink> blockedLinks = new LinkedHashSet<>();
         private long nowNanos = 1_000_000_000;
 
         Group(ClusterConfig cluster) {
@@ -42,9 +45,15 @@ final class ScratchRuntime implements NodeRuntime {
             return new ScratchRuntime(this, nodeIndex);
         }
 
-        /** Messages to an absent node wait for their link's first message after its return. */
+        /** Messages to an absent node wait for their link's next message, or for {@link #restoreNode}. */
         Map<Integer, Node> getNodes() {
             return nodes;
+        }
+
+        /** Adds a node that was absent, and delivers the messages that have waited for it. */
+        void restoreNode(int nodeIndex, Node node) {
+            nodes.put(nodeIndex, node);
+            blockedLinks.removeIf(MemoryLink::deliverMessages);
         }
 
         void setNanoTime(long nanos) {
@@ -194,11 +203,19 @@ final class ScratchRuntime implements NodeRuntime {
             }
             sentBytes += length;
             unsentMessages.add(new ByteReader(Arrays.copyOfRange(bytes, offset, offset + length)));
+            if (!deliverMessages()) {
+                group.blockedLinks.add(this);
+            }
+        }
+
+        /** Returns false if the peer is absent. */
+        private boolean deliverMessages() {
             Node receiver = group.nodes.get(peer);
             while (receiver != null && !unsentMessages.isEmpty()) {
                 ByteReader message = unsentMessages.removeFirst();
                 group.events.add(() -> receiver.onMessage(remote, message));
             }
+            return receiver != null;
         }
 
         @Override

@@ -73,7 +73,7 @@ final class SequencerWarmUp implements Node, SequencerClient.Listener {
             gateway.runPhase(group);
             Node disconnected = Objects.requireNonNull(group.getNodes().remove(sequencer));
             chunkCounts.add(gateway.runPhase(group));
-            group.getNodes().put(sequencer, disconnected);
+            group.restoreNode(sequencer, disconnected);
         }
         return chunkCounts;
     }

@@ -273,7 +273,7 @@ final class GatewayService {
     }
 
     private void offerChunk(Gateway gateway, Proposer currentProposer, SubmittedChunk submitted) {
-        long[] revokedIds = currentProposer.offerChunk(submitted);
+        long[] revokedIds = currentProposer.offerChunk(gateway.link.getPeer(), submitted);
         if (revokedIds.length > 0) {
             ByteWriter reply = SchemaMessages.encodeMessage(ChunkRefused.newBuilder()
                     .setSequenceNumber(submitted.chunk().sequenceNumber())

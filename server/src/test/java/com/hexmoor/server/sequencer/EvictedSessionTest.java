@@ -78,7 +78,7 @@ class EvictedSessionTest {
         for (long session = 1; session <= sessionCount; session++) {
             var message = MessageType.APPEND_CHUNK.startMessage();
             var chunk = new Batch.Chunk(session, 1, 1, record, 0, record.length);
-            new SubmittedChunk(1, BitSet.valueOf(new long[] {1 << USD}), new BitSet(), new long[0], chunk)
+            new SubmittedChunk(1, 0, BitSet.valueOf(new long[] {1 << USD}), new BitSet(), new long[0], chunk)
                     .encode(message);
             link.send(message);
         }

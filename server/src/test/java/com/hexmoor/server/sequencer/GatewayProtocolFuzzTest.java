@@ -26,6 +26,7 @@ class GatewayProtocolFuzzTest {
                 new TokenCommand.Create("ab", "bank", TokenRole.READ, new Scope(List.of(new ScopeRange(0, 1, 2))));
         var chunk = new SubmittedChunk(
                 1,
+                1_800_000_000_000L,
                 BitSet.valueOf(new long[] {5}),
                 BitSet.valueOf(new long[] {6}),
                 new long[] {1, 300},

@@ -412,6 +412,31 @@ class SequencerClockTest {
         }
     }
 
+    /** A commit needs one round trip of 20 ms to a follower, and a clock round 5 ms until a witness confirms it. */
+    @Test
+    void stampOfAnotherZoneSavesTheRoundTrip() {
+        delayFollowers(SECOND / 50);
+        assertThat(measurePlacementMillis(findForeignGateway())).isBetween(20L, 23L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {40, -40, DAY_MILLIS, -DAY_MILLIS})
+    void wrongStampWaitsForTheRoundTrip(long offsetMillis) {
+        delayFollowers(SECOND / 50);
+        setClockOffsets(node -> node.role() == Role.GATEWAY, offsetMillis);
+        assertThat(measurePlacementMillis(findForeignGateway())).isBetween(25L, 30L);
+        checkBatchTime(0, ROUNDING_ERROR_MILLIS);
+    }
+
+    /** Any offset of the gateways, small ones included, leaves the time within the rounding error. */
+    @Test
+    void inexactStampsDoNotMoveTheTime() {
+        for (long offsetMillis = -8; offsetMillis <= 8; offsetMillis++) {
+            setClockOffsets(node -> node.role() == Role.GATEWAY, offsetMillis);
+            checkBatchTimesFor(SECOND / 2);
+        }
+    }
+
     /** Some chunk always waits for its round trip here. */
     @Test
     void tokenCommandCommitsDuringAStreamOfChunks() {
@@ -593,6 +618,24 @@ class SequencerClockTest {
         group.scheduler.runFor(SECOND);
         advanceLeaderClockSource(jumpMillis);
         checkBatchTime();
+    }
+
+    private void delayFollowers(long delayNanos) {
+        group.cluster.getNetwork().setRouteDelayNanos(leader, firstFollower, delayNanos);
+        group.cluster.getNetwork().setRouteDelayNanos(leader, secondFollower, delayNanos);
+        group.scheduler.runFor(SECOND);
+    }
+
+    /** Returns the index of a gateway outside the leader's zone, which is also the gateway's zone. */
+    private int findForeignGateway() {
+        return leader == 0 ? 1 : 0;
+    }
+
+    private long measurePlacementMillis(int gateway) {
+        long startMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler);
+        group.runOnGateway(gateway, node -> node.appendTransfers(USD, 1));
+        group.waitUntilPlaced();
+        return SimulatedProcess.getTrueEpochMillis(group.scheduler) - startMillis;
     }
 
     private void advanceLeaderClockSource(long jumpMillis) {

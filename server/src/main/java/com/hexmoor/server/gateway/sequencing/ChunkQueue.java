@@ -105,7 +105,7 @@ final class ChunkQueue {
         bytesInFlight = 0;
     }
 
-    void sendChunks(Link link, ByteWriter out) {
+    void sendChunks(Link link, long epochMillis, ByteWriter out) {
         while (!chunksToSend.isEmpty()
                 && chunksInFlight.size() < MAX_CHUNKS_IN_FLIGHT
                 && bytesInFlight < MAX_BYTES_IN_FLIGHT) {
@@ -115,6 +115,7 @@ final class ChunkQueue {
             lastSentSequenceNumber = Math.max(lastSentSequenceNumber, chunk.sequenceNumber());
             new SubmittedChunk(
                             chunksInFlight.getFirst().chunk.sequenceNumber(),
+                            epochMillis,
                             chunksInFlight.getLast().ledgers,
                             copier.sendCopies(chunk, link.getPeer()),
                             chunksInFlight.getLast().tokens.getTokenIds(),

@@ -253,7 +253,7 @@ public final class SequencerClient {
         }
         long sentSequenceNumber = chunks.getLastSentSequenceNumber();
         if (admissionEpoch != 0) {
-            chunks.sendChunks(link, out);
+            chunks.sendChunks(link, runtime.getEpochMillis(), out);
         }
         commands.sendCommands(link);
         boolean hasSentChunk = chunks.getLastSentSequenceNumber() > sentSequenceNumber;

@@ -21,6 +21,7 @@ import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.SubmittedChunk;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.sequencer.clock.ChunkStamps;
 import com.hexmoor.server.sequencer.clock.ClockRounds;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.sequencer.log.Segment;
@@ -42,6 +43,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the entries of one term's leader: batches, commands and segment boundaries. */
@@ -52,12 +54,13 @@ public final class Proposer {
     private static final long MAX_CUTOFF_WAIT_MILLIS = 1000;
     private static final long[] NO_TOKENS = {};
 
-    /** clockRound is the first that starts after the chunk's arrival. */
-    private record PendingChunk(SubmittedChunk submitted, long clockRound) {}
+    /** The chunk waits for clockRound, the first that starts after its arrival, or until stamps confirm minTimeMillis. */
+    private record PendingChunk(SubmittedChunk submitted, long clockRound, long minTimeMillis) {}
 
     private final NodeRuntime runtime;
     private final Raft raft;
     private final ClockRounds clockRounds;
+    private final ChunkStamps stamps;
     private final SegmentLog log;
     private final LogHasher hasher;
     private final long term;
@@ -72,8 +75,8 @@ public final class Proposer {
     private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
     private final Map<Long, Long> lastPendingNumbers = new HashMap<>();
     private long pendingBytes;
-    private long bytesSinceClockRound;
-    private long lastClockRoundNanos;
+    private long intervalBytes;
+    private long intervalStartNanos;
     private long timeEntryPosition = -1;
 
     /** The clock round for which the creation of ledgers waits, or 0. */
@@ -93,6 +96,7 @@ public final class Proposer {
         this.runtime = runtime;
         this.raft = raft;
         clockRounds = raft.getClockRounds();
+        stamps = raft.createChunkStamps();
         this.log = log;
         term = raft.getTerm();
         maxBatchBytes = runtime.getCluster().settings().get(SettingKeys.BATCH_MAX_BYTES);
@@ -191,7 +195,7 @@ public final class Proposer {
      * Queues the chunk if it is its session's next one; any other is already in the log, or will be resent. Returns the
      * revoked tokens for which the next one is refused.
      */
-    public long[] offerChunk(SubmittedChunk submitted) {
+    public long[] offerChunk(int gateway, SubmittedChunk submitted) {
         Batch.Chunk chunk = submitted.chunk();
         long lastNumber = Math.max(
                 lastPendingNumbers.getOrDefault(chunk.session(), 0L),
@@ -207,8 +211,9 @@ public final class Proposer {
                 }
             }
             lastPendingNumbers.put(chunk.session(), chunk.sequenceNumber());
-            pendingChunks.add(new PendingChunk(submitted, clockRounds.getStartedRound() + 1));
-            bytesSinceClockRound += chunk.length();
+            pendingChunks.add(new PendingChunk(
+                    submitted, clockRounds.getStartedRound() + 1, stamps.addStamp(gateway, submitted.stampMillis())));
+            intervalBytes += chunk.length();
             pendingBytes += chunk.length();
         }
         return NO_TOKENS;
@@ -260,7 +265,7 @@ public final class Proposer {
     }
 
     /**
-     * Appends the chunks whose time is confirmed, and returns when the next clock round is due. An idle leader does not wait. The interval
+     * Appends the chunks whose time is confirmed, and returns when the next batch is due. An idle leader does not wait. The interval
      * grows with the uncommitted entries, so slower disks or links get fewer and larger batches.
      */
     public long appendBatches(long nowNanos) {
@@ -270,6 +275,7 @@ public final class Proposer {
             pendingChunks.clear();
             lastPendingNumbers.clear();
             pendingBytes = 0;
+            stamps.reset();
             return Long.MAX_VALUE;
         }
         if (ledgerCreationRound != 0 && isTimeKnown(ledgerCreationRound)) {
@@ -280,13 +286,20 @@ public final class Proposer {
             lastPendingNumbers.clear();
         } else if (pendingChunks.getLast().clockRound > clockRounds.getStartedRound()) {
             long uncommittedCount = log.getLastIndex() - raft.getCommitIndex();
-            long dueNanos = lastClockRoundNanos + batchIntervalNanos * Math.clamp(uncommittedCount / 2, 1, 10);
-            if (nowNanos < dueNanos && bytesSinceClockRound < maxBatchBytes) {
+            long dueNanos = intervalStartNanos + batchIntervalNanos * Math.clamp(uncommittedCount / 2, 1, 10);
+            if (nowNanos < dueNanos && intervalBytes < maxBatchBytes) {
                 return dueNanos;
             }
-            clockRounds.startRound();
-            lastClockRoundNanos = nowNanos;
-            bytesSinceClockRound = 0;
+            long stampMillis = stamps.getConfirmedEpochMillis();
+            if (ledgerCreationRound == 0
+                    && pendingChunks.stream().allMatch(chunk -> chunk.minTimeMillis <= stampMillis)) {
+                appendChunks(() -> !pendingChunks.isEmpty(), stampMillis);
+                lastPendingNumbers.clear();
+            } else {
+                clockRounds.startRound();
+            }
+            intervalStartNanos = nowNanos;
+            intervalBytes = 0;
         }
         return Long.MAX_VALUE;
     }
@@ -386,13 +399,18 @@ public final class Proposer {
     }
 
     private void appendConfirmedChunks() {
-        while (hasConfirmedChunk()) {
+        appendChunks(this::hasConfirmedChunk, clockRounds.getConfirmedEpochMillis());
+    }
+
+    /** Appends the first pending chunks, while hasChunk holds. */
+    private void appendChunks(BooleanSupplier hasChunk, long epochMillis) {
+        while (hasChunk.getAsBoolean()) {
             var chunks = new ArrayList<SubmittedChunk>();
-            for (long limit = pendingBytes - maxBatchBytes; hasConfirmedChunk() && pendingBytes > limit; ) {
+            for (long limit = pendingBytes - maxBatchBytes; hasChunk.getAsBoolean() && pendingBytes > limit; ) {
                 chunks.add(pendingChunks.removeFirst().submitted);
                 pendingBytes -= chunks.getLast().chunk().length();
             }
-            appendBatch(chunks);
+            appendBatch(chunks, epochMillis);
         }
     }
 
@@ -400,9 +418,9 @@ public final class Proposer {
         return !pendingChunks.isEmpty() && isTimeKnown(pendingChunks.getFirst().clockRound);
     }
 
-    private void appendBatch(List<SubmittedChunk> chunks) {
+    private void appendBatch(List<SubmittedChunk> chunks, long epochMillis) {
         LogCursor start = state.getCursor();
-        long timeMillis = Math.max(state.getTimeMillis(), clockRounds.getConfirmedEpochMillis());
+        long timeMillis = Math.max(state.getTimeMillis(), epochMillis);
         long epoch = start.checksum() == 0 ? runtime.getRandom().nextLong() : 0;
         LogCursor end = BatchEntry.computeEnd(start, epoch, timeMillis, chunks)
                 .withRevocationCount(state.getTokens().getRevocationCount());
@@ -472,7 +490,9 @@ public final class Proposer {
         if (!ledgers.isEmpty() && isTimeConfirmed) {
             long number = state.getSessions().getLastSequenceNumber(0) + 1;
             var chunk = new Batch.Chunk(0, number, ledgers.cardinality(), records.getArray(), 0, records.getLength());
-            appendBatch(List.of(new SubmittedChunk(number, ledgers, new BitSet(), NO_TOKENS, chunk)));
+            appendBatch(
+                    List.of(new SubmittedChunk(number, 0, ledgers, new BitSet(), NO_TOKENS, chunk)),
+                    clockRounds.getConfirmedEpochMillis());
         }
     }
 }

@@ -15,7 +15,8 @@ public final class ClockRounds {
     private static final long PEER_TIMEOUT_NANOS = 5_000_000;
 
     /** A round whose reply did not confirm the time at its request. It waits for the witnesses' answers of generation. */
-    private record DeferredRound(long round, long generation, long replyMillis) {}
+    private record DeferredRound(
+            long round, long generation, long requestMillis, long replyMillis, long peerEpochMillis) {}
 
     /** A round that a witness confirms if its offset is the one that it had at peerNanos, the last round trip to a peer. */
     private record WitnessRound(long round, long epochMillis, long generation, long peerNanos) {}
@@ -59,10 +60,12 @@ public final class ClockRounds {
         }
     }
 
-    public void deferRound(long round, long generation) {
+    /** The peer answered the request of the monotonic time requestMillis with peerEpochMillis. */
+    public void deferRound(long round, long generation, long requestMillis, long peerEpochMillis) {
         if (round > confirmedRound
                 && deferredRounds.stream().noneMatch(other -> other.round == round && other.generation <= generation)) {
-            deferredRounds.add(new DeferredRound(round, generation, clock.getMonotonicMillis()));
+            deferredRounds.add(
+                    new DeferredRound(round, generation, requestMillis, clock.getMonotonicMillis(), peerEpochMillis));
         }
     }
 
@@ -75,10 +78,14 @@ public final class ClockRounds {
         for (DeferredRound deferred : deferredRounds) {
             long epochMillis = clock.getCurrentEpochMillis(deferred.generation);
             if (epochMillis != GroupClock.UNKNOWN_TIME) {
-                // After a short jump, the time is ahead by the delay of the witnesses' requests, which is below
-                // waitMillis.
-                long waitMillis = clock.getMonotonicMillis() - deferred.replyMillis;
-                confirmRound(deferred.round, epochMillis - Math.clamp(waitMillis, 0, GroupClock.MIN_JUMP_MILLIS));
+                // After a short jump, the time is ahead by the delay of the peer's request or of the witnesses'. The
+                // jump
+                // may also follow the request, so within those two delays the peer's time decides.
+                long minMillis = epochMillis - measureWaitMillis(deferred.requestMillis);
+                long maxMillis = epochMillis - measureWaitMillis(deferred.replyMillis);
+                confirmRound(
+                        deferred.round,
+                        Math.clamp(deferred.peerEpochMillis, minMillis, Math.max(minMillis, maxMillis)));
             }
         }
         deferredRounds.removeIf(deferred -> deferred.round <= confirmedRound);
@@ -100,5 +107,9 @@ public final class ClockRounds {
                     startedRound, epochMillis, clock.expediteWitnessRequests(), peerClock.getAnsweredRequestNanos());
         }
         return Long.MAX_VALUE;
+    }
+
+    private long measureWaitMillis(long sinceMillis) {
+        return Math.clamp(clock.getMonotonicMillis() - sinceMillis, 0, GroupClock.MIN_JUMP_MILLIS);
     }
 }

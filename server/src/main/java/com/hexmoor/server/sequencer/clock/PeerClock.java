@@ -10,4 +10,7 @@ public interface PeerClock {
 
     /** Returns when the newest answered request was sent. */
     long getAnsweredRequestNanos();
+
+    /** Returns the shortest recent round trip, or less. */
+    long getRoundTripNanos();
 }

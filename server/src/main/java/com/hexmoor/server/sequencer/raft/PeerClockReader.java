@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class PeerClockReader implements PeerClock {
     private static final int MAX_REQUEST_COUNT = 64;
 
+    /** A reply raises roundTripNanos by at most this, so that a pause does not count as distance. */
+    private static final long MAX_ROUND_TRIP_STEP_NANOS = 250_000;
+
     /** epochMillis is the result of {@link GroupClock#getCurrentEpochMillis} at sendNanos. */
     private record Request(long round, long sendNanos, long epochMillis, long generation) {}
 
@@ -29,6 +32,7 @@ public final class PeerClockReader implements PeerClock {
     private long requestNanos;
     private long requestedRound;
     private long answeredRequestNanos = Long.MIN_VALUE;
+    private long roundTripNanos;
 
     /** The generation of the witnesses' requests that started when the peer's offset last changed. */
     private long generation;
@@ -72,6 +76,11 @@ public final class PeerClockReader implements PeerClock {
         return answeredRequestNanos;
     }
 
+    @Override
+    public long getRoundTripNanos() {
+        return roundTripNanos;
+    }
+
     int getPeer() {
         return peer;
     }
@@ -88,6 +97,8 @@ public final class PeerClockReader implements PeerClock {
             return;
         }
         answeredRequestNanos = request.sendNanos;
+        roundTripNanos = Math.clamp(
+                state.runtime.getNanoTime() - request.sendNanos, 0, roundTripNanos + MAX_ROUND_TRIP_STEP_NANOS);
         state.clock.addUpperBound(peer, epochMillis, request.sendNanos);
         long nowMillis = state.runtime.getNanoTime() / 1_000_000;
         if (!offsetMonitor.intersectBounds(epochMillis, request.sendNanos / 1_000_000, nowMillis)) {
@@ -95,13 +106,13 @@ public final class PeerClockReader implements PeerClock {
             generation = state.clock.expediteWitnessRequests();
         }
         if (request.generation == generation && request.epochMillis != GroupClock.UNKNOWN_TIME) {
-            // The reply may have raised a time that delayed samples had left behind.
+            // The reply may have raised a time that delayed samples had left behind, or lowered one that they had left ahead.
             long groupMillis = state.clock.getEpochMillis();
             long elapsedMillis = state.clock.getMonotonicMillis() - request.sendNanos / 1_000_000;
             long raisedMillis = state.clock.isDisputed() ? GroupClock.UNKNOWN_TIME : groupMillis - elapsedMillis;
-            rounds.confirmRound(request.round, Math.max(request.epochMillis, raisedMillis));
+            rounds.confirmRound(request.round, Math.min(groupMillis, Math.max(request.epochMillis, raisedMillis)));
         } else {
-            rounds.deferRound(request.round, generation);
+            rounds.deferRound(request.round, generation, request.sendNanos / 1_000_000, epochMillis);
         }
     }
 }

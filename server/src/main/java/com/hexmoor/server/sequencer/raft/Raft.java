@@ -7,6 +7,7 @@ import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.sequencer.clock.ChunkStamps;
 import com.hexmoor.server.sequencer.clock.ClockRounds;
 import com.hexmoor.server.sequencer.clock.GroupClock;
 import com.hexmoor.server.sequencer.log.DiskSpace;
@@ -106,6 +107,10 @@ public final class Raft {
 
     public ClockRounds getClockRounds() {
         return clockRounds;
+    }
+
+    public ChunkStamps createChunkStamps() {
+        return new ChunkStamps(state.runtime, state.clock, peerClocks);
     }
 
     /** Handles a reply to FETCH_CLOCK. */
