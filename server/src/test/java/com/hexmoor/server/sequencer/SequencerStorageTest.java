@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Placement;
@@ -55,6 +56,30 @@ class SequencerStorageTest {
         reportAllDurable(USD, 3);
         reportAllDurable(EUR, 3);
         assertThat(group.listSegments(0)).hasSizeBetween(2, 3);
+    }
+
+    /** Without a report of EUR, the restarted sequencer needs a prefix that its peers lack, but not the segments after it. */
+    @Test
+    void fetchesARedundantSegmentOfANeededGapOnlyOnce() {
+        group.commitChunks(USD, 30);
+        reportAllDurable(EUR, 3);
+        reportAllDurable(USD, 3);
+        group.commitChunks(USD, 100);
+        int lastReplica =
+                group.cluster.getConfig().findNodes(Role.LEDGER).getLast().index();
+        group.cluster.getNetwork().block(lastReplica, 1);
+        group.cluster.getNetwork().block(lastReplica, 2);
+
+        group.getMachine(0).crash();
+        group.getMachine(0).setDisk(new SimulatedDisk(group.scheduler.getRandom()));
+        group.start(0);
+        reportAllDurable(USD, 3);
+        group.waitUntilReady();
+
+        int eventCount = group.cluster.getLogEvents().size();
+        group.scheduler.runFor(10 * SECOND);
+        assertThat(group.cluster.getLogEvents().stream().skip(eventCount))
+                .noneMatch(event -> event.name().equals("log_segment_repaired"));
     }
 
     @Test

@@ -106,7 +106,8 @@ public final class PeerClockReader implements PeerClock {
             generation = state.clock.expediteWitnessRequests();
         }
         if (request.generation == generation && request.epochMillis != GroupClock.UNKNOWN_TIME) {
-            // The reply may have raised a time that delayed samples had left behind, or lowered one that they had left ahead.
+            // The reply may have raised a time that delayed samples had left behind, or lowered one that they had left
+            // ahead.
             long groupMillis = state.clock.getEpochMillis();
             long elapsedMillis = state.clock.getMonotonicMillis() - request.sendNanos / 1_000_000;
             long raisedMillis = state.clock.isDisputed() ? GroupClock.UNKNOWN_TIME : groupMillis - elapsedMillis;

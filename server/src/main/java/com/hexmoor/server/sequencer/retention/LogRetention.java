@@ -222,6 +222,11 @@ public final class LogRetention {
                 neededIndexBytes += segment.getIndexBytes();
                 continue;
             }
+            // A segment that ends a needed gap stays, because the repair of the longer gap would fetch it again
+            // forever.
+            if (neededGaps.stream().anyMatch(gap -> gap.toIndex() == segment.getFirstIndex())) {
+                continue;
+            }
             int[] laggingLedgers = findLedgers(segment.getStartPosition(), end)
                     .filter(ledger -> ledgers.get(ledger).getSlowestPosition() < end.getLastPosition(ledger))
                     .toArray();
