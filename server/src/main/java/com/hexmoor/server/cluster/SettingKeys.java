@@ -203,10 +203,10 @@ public final class SettingKeys {
             "The mean time between a replica's checkpoints; [less for a busy "
                     + "ledger](recovery.md#starting-a-node)."));
 
-    public static final Setting.WithDefault<Integer> CHUNK_COPY_MIN_BYTES = register(new Setting.WithDefault<>(
+    public static final Setting.Derived<Integer> CHUNK_COPY_MIN_BYTES = register(new Setting.Derived<>(
             "chunk_copy_min_bytes",
             SettingType.ofInt(1, MAX_INT),
-            8192,
+            "8,192, above a gateway's share of 20 MB/s",
             DEVELOPER,
             "A gateway sends a chunk of at least this size to [all sequencers and "
                     + "relays](internals/sequencer.md#chunk-replication)."));

@@ -11,7 +11,9 @@ class ChunkBackpressureTest {
 
     @Test
     void aGatewayStopsSendingCopiesToANodeWhoseLinkIsBackedUp() {
-        var group = new SequencerGroup(1, Map.of("log_segment_bytes", "1000000", "log_cache_bytes", "1000000"));
+        var group = new SequencerGroup(
+                1,
+                Map.of("chunk_copy_min_bytes", "8192", "log_segment_bytes", "1000000", "log_cache_bytes", "1000000"));
         int follower = (group.findLeader() + 1) % 3;
         int gateway =
                 group.cluster.getConfig().findNodes(Role.GATEWAY).getFirst().index();

@@ -12,6 +12,8 @@ import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Large chunks reach followers and relays from their gateway. All durations are on the simulated clock. */
 class ChunkReplicationTest {
@@ -42,6 +44,22 @@ class ChunkReplicationTest {
                 .sum();
         assertThat(group.readMetric(leader, OMITTED_BYTES)).isEqualTo(3.0 * recordBytes);
         assertThat(group.readMetric(follower, OMITTED_BYTES)).isEqualTo((double) recordBytes);
+    }
+
+    /** Each of the two gateways has half of 20 MB/s. A chunk of 1,000 transfers has 20 to 40 kB. */
+    @ParameterizedTest
+    @CsvSource({"10, false", "1, true"})
+    void largeChunksAreCopiedOnlyAtAHighRateByDefault(long intervalMillis, boolean expectsCopies) {
+        var defaultGroup =
+                new SequencerGroup(1, Map.of("log_segment_bytes", "10000000", "log_cache_bytes", "10000000"));
+        for (int index = 0; index < 100; index++) {
+            defaultGroup.runOnGateway(0, node -> node.appendTransfers(SequencerGroup.USD, 1000));
+            defaultGroup.scheduler.runFor(intervalMillis * 1_000_000);
+        }
+        defaultGroup.checkAcknowledgements();
+
+        assertThat(defaultGroup.readMetric(defaultGroup.findLeader(), OMITTED_BYTES) > 0)
+                .isEqualTo(expectsCopies);
     }
 
     @Test

@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -28,7 +27,7 @@ public final class ChunkCopier {
 
     private final NodeRuntime runtime;
     private final PeerLinks links;
-    private final int minChunkBytes;
+    private final ChunkCopyPolicy policy;
     private final ByteWriter out = new ByteWriter();
 
     /** By the node index of a relay. */
@@ -43,9 +42,7 @@ public final class ChunkCopier {
     public ChunkCopier(NodeRuntime runtime, PeerLinks links) {
         this.runtime = runtime;
         this.links = links;
-        // Smaller chunks are not copied, because below this size, the extra packets cost more than the bytes that they
-        // save.
-        minChunkBytes = runtime.getCluster().settings().get(SettingKeys.CHUNK_COPY_MIN_BYTES);
+        policy = new ChunkCopyPolicy(runtime.getCluster());
     }
 
     /** Notes which ledgers the relay with index relay has reported that it serves. */
@@ -59,7 +56,7 @@ public final class ChunkCopier {
     @SuppressWarnings("ReferenceEquality") // Each change of the configuration creates a new instance.
     public BitSet sendCopies(Batch.Chunk chunk, int leader) {
         var recipients = new BitSet();
-        if (chunk.length() < minChunkBytes) {
+        if (!policy.addChunk(chunk.length(), runtime.getNanoTime())) {
             return recipients;
         }
         if (plannedCluster != runtime.getCluster()) {
