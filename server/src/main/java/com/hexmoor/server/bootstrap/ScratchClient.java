@@ -15,15 +15,12 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
-import java.util.List;
-import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
-/** Sends a scratch gateway the usual kinds of calls: transfers on one and several ledgers, overdrafts, retries and reads. */
+/** Sends a scratch gateway the usual kinds of calls: {@link ScratchOperations}, retries, balance reads and lookups. */
 final class ScratchClient implements Node, ResultFrame.Handler {
     static final String TOKEN = "scratch";
 
-    private static final int ACCOUNTS_PER_LEDGER = 64;
-    private static final long OPENING_BALANCE = 1L << 40;
     private static final int TIMEOUT_MILLIS = 10_000;
 
     private final Link link;
@@ -47,13 +44,8 @@ final class ScratchClient implements Node, ResultFrame.Handler {
 
     void openAccounts() {
         ByteWriter frame = startSubmission();
-        for (int index = 0; index < ledgerCount * ACCOUNTS_PER_LEDGER; index++, operationCount++) {
-            operation.resetOpening(
-                    index % ledgerCount,
-                    getAccountNumber(index / ledgerCount),
-                    OPENING_BALANCE,
-                    0,
-                    Operation.STATE_OPEN);
+        for (int index = 0; index < ledgerCount * ScratchOperations.ACCOUNTS_PER_LEDGER; index++, operationCount++) {
+            ScratchOperations.fillOpening(operation, index % ledgerCount, index / ledgerCount);
             SubmitFrame.writeOperation(frame, operation);
         }
         link.send(frame);
@@ -63,14 +55,12 @@ final class ScratchClient implements Node, ResultFrame.Handler {
         ByteWriter frame = startSubmission();
         for (int index = 0; index < transferCount; index++, operationCount++) {
             boolean isRetry = operationCount % 100 == 0;
-            fillTransfer(isRetry ? operationCount * 15 / 16 : operationCount);
+            ScratchOperations.fillTransfer(operation, isRetry ? operationCount * 15 / 16 : operationCount, ledgerCount);
             SubmitFrame.writeOperation(frame, operation);
         }
         link.send(frame);
-        var account = new Request.AccountKey(operation.legLedgers[0], operation.legAccounts[0]);
         boolean isProbe = ++requestCount % 16 == 0;
-        Request request =
-                isProbe ? new Request.ReadPosition() : new Request.ReadBalances(requestCount % 2, List.of(account));
+        Request request = isProbe ? new Request.ReadPosition() : createRead();
         new RequestFrame(requestCount, TIMEOUT_MILLIS, request).encode(frame.clear());
         link.send(frame);
         if (isProbe) {
@@ -82,7 +72,7 @@ final class ScratchClient implements Node, ResultFrame.Handler {
     void resendTransfers() {
         ByteWriter frame = startSubmission();
         for (int index = 0; index < 4; index++) {
-            fillTransfer(operationCount++ / 2);
+            ScratchOperations.fillTransfer(operation, operationCount++ / 2, ledgerCount);
             SubmitFrame.writeOperation(frame, operation);
         }
         link.send(frame);
@@ -116,29 +106,21 @@ final class ScratchClient implements Node, ResultFrame.Handler {
         throw new UnsupportedOperationException("a client has no status");
     }
 
+    /** Reads the last transfer, its payer, or all of its accounts. */
+    private Request createRead() {
+        if (requestCount % 16 == 8) {
+            return new Request.LookupTransfer(0, operation.legLedgers[0], operation.idHigh, operation.idLow, "");
+        }
+        return new Request.ReadBalances(
+                requestCount % 2,
+                IntStream.range(0, requestCount % 3 == 0 ? operation.legCount : 1)
+                        .mapToObj(leg -> new Request.AccountKey(operation.legLedgers[leg], operation.legAccounts[leg]))
+                        .toList());
+    }
+
     private ByteWriter startSubmission() {
         var frame = new ByteWriter();
         SubmitFrame.writeHeader(frame, operationCount, TIMEOUT_MILLIS);
         return frame;
-    }
-
-    private void fillTransfer(long transferNumber) {
-        var random = new SplittableRandom(transferNumber);
-        operation.resetTransfer(random.nextLong(), random.nextLong());
-        int firstLedger = random.nextInt(ledgerCount);
-        int participantCount = random.nextInt(6) == 0 ? random.nextInt(2, ledgerCount + 1) : 1;
-        for (int index = 0; index < participantCount; index++) {
-            int ledger = (firstLedger + index) % ledgerCount;
-            int payer = random.nextInt(ACCOUNTS_PER_LEDGER);
-            long amount = random.nextInt(100) == 0 ? 2 * OPENING_BALANCE : 1L << random.nextInt(24);
-            operation
-                    .addLeg(ledger, getAccountNumber(payer), -amount)
-                    .addLeg(ledger, getAccountNumber(payer ^ 1), amount);
-        }
-    }
-
-    /** The numbers have varints of one to five bytes. */
-    private static long getAccountNumber(int index) {
-        return (1L << (index / 2)) + index;
     }
 }
