@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogHasher {
     /** Hashing a smaller batch takes less time than waking the background thread and being woken by it. */
-    private static final int MIN_BACKGROUND_BYTES = 16 << 10;
+    private static final int MIN_BACKGROUND_BYTES = 64 << 10;
 
     private static final int READ_STEP_BYTES = 1 << 20;
     private static final int MAX_CACHED_COUNT = 1024;
