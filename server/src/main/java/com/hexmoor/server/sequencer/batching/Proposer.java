@@ -7,11 +7,9 @@ import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
-import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
@@ -66,7 +64,7 @@ public final class Proposer {
     private final long term;
     private final boolean hasStartedBranch;
     private final int maxBatchBytes;
-    private final long batchIntervalNanos;
+    private final BatchSchedule schedule;
     private final long maxTokenTableBytes;
 
     /** The state at the last index, including uncommitted entries. */
@@ -76,7 +74,6 @@ public final class Proposer {
     private final Map<Long, Long> lastPendingNumbers = new HashMap<>();
     private long pendingBytes;
     private long intervalBytes;
-    private long intervalStartNanos;
     private long timeEntryPosition = -1;
 
     /** The clock round for which the creation of ledgers waits, or 0. */
@@ -100,13 +97,7 @@ public final class Proposer {
         this.log = log;
         term = raft.getTerm();
         maxBatchBytes = runtime.getCluster().settings().get(SettingKeys.BATCH_MAX_BYTES);
-        // The default interval grows with the number of relays, because a sequencer sends each batch to every relay of
-        // its zone.
-        long relaysPerZone = runtime.getCluster().findNodes(Role.RELAY).size() / ClusterConfig.ZONE_COUNT;
-        long defaultIntervalMicros = Math.max(1000, 200 * relaysPerZone);
-        batchIntervalNanos =
-                runtime.getCluster().settings().getLong(SettingKeys.BATCH_INTERVAL_MICROS, defaultIntervalMicros)
-                        * 1000;
+        schedule = new BatchSchedule(runtime.getCluster());
         // The token table is bounded, because every start state and every gateway holds the table, and each change
         // sends all of it.
         maxTokenTableBytes = Math.clamp(runtime.getMemoryBytes() / 128, 256 << 10, 2 << 20);
@@ -264,10 +255,7 @@ public final class Proposer {
         }
     }
 
-    /**
-     * Appends the chunks whose time is confirmed, and returns when the next batch is due. An idle leader does not wait. The interval
-     * grows with the uncommitted entries, so slower disks or links get fewer and larger batches.
-     */
+    /** Appends the chunks whose time is confirmed, and returns when the next batch is due. An idle leader does not wait. */
     public long appendBatches(long nowNanos) {
         if (raft.isTimeDisputed()) {
             // The pending chunks are dropped, because admission has stopped too, and the gateways resend these chunks
@@ -285,8 +273,7 @@ public final class Proposer {
         if (pendingChunks.isEmpty()) {
             lastPendingNumbers.clear();
         } else if (pendingChunks.getLast().clockRound > clockRounds.getStartedRound()) {
-            long uncommittedCount = log.getLastIndex() - raft.getCommitIndex();
-            long dueNanos = intervalStartNanos + batchIntervalNanos * Math.clamp(uncommittedCount / 2, 1, 10);
+            long dueNanos = schedule.getDueNanos(log.getLastIndex() - raft.getCommitIndex());
             if (nowNanos < dueNanos && intervalBytes < maxBatchBytes) {
                 return dueNanos;
             }
@@ -298,7 +285,7 @@ public final class Proposer {
             } else {
                 clockRounds.startRound();
             }
-            intervalStartNanos = nowNanos;
+            schedule.recordBatch(nowNanos);
             intervalBytes = 0;
         }
         return Long.MAX_VALUE;

@@ -1,0 +1,48 @@
+package com.hexmoor.server.sequencer.batching;
+
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
+
+/**
+ * Decides when the next batch that is not full is due. Every node's messages and wakeups follow the batches, so their rate
+ * sets most of a cluster's CPU time below saturation. A token bucket bounds that rate, and delays no short burst; see
+ * journal/batch-cost.md.
+ */
+final class BatchSchedule {
+    private static final long MIN_INTERVAL_MICROS = 1000;
+
+    /** A sequencer sends each batch to every relay of its zone. */
+    private static final long INTERVAL_MICROS_PER_RELAY = 200;
+
+    private static final long MEAN_INTERVAL_MICROS = 2000;
+    private static final int BURST_BATCH_COUNT = 8;
+    private static final int MAX_INTERVAL_FACTOR = 10;
+
+    private final long minIntervalNanos;
+    private final long meanIntervalNanos;
+    private long lastBatchNanos;
+
+    /** When the bucket next has a token. */
+    private long tokenNanos;
+
+    BatchSchedule(ClusterConfig cluster) {
+        long relaysPerZone = cluster.findNodes(Role.RELAY).size() / ClusterConfig.ZONE_COUNT;
+        long defaultMicros = Math.max(MIN_INTERVAL_MICROS, INTERVAL_MICROS_PER_RELAY * relaysPerZone);
+        minIntervalNanos = 1000 * cluster.settings().getLong(SettingKeys.BATCH_INTERVAL_MICROS, defaultMicros);
+        meanIntervalNanos = 1000 * cluster.settings().getLong(SettingKeys.BATCH_INTERVAL_MICROS, MEAN_INTERVAL_MICROS);
+    }
+
+    /** The interval grows with the uncommitted entries, so slower disks or links get fewer and larger batches. */
+    long getDueNanos(long uncommittedCount) {
+        long intervalNanos = minIntervalNanos * Math.clamp(uncommittedCount / 2, 1, MAX_INTERVAL_FACTOR);
+        return Math.max(lastBatchNanos + intervalNanos, tokenNanos);
+    }
+
+    /** A full batch may be early, and then leaves no debt. */
+    void recordBatch(long nowNanos) {
+        lastBatchNanos = nowNanos;
+        tokenNanos =
+                Math.clamp(tokenNanos, nowNanos - BURST_BATCH_COUNT * meanIntervalNanos, nowNanos) + meanIntervalNanos;
+    }
+}

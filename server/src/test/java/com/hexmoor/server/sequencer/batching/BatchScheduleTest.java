@@ -1,0 +1,57 @@
+package com.hexmoor.server.sequencer.batching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class BatchScheduleTest {
+    private static final long MILLISECOND = 1_000_000;
+    private static final long SECOND = 1000 * MILLISECOND;
+
+    @Test
+    void burstIsFasterThanTheSustainedRate() {
+        assertThat(countBatches(createSchedule(Map.of()), 10 * MILLISECOND, 0)).isEqualTo(10);
+        assertThat(countBatches(createSchedule(Map.of()), SECOND, 0)).isEqualTo(508);
+    }
+
+    @Test
+    void uncommittedEntriesLengthenTheInterval() {
+        assertThat(countBatches(createSchedule(Map.of()), SECOND, 10)).isEqualTo(200);
+    }
+
+    @Test
+    void settingReplacesTheBudget() {
+        assertThat(countBatches(createSchedule(Map.of("batch_interval_micros", "500")), SECOND, 0))
+                .isEqualTo(2000);
+    }
+
+    @Test
+    void fullBatchesLeaveNoDebt() {
+        BatchSchedule schedule = createSchedule(Map.of());
+        for (int index = 0; index < 1000; index++) {
+            schedule.recordBatch(SECOND);
+        }
+        assertThat(schedule.getDueNanos(0)).isEqualTo(SECOND + 2 * MILLISECOND);
+    }
+
+    private static BatchSchedule createSchedule(Map<String, String> settings) {
+        return new BatchSchedule(
+                new Topology(List.of("USD"), 1, 1, 0).createCluster(new UUID(1, 1), "", new Settings(settings)));
+    }
+
+    private static int countBatches(BatchSchedule schedule, long durationNanos, long uncommittedCount) {
+        int batchCount = 0;
+        for (long nowNanos = SECOND;
+                nowNanos < SECOND + durationNanos;
+                nowNanos = schedule.getDueNanos(uncommittedCount)) {
+            schedule.recordBatch(nowNanos);
+            batchCount++;
+        }
+        return batchCount;
+    }
+}
