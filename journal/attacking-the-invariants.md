@@ -34,6 +34,12 @@ At first the second hash covered only verdicts, so a wrong interval of a waiting
 covers those, the operations' amounts, and the decided balance before each waiting check. Amounts enter linearly, and those of a failed operation
 not at all, because their division among legs and the time of their release differ between correct replicas. `InheritedResultTest` has four more cases.
 
+## A restore's copy and a lost tree
+
+A random seed damaged a restored cluster's first trees before any replica had loaded them. The replicas replaced them with trees that name the lost root. The
+restore's copy read only the head's entries, found nothing to copy, and released the old store, so the inherited history was lost. The copy now follows
+the lost roots, and reports one that it cannot read. `PendingRestoreCopyTest.copyIncludesTheObjectsOfATreeThatWasLost` scripts it.
+
 ## Paths that held on reading
 
 | Path | Why |

@@ -11,18 +11,21 @@ import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.schema.LedgerRoot;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the objects that a restored cluster inherits to its own store. The cluster may be running. */
 public final class HistoryCopy {
     private HistoryCopy() {}
 
-    /** Returns the keys of the segments and id files that stay lost. openStore is as in {@link Backup#readHead}. */
+    /** Returns the keys of the segments, id files and trees that stay lost. openStore is as in {@link Backup#readHead}. */
     public static List<String> copyInheritedObjects(
             Archive target, Function<String, Archive> openStore, ItemMapper mapper) {
         // Each ledger reads the head again, because a running cluster deletes the nodes of old trees.
@@ -43,7 +46,42 @@ public final class HistoryCopy {
             return List.of();
         }
         var reader = new ObjectReader(restored.stores());
-        LedgerTree tree = LedgerSource.loadWholeTree(root, reader);
+        var lostKeys = new ArrayList<String>();
+        // The replicas merge a lost tree when it returns, so its objects must be copied although the head lacks them.
+        for (LedgerTree tree = LedgerSource.loadWholeTree(root, reader);
+                tree != null;
+                tree = loadLostTree(restored, tree, lostKeys)) {
+            lostKeys.addAll(copyTree(restored, ledger, tree, reader, mapper));
+        }
+        return lostKeys;
+    }
+
+    /** Returns null if tree replaces no lost tree, or if that is still lost, in which case lostKeys gets its root's key. */
+    private static @Nullable LedgerTree loadLostTree(Backup restored, LedgerTree tree, List<String> lostKeys) {
+        ObjectRef lostRoot = tree.findLostRoot();
+        if (lostRoot == null) {
+            return null;
+        }
+        try {
+            LedgerTree lost = LedgerTree.load(lostRoot, new ObjectReader(restored.stores())::readAll);
+            lost.streamNodes().forEach(lost::readNode);
+            new Reconciler(
+                            restored.stores().getFirst(),
+                            restored.stores().stream()
+                                    .skip(1)
+                                    .map(ObjectSource::ofStore)
+                                    .toList())
+                    .reconcileObjects(lost.streamNodes().toList());
+            return lost;
+        } catch (ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+            lostKeys.add(lostRoot.key());
+            return null;
+        }
+    }
+
+    private static List<String> copyTree(
+            Backup restored, int ledger, LedgerTree tree, ObjectReader reader, ItemMapper mapper) {
         List<ObjectSource> sources = Stream.concat(
                         restored.stores().stream().skip(1).map(ObjectSource::ofStore),
                         Stream.of(new RebuiltIdFiles(LedgerSource.ofTree(ledger, tree, reader))))

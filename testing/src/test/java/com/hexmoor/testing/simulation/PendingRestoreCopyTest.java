@@ -6,9 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.backup.HistoryCopy;
+import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.tree.EntryKind;
+import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -96,6 +102,34 @@ class PendingRestoreCopyTest {
         assertThat(SimulatedRestores.copyHistory(oldArchive, newStore)).isEmpty();
         runFor(20);
         assertThat(listMessages()).noneMatch(text -> text.contains("previous archive") || text.contains("old archive"));
+    }
+
+    /** The head has the tree with which replicas replace one that they cannot read. It lacks the inherited segments. */
+    @Test
+    void copyIncludesTheObjectsOfATreeThatWasLost() {
+        restored = SimulatedRestores.restoreCluster(old.context, oldArchive);
+        store = restored.getCluster().getArchive();
+        Manifest.Builder manifest = ManifestStore.readManifest(store, Manifests.FIRST_NUMBER).toBuilder();
+        ObjectRef lostRoot = ObjectRef.fromProto(manifest.getRoots(0).getRoot());
+        LedgerTree lostTree = SimulatedRestores.loadTree(store, 0);
+        LedgerTree parent = LedgerTree.createLost("USD", lostRoot);
+        LedgerTree replacement = parent.toBuilder().build(lostTree.getEnd(), lostTree.getBranch(), parent);
+        replacement.writeNodes(store);
+        manifest.setNumber(manifest.getNumber() + 1)
+                .setRoots(
+                        0,
+                        manifest.getRoots(0).toBuilder()
+                                .setRoot(replacement.getRoot().toProto()));
+        assertThat(ManifestStore.publish(store, manifest.build())).isTrue();
+        var hiddenObjects = new HashMap<>(store.getObjects());
+        hiddenObjects.keySet().removeIf(key -> !key.startsWith(lostRoot.key()));
+        store.getObjects().keySet().removeAll(hiddenObjects.keySet());
+        oldArchive.getObjects().keySet().removeAll(hiddenObjects.keySet());
+
+        assertThat(SimulatedRestores.copyHistory(oldArchive, store)).containsExactly(lostRoot.key());
+        store.getObjects().putAll(hiddenObjects);
+        assertThat(SimulatedRestores.copyHistory(oldArchive, store)).isEmpty();
+        assertThat(store.getObjects().keySet()).containsAll(inheritedKeys);
     }
 
     private SimulatedArchive addStore() {
