@@ -5,58 +5,46 @@ import com.hexmoor.server.ledger.engine.state.PartitionedChecks;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
- * Takes consecutive decoded plans of one input through both phases of every {@link AccountPartition}. Any thread may do any
- * partition's phase, so a thread that has not started delays nothing.
+ * Takes consecutive decoded plans of one input through every {@link AccountPartition}. Any thread may take any partition, so a
+ * thread that has not started delays nothing.
  */
 final class PartitionRound {
-    private static final int FIND_PHASE = 0;
-    private static final int PHASE_COUNT = 2;
-
     private final List<AccountPartition> partitions;
     private final List<PartitionedChecks> plans;
 
-    /** For each partition, the number of phases that have started. */
-    private final AtomicIntegerArray startedCounts;
+    /** A bit for each partition that no thread has taken. */
+    private final AtomicInteger availableBits;
 
-    /** The completed phases of all partitions. A phase starts once every partition has completed the previous one. */
     private final AtomicInteger completedCount = new AtomicInteger();
-
     private int copiedPlanCount;
 
+    /** The running thread creates a round, and uses no account until it is complete. */
     PartitionRound(List<AccountPartition> partitions, List<PartitionedChecks> plans) {
         this.partitions = partitions;
         this.plans = plans;
-        startedCounts = new AtomicIntegerArray(partitions.size());
+        availableBits = new AtomicInteger((1 << partitions.size()) - 1);
+        for (int partition = 0; partition < partitions.size(); partition++) {
+            partitions.get(partition).reserveTags(plans, partition);
+        }
     }
 
     boolean isComplete() {
-        return getPhase() == PHASE_COUNT;
+        return completedCount.get() == partitions.size();
     }
 
-    boolean hasAvailablePhase() {
-        int phase = getPhase();
-        for (int partition = 0; phase < PHASE_COUNT && partition < partitions.size(); partition++) {
-            if (startedCounts.get(partition) == phase) {
-                return true;
-            }
-        }
-        return false;
+    boolean hasAvailablePartition() {
+        return availableBits.get() != 0;
     }
 
-    /** Runs one partition's phase, and returns false if none is available. preferredPartition's accounts are in the caller's cache. */
-    boolean runNextPhase(int preferredPartition) {
-        int phase = getPhase();
-        for (int step = 0; phase < PHASE_COUNT && step < partitions.size(); step++) {
-            int partition = (preferredPartition + step) % partitions.size();
-            if (startedCounts.get(partition) == phase && startedCounts.compareAndSet(partition, phase, phase + 1)) {
-                if (phase == FIND_PHASE) {
-                    partitions.get(partition).findAccounts(plans, partition);
-                } else {
-                    partitions.get(partition).addLegs();
-                }
+    /** Adds one partition's legs, and returns false if all are taken. preferredPartition's hot accounts are in the caller's cache. */
+    boolean runNextPartition(int preferredPartition) {
+        for (int bits = availableBits.get(); bits != 0; bits = availableBits.get()) {
+            int partition =
+                    (bits >>> preferredPartition & 1) != 0 ? preferredPartition : Integer.numberOfTrailingZeros(bits);
+            if (availableBits.compareAndSet(bits, bits & ~(1 << partition))) {
+                partitions.get(partition).addLegs(plans, partition);
                 completedCount.incrementAndGet();
                 return true;
             }
@@ -64,7 +52,7 @@ final class PartitionRound {
         return false;
     }
 
-    /** Must follow the last phase on the running thread. */
+    /** Must follow the round's completion on the running thread. */
     void releaseUnusedTags() {
         partitions.forEach(AccountPartition::releaseUnusedTags);
     }
@@ -76,9 +64,5 @@ final class PartitionRound {
             partition.copyResults(copiedPlanCount, checks);
         }
         copiedPlanCount++;
-    }
-
-    private int getPhase() {
-        return completedCount.get() / partitions.size();
     }
 }

@@ -1,7 +1,5 @@
 package com.hexmoor.server.ledger.engine.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import com.hexmoor.server.ledger.engine.state.AccountPartition;
 import com.hexmoor.server.ledger.engine.state.PartitionedChecks;
 import com.hexmoor.server.runtime.WorkerPool;
@@ -27,7 +25,7 @@ final class PipelineJob {
     /** Claims stay on one core if they can, because they write the same cache lines again and again. */
     private static final int CLAIMING_TASK = 1;
 
-    /** A round's two barriers cost more than the legs of a smaller input. */
+    /** A round's barrier costs more than the legs of a smaller input. */
     private static final int MIN_ROUND_PLANS = 2;
 
     /** The operations of one plan start at firstIndex of input. */
@@ -148,8 +146,8 @@ final class PipelineJob {
             if (hasFailed) {
                 return false;
             }
-            if (!started.runNextPhase(0)) {
-                waitUntil(() -> started.isComplete() || started.hasAvailablePhase());
+            if (!started.runNextPartition(0)) {
+                waitUntil(started::isComplete);
             }
         }
         started.releaseUnusedTags();
@@ -166,28 +164,27 @@ final class PipelineJob {
         return !hasFailed;
     }
 
-    /** Decodes plans and takes part in rounds, until the last round is complete. */
+    /** Decodes plans and takes part in rounds, until every partition of the last round is taken. */
     private void joinRounds(int preferredPartition) {
         while (hasRemainingRounds() && !hasFailed) {
             PartitionRound current = round;
-            if ((current != null && current.runNextPhase(preferredPartition)) || decodeNextPlan()) {
+            if ((current != null && current.runNextPartition(preferredPartition)) || decodeNextPlan()) {
                 continue;
             }
             if (!hasRunningStarted) {
                 return;
             }
-            waitUntil(() -> !hasRemainingRounds() || hasAvailablePhase() || canDecode(takenCount.get()));
+            waitUntil(() -> !hasRemainingRounds() || hasAvailablePartition() || canDecode(takenCount.get()));
         }
     }
 
     private boolean hasRemainingRounds() {
-        return partitionedLimit > 0
-                && (roundLimit < partitionedLimit || !requireNonNull(round).isComplete());
+        return partitionedLimit > 0 && (roundLimit < partitionedLimit || hasAvailablePartition());
     }
 
-    private boolean hasAvailablePhase() {
+    private boolean hasAvailablePartition() {
         PartitionRound current = round;
-        return current != null && current.hasAvailablePhase();
+        return current != null && current.hasAvailablePartition();
     }
 
     /** Helps the workers until the plan's ids are claimed. Returns false if another task has failed. */

@@ -22,8 +22,7 @@ import java.util.List;
  * <p>A serial check therefore sees exactly the legs before it. An early leg still passes with the later early legs added, so the
  * running thread may remove it and evaluate it again, whatever becomes of its operation.
  *
- * <p>All partitions call {@link #findAccounts} concurrently, and then all call {@link #addLegs}. The phases must not overlap,
- * because a lookup verifies the checksums of other accounts' records. No other thread may use the accounts meanwhile.
+ * <p>Only {@link #addLegs} runs concurrently, once for each partition. No other thread may use the accounts meanwhile.
  */
 public final class AccountPartition extends Padded {
     private static final int LOOKUP_GROUP = 256;
@@ -72,43 +71,36 @@ public final class AccountPartition extends Padded {
         return (long) BYTES_PER_CHECK * numbers.length;
     }
 
-    /** Collects the checks of partition from plans, and looks up their accounts. */
-    public void findAccounts(List<PartitionedChecks> plans, int partition) {
-        allocateArrays(plans, partition);
-        int count = 0;
+    /** Starts a round on the running thread. {@link PendingSums} cannot allocate tags concurrently. */
+    public void reserveTags(List<PartitionedChecks> plans, int partition) {
         int awaitingCount = 0;
-        for (int plan = 0; plan < planCount; plan++) {
-            PartitionedChecks checks = plans.get(plan);
-            long[] items = checks.items;
-            for (int offset = checks.getStartOffset(partition), limit = checks.getLimitOffset(partition);
-                    offset < limit;
-                    offset += STRIDE) {
-                numbers[count] = items[offset + ACCOUNT];
-                amounts[count] = items[offset + AMOUNT];
-                references[count++] = (int) items[offset + REFERENCE];
-                awaitingCount += (int) items[offset + REFERENCE] & 1;
-            }
-            checkLimits[plan] = count;
+        for (PartitionedChecks checks : plans) {
+            awaitingCount += checks.awaitingCounts[partition];
         }
+        if (awaitingCount > reservedTags.length) {
+            reservedTags = new int[2 * awaitingCount];
+        }
+        accounts.sums.reserveTags(reservedTags, awaitingCount);
         reservedTagCount = awaitingCount;
         usedTagCount = 0;
-        synchronized (accounts) {
-            accounts.sums.reserveTags(reservedTags, awaitingCount);
-        }
-        for (int start = 0; start < count; start += LOOKUP_GROUP) {
-            accounts.table.findAll(numbers, slots, start, Math.min(count, start + LOOKUP_GROUP));
-        }
     }
 
-    /** Adds the early legs. They are not yet in the table's hash. */
-    public void addLegs() {
-        synchronized (accounts) {
-            accounts.table.preserveForSnapshots(slots, checkCount);
+    /** Adds the early legs that plans have in partition. They are not yet in the table's hash. */
+    public void addLegs(List<PartitionedChecks> plans, int partition) {
+        allocateArrays(plans, partition);
+        for (int plan = 0; plan < planCount; plan++) {
+            checkLimits[plan] = copyItems(plans.get(plan), partition, plan == 0 ? 0 : checkLimits[plan - 1]);
         }
         int bucketCount = 4 * Integer.highestOneBit(checkCount | 1);
         Arrays.fill(creditBuckets, 0, bucketCount, 0);
+        int foundCount = 0;
         for (int plan = 0, start = 0, resultCount = 0; plan < planCount; start = checkLimits[plan++]) {
-            resultCount = addLegs(start, checkLimits[plan], bucketCount - 1, resultCount);
+            if (foundCount < checkLimits[plan]) {
+                int limit = Math.clamp(foundCount + LOOKUP_GROUP, checkLimits[plan], checkCount);
+                prefetchSum += accounts.table.findAllConcurrently(numbers, slots, foundCount, limit);
+                foundCount = limit;
+            }
+            resultCount = addFoundLegs(start, checkLimits[plan], bucketCount - 1, resultCount);
             resultLimits[plan] = resultCount;
         }
     }
@@ -131,8 +123,22 @@ public final class AccountPartition extends Padded {
         }
     }
 
+    /** Appends the items of partition after the first start checks, and returns the new number of checks. */
+    private int copyItems(PartitionedChecks checks, int partition, int start) {
+        long[] items = checks.items;
+        int count = start;
+        for (int offset = checks.getStartOffset(partition), limit = checks.getLimitOffset(partition);
+                offset < limit;
+                offset += STRIDE) {
+            numbers[count] = items[offset + ACCOUNT];
+            amounts[count] = items[offset + AMOUNT];
+            references[count++] = (int) items[offset + REFERENCE];
+        }
+        return count;
+    }
+
     /** Returns the new number of results. */
-    private int addLegs(int start, int limit, int bucketMask, int firstResult) {
+    private int addFoundLegs(int start, int limit, int bucketMask, int firstResult) {
         AccountTable table = accounts.table;
         PendingSums sums = accounts.sums;
         int resultCount = firstResult;
@@ -184,7 +190,6 @@ public final class AccountPartition extends Padded {
             slots = new long[capacity];
             references = new int[capacity];
             results = new long[capacity];
-            reservedTags = new int[capacity];
             creditBuckets = new long[2 * capacity];
         }
         if (planCount > checkLimits.length) {

@@ -88,9 +88,12 @@ public final class OrdinaryChecks extends Padded {
 
     /** Removes the early legs in [start, limit) and sets their slots, so that the general path can evaluate them. */
     public void removeEarlyLegs(PlanChecks checks, int start, int limit) {
-        for (int check = start; checks.hasEarlyLegs && check < limit; check++) {
+        if (!checks.hasEarlyLegs) {
+            return;
+        }
+        table.findAll(checks.accounts, checks.slots, start, limit);
+        for (int check = start; check < limit; check++) {
             if (checks.isEarly(check)) {
-                checks.slots[check] = table.find(checks.accounts[check]);
                 removeLeg(checks, check);
             }
         }

@@ -21,6 +21,9 @@ public final class PartitionedChecks {
     /** The offset in items after each partition's last item. */
     private int[] limitOffsets = {};
 
+    /** For each partition, its legs that await other ledgers. */
+    int[] awaitingCounts = {};
+
     /** Groups the first count checks, and keeps their order within each partition. */
     public void groupChecks(PlanChecks checks, int count, int partitionCount) {
         if (items.length < STRIDE * count) {
@@ -28,9 +31,11 @@ public final class PartitionedChecks {
         }
         if (limitOffsets.length != partitionCount) {
             limitOffsets = new int[partitionCount];
+            awaitingCounts = new int[partitionCount];
         }
         int[] offsets = limitOffsets;
         Arrays.fill(offsets, 0);
+        Arrays.fill(awaitingCounts, 0);
         for (int check = 0; check < count; check++) {
             offsets[getPartition(checks.accounts[check], partitionCount)] += STRIDE;
         }
@@ -45,7 +50,9 @@ public final class PartitionedChecks {
             offsets[partition] = offset + STRIDE;
             items[offset + ACCOUNT] = checks.accounts[check];
             items[offset + AMOUNT] = checks.isOrdinaryLeg(check) ? checks.amounts[check] : 0;
-            items[offset + REFERENCE] = 2 * check + (checks.awaitsOtherLedgers(check) ? 1 : 0);
+            int awaitingBit = checks.awaitsOtherLedgers(check) ? 1 : 0;
+            items[offset + REFERENCE] = 2 * check + awaitingBit;
+            awaitingCounts[partition] += awaitingBit;
         }
     }
 
