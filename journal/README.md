@@ -13,9 +13,11 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [graph-layout](graph-layout.md) | The memory layout of the dependency graph |
 | [worker-threads](worker-threads.md) | How a ledger node uses several cores |
 | [node-thread](node-thread.md) | What a transfer costs on a ledger's node thread |
+| [account-partitions](account-partitions.md) | Adding one ledger's legs on all workers |
 | [account-table](account-table.md) | The hash table of accounts |
 | [stalled-ledgers](stalled-ledgers.md) | Containing a ledger that has no running copy |
 | [waiting-operations](waiting-operations.md) | Repeats and updates that wait, and their memory |
+| [waiting-work-overflow](waiting-work-overflow.md) | A design, not yet built, that would replace the probes and allowances |
 
 ## Sequencer
 
