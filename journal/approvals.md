@@ -20,7 +20,7 @@ The gateways share no secret that the archive lacks, so encrypting the key would
 
 ## Expiry
 
-An approval bounds the transfer's `expires_at`, and the engine enforces that by batch time. No gateway reads a clock, and a late retry is sequenced as any duplicate is.
+An approval bounds the transfer's `expires_at`, and the engine enforces that by batch time. No gateway's clock decides it, and a late retry is sequenced as any duplicate is.
 
 ## A retry after the approval has ended
 

@@ -348,25 +348,36 @@ public final class HexmoorClient implements AutoCloseable {
 
     /** Creates an unscoped token, which covers every account. Only this reply has the secret. */
     public CompletableFuture<AccessToken> createToken(String principal, TokenRole role) {
-        return sendCreateToken(principal, role, List.of());
+        return createToken(principal, role, null, null);
     }
 
     /** Creates a token for the accounts in scope, or fails with invalid_request if that is empty. */
     public CompletableFuture<AccessToken> createToken(String principal, TokenRole role, List<AccountRange> scope) {
-        return scope.isEmpty()
-                ? CompletableFuture.failedFuture(new HexmoorException(
-                        ResultCode.INVALID_REQUEST, "scope is empty; omit it to create an unscoped token"))
-                : sendCreateToken(principal, role, List.copyOf(scope));
+        return createToken(principal, role, List.copyOf(scope), null);
     }
 
-    private CompletableFuture<AccessToken> sendCreateToken(String principal, TokenRole role, List<AccountRange> scope) {
+    /** Creates a token that is unscoped if scope is null, and that ends at expiresAt, rounded up to the millisecond, unless that is null. */
+    public CompletableFuture<AccessToken> createToken(
+            String principal, TokenRole role, @Nullable List<AccountRange> scope, @Nullable Instant expiresAt) {
+        return scope != null && scope.isEmpty()
+                ? CompletableFuture.failedFuture(new HexmoorException(
+                        ResultCode.INVALID_REQUEST, "scope is empty; omit it to create an unscoped token"))
+                : sendCreateToken(
+                        principal,
+                        role,
+                        scope == null ? List.of() : List.copyOf(scope),
+                        expiresAt == null ? Reply.TokenInfo.NO_EXPIRY : convertToMillis(expiresAt));
+    }
+
+    private CompletableFuture<AccessToken> sendCreateToken(
+            String principal, TokenRole role, List<AccountRange> scope, long expiresAtMillis) {
         return call(Reply.CreatedToken.class, () -> {
                     checkCount("scope", scope.size(), FrameLimits.MAX_SCOPE_RANGES);
                     List<ScopeRange> ranges = scope.stream()
                             .map(range ->
                                     new ScopeRange(getIndex(range.ledger()), range.firstAccount(), range.lastAccount()))
                             .toList();
-                    return new Request.CreateToken(principal, role, ranges);
+                    return new Request.CreateToken(principal, role, ranges, expiresAtMillis);
                 })
                 .thenApply(reply -> ReplyMapper.createToken(reply.token(), reply.secret(), getLedgers()));
     }

@@ -120,7 +120,15 @@ public final class ReplyMapper {
                 .map(range ->
                         new AccountRange(ledgers.getCode(range.ledger()), range.firstAccount(), range.lastAccount()))
                 .toList();
-        return new AccessToken(token.id(), token.principal(), token.role(), scope, secret);
+        return new AccessToken(
+                token.id(),
+                token.principal(),
+                token.role(),
+                scope,
+                secret,
+                token.expiresAtMillis() == Reply.TokenInfo.NO_EXPIRY
+                        ? null
+                        : Instant.ofEpochMilli(token.expiresAtMillis()));
     }
 
     private static Account createAccount(AccountRecord account, String ledger) {

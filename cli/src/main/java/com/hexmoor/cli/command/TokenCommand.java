@@ -44,6 +44,13 @@ public final class TokenCommand {
         List<String> scope;
 
         @Option(
+                names = "--expires-at",
+                paramLabel = "TIME",
+                description = "When the token ends: an RFC 3339 time or a UTC date (default: never).")
+        @Nullable
+        String expiresAt;
+
+        @Option(
                 names = "--secret-file",
                 paramLabel = "FILE",
                 description = "Write the secret to this new file, with mode 0600, instead of printing it.")
@@ -55,8 +62,8 @@ public final class TokenCommand {
         }
 
         private AccessToken createToken(HexmoorClient client, @Nullable List<AccountRange> ranges) {
-            return HexmoorClient.await(
-                    ranges == null ? client.createToken(principal, role) : client.createToken(principal, role, ranges));
+            return HexmoorClient.await(client.createToken(
+                    principal, role, ranges, expiresAt == null ? null : Arguments.parseTime(expiresAt)));
         }
 
         @Override
@@ -124,6 +131,7 @@ public final class TokenCommand {
                     json.writeString(formatRange(range));
                 }
                 json.writeEndArray();
+                out.writeOptionalField("expires_at", token.expiresAt());
                 out.writeOptionalField("token", includesSecret ? token.secret() : null);
                 json.writeEndObject();
                 out.writeNewline();

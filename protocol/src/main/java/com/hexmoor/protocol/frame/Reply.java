@@ -26,7 +26,7 @@ public sealed interface Reply {
             case Accounts.KIND -> Accounts.decodeBody(in);
             case Totals.KIND -> new Totals(in.readVarint(), Lists.decode(in, () -> LedgerTotal.decode(in)));
             case Nodes.KIND -> new Nodes(Lists.decode(in, () -> NodeInfo.decode(in)));
-            case CreatedToken.KIND -> new CreatedToken(TokenInfo.decode(in), in.readString());
+            case CreatedToken.KIND -> CreatedToken.decodeBody(in);
             case Tokens.KIND -> Tokens.decodeBody(in);
             case Approval.KIND -> new Approval(in.readString());
             case CurrentLayout.KIND -> new CurrentLayout(in.readSizedBytes());
@@ -191,7 +191,13 @@ public sealed interface Reply {
         @Override
         public void encode(ByteWriter out) {
             token.encode(out.writeByte(KIND));
-            out.writeString(secret);
+            out.writeString(secret).writeSignedVarint(token.expiresAtMillis());
+        }
+
+        private static CreatedToken decodeBody(ByteReader in) {
+            TokenInfo token = TokenInfo.decode(in);
+            String secret = in.readString();
+            return new CreatedToken(in.hasRemaining() ? token.withExpiry(in.readSignedVarint()) : token, secret);
         }
 
         @Override
@@ -202,7 +208,7 @@ public sealed interface Reply {
 
     /**
      * Tokens, without their secrets. Release 1.0.0 cannot decode the role MONITOR, so the list has READ in its place, and
-     * the exact roles follow it.
+     * the exact roles follow it. The expiries come next.
      */
     record Tokens(List<TokenInfo> tokens) implements Reply {
         private static final int KIND = 9;
@@ -214,12 +220,16 @@ public sealed interface Reply {
                     out.writeByte(KIND),
                     token -> (token.role() == TokenRole.MONITOR ? token.withRole(TokenRole.READ) : token).encode(out));
             tokens.forEach(token -> out.writeByte(token.role().getWireValue()));
+            tokens.forEach(token -> out.writeSignedVarint(token.expiresAtMillis()));
         }
 
         static Tokens decodeBody(ByteReader in) {
             List<TokenInfo> tokens = new ArrayList<>(Lists.decode(in, () -> TokenInfo.decode(in)));
             if (in.hasRemaining()) {
                 tokens.replaceAll(token -> token.withRole(TokenRole.decode(in)));
+            }
+            if (in.hasRemaining()) {
+                tokens.replaceAll(token -> token.withExpiry(in.readSignedVarint()));
             }
             return new Tokens(List.copyOf(tokens));
         }
@@ -296,14 +306,25 @@ public sealed interface Reply {
     }
 
     /** A token; an empty scope means unscoped. */
-    record TokenInfo(String id, String principal, TokenRole role, List<ScopeRange> scope) {
+    record TokenInfo(String id, String principal, TokenRole role, List<ScopeRange> scope, long expiresAtMillis) {
+        public static final long NO_EXPIRY = Long.MAX_VALUE;
+
+        public TokenInfo(String id, String principal, TokenRole role, List<ScopeRange> scope) {
+            this(id, principal, role, scope, NO_EXPIRY);
+        }
+
+        /** Writes the fields that release 1.0.0 has. */
         void encode(ByteWriter out) {
             out.writeString(id).writeString(principal).writeByte(role.getWireValue());
             ScopeRange.encodeList(scope, out);
         }
 
         TokenInfo withRole(TokenRole newRole) {
-            return new TokenInfo(id, principal, newRole, scope);
+            return new TokenInfo(id, principal, newRole, scope, expiresAtMillis);
+        }
+
+        TokenInfo withExpiry(long newExpiresAtMillis) {
+            return new TokenInfo(id, principal, role, scope, newExpiresAtMillis);
         }
 
         static TokenInfo decode(ByteReader in) {

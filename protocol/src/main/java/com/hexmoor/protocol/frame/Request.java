@@ -54,6 +54,9 @@ public sealed interface Request {
             case CheckHistory.KIND -> new CheckHistory(HistoryMark.decode(in));
             case ListNodes.KIND -> new ListNodes();
             case CreateToken.KIND -> new CreateToken(in.readString(), TokenRole.decode(in), ScopeRange.decodeList(in));
+            case CreateToken.EXPIRING_KIND ->
+                new CreateToken(
+                        in.readString(), TokenRole.decode(in), ScopeRange.decodeList(in), in.readSignedVarint());
             case ListTokens.KIND -> new ListTokens();
             case RevokeToken.KIND -> new RevokeToken(in.readString());
             case CreateApproval.KIND -> new CreateApproval(Terms.decode(in));
@@ -208,13 +211,25 @@ public sealed interface Request {
     }
 
     /** Gets {@link Reply.CreatedToken}. Token administration needs an unscoped admin token. */
-    record CreateToken(String principal, TokenRole role, List<ScopeRange> scope) implements Request {
+    record CreateToken(String principal, TokenRole role, List<ScopeRange> scope, long expiresAtMillis)
+            implements Request {
         private static final int KIND = 9;
+
+        /** An earlier release would ignore a trailing expiry, and create a token that never ends. */
+        private static final int EXPIRING_KIND = 32;
+
+        public CreateToken(String principal, TokenRole role, List<ScopeRange> scope) {
+            this(principal, role, scope, Reply.TokenInfo.NO_EXPIRY);
+        }
 
         @Override
         public void encode(ByteWriter out) {
-            out.writeByte(KIND).writeString(principal).writeByte(role.getWireValue());
+            boolean expires = expiresAtMillis != Reply.TokenInfo.NO_EXPIRY;
+            out.writeByte(expires ? EXPIRING_KIND : KIND).writeString(principal).writeByte(role.getWireValue());
             ScopeRange.encodeList(scope, out);
+            if (expires) {
+                out.writeSignedVarint(expiresAtMillis);
+            }
         }
     }
 

@@ -183,6 +183,9 @@ public final class JsonOutput implements Closeable, Flushable {
                 out.writeEndObject();
             });
         }
+        if (token.expiresAt() != null) {
+            out.writeStringField("expires_at", formatExpiry(token.expiresAt()));
+        }
         writeOptionalField("token", token.secret());
         out.writeEndObject();
     }

@@ -10,20 +10,26 @@ import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountRange;
 import com.hexmoor.protocol.model.HexmoorException;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the request bodies that hold no operations. Any mistake throws {@link HexmoorException}. */
 public final class RequestJson {
     private static final Schema BALANCES = new Schema(1, "accounts", "min_position");
     private static final Schema KEY = new Schema(2, "ledger", "account");
-    private static final Schema TOKEN = new Schema(2, "principal", "role", "scope");
+    private static final Schema TOKEN = new Schema(2, "principal", "role", "scope", "expires_at");
     private static final Schema RANGE = new Schema(1, "ledger", "first_account", "last_account");
 
     /** A read of accounts; minPosition is {@link Request#LATEST} if absent. */
     public record BalancesRequest(List<AccountKey> accounts, long minPosition) {}
 
     /** A token to create; scope is empty if absent. */
-    public record TokenRequest(String principal, TokenRole role, List<AccountRange> scope) {}
+    public record TokenRequest(
+            String principal,
+            TokenRole role,
+            List<AccountRange> scope,
+            @Nullable Instant expiresAt) {}
 
     private RequestJson() {}
 
@@ -34,7 +40,7 @@ public final class RequestJson {
 
     public static TokenRequest parseTokenRequest(byte[] body) {
         Fields fields = JsonInput.readDocument(body, 0, body.length, in -> readFields(in, TOKEN));
-        return new TokenRequest(fields.principal, fields.role, fields.scope);
+        return new TokenRequest(fields.principal, fields.role, fields.scope, fields.expiresAt);
     }
 
     private static Fields readFields(JsonInput in, Schema schema) throws IOException {
@@ -75,6 +81,10 @@ public final class RequestJson {
         String principal = "";
         TokenRole role = TokenRole.READ;
         List<AccountRange> scope = List.of();
+
+        @Nullable
+        Instant expiresAt;
+
         String ledger = "";
         long account;
         long lastAccount = Long.MAX_VALUE;
@@ -87,6 +97,7 @@ public final class RequestJson {
                 case "principal" -> principal = in.readString();
                 case "role" -> role = in.readParsedString(RequestJson::parseRole);
                 case "scope" -> scope = readScope(in);
+                case "expires_at" -> expiresAt = in.readTime();
                 case "ledger" -> ledger = in.readString();
                 case "account", "first_account" -> account = in.readNonNegativeLong();
                 case "last_account" -> lastAccount = in.readNonNegativeLong();

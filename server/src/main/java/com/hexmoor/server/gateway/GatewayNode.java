@@ -27,6 +27,7 @@ import com.hexmoor.server.gateway.read.ScopedQueries;
 import com.hexmoor.server.gateway.read.TokenAdministration;
 import com.hexmoor.server.gateway.retry.RetryLookups;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
+import com.hexmoor.server.gateway.sequencing.TokenExpiry;
 import com.hexmoor.server.gateway.submission.OutcomeTracker;
 import com.hexmoor.server.gateway.submission.RetryFilter;
 import com.hexmoor.server.gateway.submission.SubmissionHandler;
@@ -74,6 +75,7 @@ public final class GatewayNode implements Node {
     private final QueryService queryService;
     private final RequestHandler requests;
     private final ClientConnections connections;
+    private final TokenExpiry tokenExpiry;
     private final Events events = new Events();
     private boolean isShuttingDown;
 
@@ -123,6 +125,7 @@ public final class GatewayNode implements Node {
                 timers,
                 output,
                 new ClientCalls(runtime, queues, requests, activePrincipals));
+        tokenExpiry = new TokenExpiry(runtime, sequencer, connections::endRevokedConnections);
     }
 
     @Override
@@ -174,6 +177,7 @@ public final class GatewayNode implements Node {
     @Override
     public long doWork(long nowNanos) {
         timers.runExpired(nowNanos);
+        long expiryNanos = tokenExpiry.doWork(nowNanos);
         tokenLease.recordPosition(positions.getKnownPosition(), nowNanos);
         sequencer.getHistory().setObservedPosition(positions.getKnownPosition());
         slowness.doWork(nowNanos);
@@ -188,7 +192,7 @@ public final class GatewayNode implements Node {
         deadlineNanos = Math.min(deadlineNanos, balanceReads.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, queryService.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, output.doWork(nowNanos));
-        return Math.min(deadlineNanos, timers.getNextDeadline());
+        return Math.min(Math.min(deadlineNanos, expiryNanos), timers.getNextDeadline());
     }
 
     @Override
@@ -277,6 +281,7 @@ public final class GatewayNode implements Node {
         @Override
         public void onTokenTableChanged(TokenTable table) {
             connections.endRevokedConnections(table);
+            tokenExpiry.onTokenTableChanged(table);
         }
 
         @Override

@@ -69,7 +69,7 @@ public record AdminCommand(long callerTokenId, long knownRevocationCount, int en
     private Reply.@Nullable Failure findTokenRefusal(TokenTable tokens, long maxTableBytes) {
         TokenTable changed = applyTo(tokens);
         if (changed.getRevocationCount() > tokens.getRevocationCount()) {
-            String message = "this is the last unscoped admin token; create another first";
+            String message = "this is the last unscoped admin token without an expiry; create another first";
             return changed.hasAdministrator() ? null : new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
         }
         if (tokens.getRevocationCount() - knownRevocationCount > TokenTable.RETAINED_REVOCATION_COUNT) {

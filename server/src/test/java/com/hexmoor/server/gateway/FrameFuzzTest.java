@@ -86,7 +86,7 @@ class FrameFuzzTest {
         if (new RequestValidator(Operations.LEDGERS.size()).findDefect(request) == null) {
             var scope = new Scope(List.of(new ScopeRange(Operations.USD, 1, 2)));
             new AccessPolicy(Operations.LEDGERS)
-                    .checkRequest(new Token(1, "", "bank", 2, TokenRole.ADMIN, scope, false), request);
+                    .checkRequest(new Token(1, "", "bank", 2, TokenRole.ADMIN, scope, false, Token.NO_EXPIRY), request);
         }
         assertThat(Request.decode(new ByteReader(SampleFrames.encodeFrame(request::encode))))
                 .isEqualTo(request);

@@ -75,13 +75,15 @@ final class SampleFrames {
                         List.of(new Terms.NetAmount(EUR, 1, -5)),
                         List.of(new Terms.BalanceCondition(USD, 2, -1, 7)))),
                 new Request.RotateApprovalKey(),
+                new Request.CreateToken("bank", TokenRole.READ, List.of(), 5000),
                 new Request.ListTokens(),
                 new Request.RevokeToken("22"));
     }
 
     static List<Reply> listReplies() {
         var account = new AccountRecord(1, Long.MIN_VALUE, 7, Operation.STATE_FROZEN);
-        var token = new Reply.TokenInfo("2", "bank", TokenRole.READ, List.of(new ScopeRange(EUR, 0, Long.MAX_VALUE)));
+        var token =
+                new Reply.TokenInfo("2", "bank", TokenRole.READ, List.of(new ScopeRange(EUR, 0, Long.MAX_VALUE)), 5000);
         var page = new RecordPage.Builder();
         for (Operation operation : listOperations()) {
             ByteWriter payload = new ByteWriter().writeVarint(1);

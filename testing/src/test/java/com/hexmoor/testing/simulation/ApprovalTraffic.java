@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A payer and a maker with scoped tokens, who exchange money under approvals. Meanwhile the admin revokes the maker's token or
- * rotates the key. Each call goes to a random gateway, and the history checker checks that each debit was authorized.
+ * rotates the key, or the token expires. Each call goes to a random gateway, and the history checker checks that each debit was authorized.
  */
 final class ApprovalTraffic {
     private static final double PROBABILITY = 0.4;
@@ -54,6 +54,10 @@ final class ApprovalTraffic {
         Issuer(Reply.CreatedToken token, int number) {
             this.token = token;
             id = token.token().id() + "/" + number;
+        }
+
+        boolean hasExpiry() {
+            return token.token().expiresAtMillis() != Reply.TokenInfo.NO_EXPIRY;
         }
     }
 
@@ -150,7 +154,8 @@ final class ApprovalTraffic {
                 return;
             }
             require(
-                    current.mayHaveEnded
+                    current.hasExpiry()
+                            || current.mayHaveEnded
                             || !(reply instanceof Reply.Failure failure)
                             || failure.code().isRetryable(),
                     "valid terms are approved",
@@ -198,7 +203,8 @@ final class ApprovalTraffic {
                     describeResult);
         } else {
             require(
-                    result.code() == ResultCode.FORBIDDEN && (!exchange.isAllowed() || approval.issuer.mayHaveEnded),
+                    result.code() == ResultCode.FORBIDDEN
+                            && (!exchange.isAllowed() || approval.issuer.mayHaveEnded || approval.issuer.hasExpiry()),
                     "a transfer within its approval is accepted",
                     describeResult);
             forbiddenIds.add(id);
@@ -207,7 +213,7 @@ final class ApprovalTraffic {
 
     private void endApprovals() {
         Issuer ended = issuer;
-        if (ended == null) {
+        if (ended == null || ended.hasExpiry()) {
             scheduleTask(drawRetryDelay(), this::endApprovals);
             return;
         }
@@ -220,20 +226,61 @@ final class ApprovalTraffic {
             });
             return;
         }
-        sendAsAdmin(
-                new Request.RevokeToken(ended.token.token().id()),
-                _ -> sendAsAdmin(new Request.ReadPosition(), reply -> {
-                    getAuthorizations().recordEnd(ended.id, ((Reply.Position) reply).position());
-                    createToken(MAKER, token -> issuer = new Issuer(token, issuerCount++));
-                }));
+        sendAsAdmin(new Request.RevokeToken(ended.token.token().id()), _ -> replaceEndedIssuer(ended));
+    }
+
+    /** Some new tokens expire within seconds. A gateway with a wrong clock may refuse to create one. */
+    private void replaceIssuer() {
+        if (random.drawChance(0.5)) {
+            createToken(MAKER, token -> issuer = new Issuer(token, issuerCount++));
+            return;
+        }
+        long expiresAtMillis =
+                SimulatedProcess.getTrueEpochMillis(context.getScheduler()) + random.drawLogUniform(100, 3000);
+        pendingCount++;
+        getConnection(ClusterGenerator.ADMIN_TOKEN)
+                .sendRequest(
+                        new Request.CreateToken(MAKER, TokenRole.TRANSFER, createScope(MAKER), expiresAtMillis),
+                        TIMEOUT_MILLIS,
+                        reply -> {
+                            pendingCount--;
+                            if (reply instanceof Reply.CreatedToken token) {
+                                issuer = new Issuer(token, issuerCount++);
+                                waitForExpiry(issuer);
+                            } else {
+                                scheduleTask(drawRetryDelay(), this::replaceIssuer);
+                            }
+                        });
+    }
+
+    private void waitForExpiry(Issuer expiring) {
+        sendAsAdmin(new Request.ListTokens(), reply -> {
+            if (((Reply.Tokens) reply).tokens().contains(expiring.token.token())) {
+                scheduleTask(drawRetryDelay(), () -> waitForExpiry(expiring));
+            } else {
+                context.getStatistics().addCount("tokens_expired", 1);
+                replaceEndedIssuer(expiring);
+            }
+        });
+    }
+
+    private void replaceEndedIssuer(Issuer ended) {
+        issuer = null;
+        sendAsAdmin(new Request.ReadPosition(), reply -> {
+            getAuthorizations().recordEnd(ended.id, ((Reply.Position) reply).position());
+            replaceIssuer();
+        });
+    }
+
+    private List<ScopeRange> createScope(String principal) {
+        return generator.listAccounts(principal).stream()
+                .map(key -> new ScopeRange(context.getLedgers().getIndex(key.ledger()), key.account(), key.account()))
+                .toList();
     }
 
     private void createToken(String principal, Consumer<Reply.CreatedToken> onToken) {
-        List<ScopeRange> scope = generator.listAccounts(principal).stream()
-                .map(key -> new ScopeRange(context.getLedgers().getIndex(key.ledger()), key.account(), key.account()))
-                .toList();
         sendAsAdmin(
-                new Request.CreateToken(principal, TokenRole.TRANSFER, scope),
+                new Request.CreateToken(principal, TokenRole.TRANSFER, createScope(principal)),
                 reply -> onToken.accept((Reply.CreatedToken) reply));
     }
 

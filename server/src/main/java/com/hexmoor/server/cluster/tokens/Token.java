@@ -2,6 +2,7 @@ package com.hexmoor.server.cluster.tokens;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.TokenRole;
 
 /**
@@ -11,9 +12,25 @@ import com.hexmoor.protocol.frame.TokenRole;
  * @param hash the hex SHA-256 of the secret
  * @param principalNumber the number that stands for principal in records; UNKNOWN_PRINCIPAL in a revoked admin token that may
  *     leave the table
+ * @param expiresAtMillis from this time on gateways refuse the token, and then revoke it
  */
 public record Token(
-        long id, String hash, String principal, long principalNumber, TokenRole role, Scope scope, boolean revoked) {
+        long id,
+        String hash,
+        String principal,
+        long principalNumber,
+        TokenRole role,
+        Scope scope,
+        boolean revoked,
+        long expiresAtMillis) {
+    public static final long NO_EXPIRY = Reply.TokenInfo.NO_EXPIRY;
+    private static final int REVOKED = 1;
+    private static final int HAS_EXPIRY = 2;
+
+    public boolean isExpired(long nowMillis) {
+        return nowMillis >= expiresAtMillis;
+    }
+
     /** Returns whether hash is a key of approvals. Such an entry has no secret, so no client can authenticate as it. */
     public boolean isApprovalKey() {
         return principalNumber == TokenTable.SYSTEM_PRINCIPAL && role == TokenRole.MONITOR;
@@ -23,17 +40,28 @@ public record Token(
         out.writeVarint(id).writeString(hash).writeString(principal).writeVarint(principalNumber);
         out.writeByte(role.getWireValue());
         scope.encode(out);
-        out.writeBoolean(revoked);
+        out.writeByte((revoked ? REVOKED : 0) | (expiresAtMillis == NO_EXPIRY ? 0 : HAS_EXPIRY));
+        if (expiresAtMillis != NO_EXPIRY) {
+            out.writeSignedVarint(expiresAtMillis);
+        }
     }
 
     public static Token decode(ByteReader in) {
+        long id = in.readVarint();
+        String hash = in.readString();
+        String principal = in.readString();
+        long principalNumber = in.readVarint();
+        TokenRole role = TokenRole.decode(in);
+        Scope scope = Scope.decode(in);
+        int flags = in.readByte();
         return new Token(
-                in.readVarint(),
-                in.readString(),
-                in.readString(),
-                in.readVarint(),
-                TokenRole.decode(in),
-                Scope.decode(in),
-                in.readBoolean());
+                id,
+                hash,
+                principal,
+                principalNumber,
+                role,
+                scope,
+                (flags & REVOKED) != 0,
+                (flags & HAS_EXPIRY) == 0 ? NO_EXPIRY : in.readSignedVarint());
     }
 }

@@ -13,7 +13,12 @@ public sealed interface TokenCommand {
     static TokenCommand decode(ByteReader in) {
         boolean isCreation = in.readBoolean();
         return isCreation
-                ? new Create(in.readString(), in.readString(), TokenRole.decode(in), Scope.decode(in))
+                ? new Create(
+                        in.readString(),
+                        in.readString(),
+                        TokenRole.decode(in),
+                        Scope.decode(in),
+                        in.hasRemaining() ? in.readSignedVarint() : Token.NO_EXPIRY)
                 : new Revoke(
                         in.readVarint(),
                         in.hasRemaining() && in.readBoolean(),
@@ -25,16 +30,24 @@ public sealed interface TokenCommand {
         return new Create(key, "system", TokenRole.MONITOR, Scope.UNRESTRICTED);
     }
 
-    record Create(String hash, String principal, TokenRole role, Scope scope) implements TokenCommand {
+    record Create(String hash, String principal, TokenRole role, Scope scope, long expiresAtMillis)
+            implements TokenCommand {
+        public Create(String hash, String principal, TokenRole role, Scope scope) {
+            this(hash, principal, role, scope, Token.NO_EXPIRY);
+        }
+
         @Override
         public TokenTable applyTo(TokenTable table) {
-            return table.addToken(hash, principal, role, scope);
+            return table.addToken(this);
         }
 
         @Override
         public void encode(ByteWriter out) {
             out.writeBoolean(true).writeString(hash).writeString(principal).writeByte(role.getWireValue());
             scope.encode(out);
+            if (expiresAtMillis != Token.NO_EXPIRY) {
+                out.writeSignedVarint(expiresAtMillis);
+            }
         }
     }
 

@@ -85,10 +85,11 @@ public final class TokenTable {
         return id > creationCount;
     }
 
-    /** Returns whether a valid token may administer tokens. */
+    /** Returns whether a valid token without an expiry may administer tokens. */
     public boolean hasAdministrator() {
         return tokensById.values().stream()
                 .anyMatch(token -> !token.revoked()
+                        && token.expiresAtMillis() == Token.NO_EXPIRY
                         && token.role() == TokenRole.ADMIN
                         && token.scope().isUnrestricted());
     }
@@ -114,8 +115,10 @@ public final class TokenTable {
         return revocationCount;
     }
 
-    /** Returns the table with the new token, or this table if it already has hash. */
-    TokenTable addToken(String hash, String principal, TokenRole role, Scope scope) {
+    /** Returns the table with the new token, or this table if it already has that hash. */
+    TokenTable addToken(TokenCommand.Create creation) {
+        String hash = creation.hash();
+        String principal = creation.principal();
         if (tokensByHash.containsKey(hash)) {
             return this;
         }
@@ -124,7 +127,15 @@ public final class TokenTable {
             names.add(principal);
         }
         var tokens = new ArrayList<>(tokensById.values());
-        tokens.add(new Token(creationCount + 1, hash, principal, names.indexOf(principal), role, scope, false));
+        tokens.add(new Token(
+                creationCount + 1,
+                hash,
+                principal,
+                names.indexOf(principal),
+                creation.role(),
+                creation.scope(),
+                false,
+                creation.expiresAtMillis()));
         return new TokenTable(tokens, names, creationCount + 1, revocationCount);
     }
 
@@ -182,7 +193,8 @@ public final class TokenTable {
                     token.principalNumber(),
                     token.role(),
                     scope,
-                    token.revoked() || losesAllAccess));
+                    token.revoked() || losesAllAccess,
+                    token.expiresAtMillis()));
         }
         return new TokenTable(tokens, principalNames, creationCount, newRevocationCount);
     }
@@ -232,7 +244,14 @@ public final class TokenTable {
 
     private static Token createRevoked(Token token, long principalNumber) {
         return new Token(
-                token.id(), token.hash(), token.principal(), principalNumber, token.role(), Scope.UNRESTRICTED, true);
+                token.id(),
+                token.hash(),
+                token.principal(),
+                principalNumber,
+                token.role(),
+                Scope.UNRESTRICTED,
+                true,
+                Token.NO_EXPIRY);
     }
 
     /** A leader creates the token of admin_token_hash whenever the table lacks it, so any that may be one stays. */

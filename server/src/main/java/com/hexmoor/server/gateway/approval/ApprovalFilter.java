@@ -74,7 +74,8 @@ public final class ApprovalFilter {
                 token,
                 operation,
                 Objects.requireNonNull(sequencer.getTokenTable()),
-                runtime.getCluster().ledgers());
+                runtime.getCluster().ledgers(),
+                runtime.getEpochMillis());
     }
 
     /**

@@ -48,7 +48,8 @@ public final class ApprovalVerifier {
     private final ApprovalCodec codec = new ApprovalCodec();
 
     /** Checks a valid operation. */
-    public Verdict checkOperation(Token submitter, Operation operation, TokenTable table, List<String> ledgerCodes) {
+    public Verdict checkOperation(
+            Token submitter, Operation operation, TokenTable table, List<String> ledgerCodes, long nowMillis) {
         var policy = new AccessPolicy(ledgerCodes);
         var approved = new Approved(new ArrayList<>(), new ArrayList<>(), new BitSet());
         var accounts = new HashSet<Request.AccountKey>();
@@ -65,8 +66,8 @@ public final class ApprovalVerifier {
             if (key == null || key.revoked()) {
                 return createDenial(index, "has ended, because the approval key was rotated", false);
             }
-            if (approver == null || approver.revoked()) {
-                return createDenial(index, "has ended, because its approver's token was revoked", false);
+            if (approver == null || approver.revoked() || approver.isExpired(nowMillis)) {
+                return createDenial(index, "has ended, because its approver's token was revoked or has expired", false);
             }
             // The scope is checked again, because a restore can narrow it.
             if (!key.isApprovalKey()

@@ -1,7 +1,7 @@
 /**
  * Approvals: one member's consent to debits that another submits.
  *
- * <p>Invariants: an approval is stored nowhere, and no check reads a clock. It bounds the transfer's expiry, and the engine enforces
+ * <p>Invariants: an approval is stored nowhere. It bounds the transfer's expiry, and the engine enforces
  * that. The leader sequences a transfer only while the tokens and keys of its approvals are valid. A transfer whose approvals fail is
  * never sequenced, and is refused as forbidden only after a linearizable lookup has found no first result.
  *

@@ -36,7 +36,7 @@ public final class ClientConnections {
     private static final int DEFERRED_FRAME_OVERHEAD_BYTES = 64;
 
     private static final long REVOCATION_REPLY_NANOS = 100_000_000;
-    private static final String INVALID_TOKEN_MESSAGE = "the token is unknown or revoked";
+    private static final String INVALID_TOKEN_MESSAGE = "the token is unknown or revoked, or has expired";
 
     /** Handles the calls of authenticated clients. Each frame is positioned after its type byte. */
     public interface CallHandler {
@@ -116,11 +116,12 @@ public final class ClientConnections {
                 output.endConnection(connection, ErrorCode.SEQUENCER_UNAVAILABLE, "the log was rolled back"));
     }
 
-    /** Ends the connections whose tokens are revoked in table. */
+    /** Ends the connections whose tokens are revoked in table, or have expired. */
     public void endRevokedConnections(TokenTable table) {
         for (ClientConnection connection : connections.values()) {
             if (connection.isOpen()
-                    && table.findValidToken(connection.getToken().hash()) == null) {
+                    && (table.findValidToken(connection.getToken().hash()) == null
+                            || connection.getToken().isExpired(runtime.getEpochMillis()))) {
                 connection.isRevoked = true;
                 if (connection.readPermits[PermitKind.QUERIES.getIndex()] == 0) {
                     endRevokedConnection(connection);
@@ -135,7 +136,11 @@ public final class ClientConnections {
     }
 
     private void endRevokedConnection(ClientConnection connection) {
-        output.endConnection(connection, ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+        boolean isExpired = connection.getToken().isExpired(runtime.getEpochMillis());
+        output.endConnection(
+                connection,
+                ErrorCode.UNAUTHENTICATED,
+                isExpired ? "the token has expired" : "the token has been revoked");
     }
 
     private void handleFrame(ClientConnection connection, ByteReader frame) {
@@ -226,7 +231,7 @@ public final class ClientConnections {
         String hash = TokenSecrets.hashSecret(hello.token());
         TokenTable table = sequencer.getTokenTable();
         Token token = table == null ? null : table.findByHash(hash);
-        if (token != null && token.revoked()) {
+        if (token != null && (token.revoked() || token.isExpired(runtime.getEpochMillis()))) {
             output.endConnection(connection, ErrorCode.UNAUTHENTICATED, INVALID_TOKEN_MESSAGE);
         } else if (!acceptToken(connection, hash)) {
             // The token may have just been created elsewhere. The leader's table precedes its answer to this request.
@@ -238,7 +243,7 @@ public final class ClientConnections {
     private boolean acceptToken(ClientConnection connection, String hash) {
         TokenTable table = sequencer.getTokenTable();
         Token token = table == null ? null : table.findValidToken(hash);
-        if (token == null) {
+        if (token == null || token.isExpired(runtime.getEpochMillis())) {
             return false;
         }
         connection.markAuthenticated(

@@ -319,9 +319,12 @@ final class ApiHandlers {
     private static CompletableFuture<FullHttpResponse> createToken(ApiRequest request, byte[] body) {
         RequestJson.TokenRequest token = RequestJson.parseTokenRequest(body);
         return respondWithValue(
-                token.scope().isEmpty()
-                        ? request.client().createToken(token.principal(), token.role())
-                        : request.client().createToken(token.principal(), token.role(), token.scope()),
+                request.client()
+                        .createToken(
+                                token.principal(),
+                                token.role(),
+                                token.scope().isEmpty() ? null : token.scope(),
+                                token.expiresAt()),
                 JsonOutput::writeToken);
     }
 

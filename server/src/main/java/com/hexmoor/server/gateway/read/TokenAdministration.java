@@ -13,6 +13,7 @@ import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -38,13 +39,21 @@ public final class TokenAdministration {
                 Long.toString(token.id()),
                 token.principal(),
                 token.role(),
-                token.scope().ranges());
+                token.scope().ranges(),
+                token.expiresAtMillis());
     }
 
     void createToken(PendingCall call, Request.CreateToken request) {
+        if (request.expiresAtMillis() <= runtime.getEpochMillis()) {
+            call.sendFailure(
+                    ErrorCode.INVALID_REQUEST,
+                    "expires_at=" + Instant.ofEpochMilli(request.expiresAtMillis()) + " is in the past");
+            return;
+        }
         String secret = TokenSecrets.createSecret(runtime.getRandom());
         String hash = TokenSecrets.hashSecret(secret);
-        var command = new TokenCommand.Create(hash, request.principal(), request.role(), new Scope(request.scope()));
+        var command = new TokenCommand.Create(
+                hash, request.principal(), request.role(), new Scope(request.scope()), request.expiresAtMillis());
         runWithCurrentTable(
                 call,
                 _ -> runCommand(call, command, () -> {

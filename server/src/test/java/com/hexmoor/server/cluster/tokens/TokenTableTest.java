@@ -18,20 +18,22 @@ class TokenTableTest {
     @Test
     void rotationsDoNotGrowTheTable() {
         TokenTable table = TokenTable.EMPTY
-                .addToken("first", "admin", TokenRole.ADMIN, Scope.UNRESTRICTED)
+                .addToken(new TokenCommand.Create("first", "admin", TokenRole.ADMIN, Scope.UNRESTRICTED))
                 .revokeToken(1, false);
         for (int id = 2; id <= 1500; id++) {
-            table = table.addToken("hash" + id, id == 2 ? "early" : "late", TokenRole.READ, SCOPE)
+            table = table.addToken(
+                            new TokenCommand.Create("hash" + id, id == 2 ? "early" : "late", TokenRole.READ, SCOPE))
                     .revokeToken(id, false);
         }
         byte[] bytes = table.encode(new ByteWriter()).toByteArray();
-        TokenTable decoded = TokenTable.decode(new ByteReader(bytes)).addToken("next", "early", TokenRole.READ, SCOPE);
+        TokenTable decoded = TokenTable.decode(new ByteReader(bytes))
+                .addToken(new TokenCommand.Create("next", "early", TokenRole.READ, SCOPE));
 
         assertThat(bytes.length).isLessThan(32 * TokenTable.RETAINED_REVOCATION_COUNT);
         assertThat(decoded.findByHash("hash2")).isNull();
         assertThat(decoded.findByHash("first").revoked()).isTrue();
         assertThat(decoded.findValidToken("next"))
-                .isEqualTo(new Token(1501, "next", "early", 2, TokenRole.READ, SCOPE, false));
+                .isEqualTo(new Token(1501, "next", "early", 2, TokenRole.READ, SCOPE, false, Token.NO_EXPIRY));
         assertThat(decoded.getVersion()).isEqualTo(3001);
     }
 
@@ -41,9 +43,9 @@ class TokenTableTest {
         var dropped = new ScopeRange(2, 0, 9);
 
         TokenTable table = TokenTable.EMPTY
-                .addToken("all", "admin", TokenRole.ADMIN, Scope.UNRESTRICTED)
-                .addToken("both", "first", TokenRole.READ, new Scope(List.of(kept, dropped)))
-                .addToken("dropped", "second", TokenRole.READ, new Scope(List.of(dropped)))
+                .addToken(new TokenCommand.Create("all", "admin", TokenRole.ADMIN, Scope.UNRESTRICTED))
+                .addToken(new TokenCommand.Create("both", "first", TokenRole.READ, new Scope(List.of(kept, dropped))))
+                .addToken(new TokenCommand.Create("dropped", "second", TokenRole.READ, new Scope(List.of(dropped))))
                 .retainLedgers(2);
 
         assertThat(table.findValidToken("all").scope()).isEqualTo(Scope.UNRESTRICTED);
@@ -55,7 +57,8 @@ class TokenTableTest {
     void tableOfFormatVersion1LosesItsRevokedScopes() {
         var out = new ByteWriter().writeVarint(2000);
         for (int id = 1; id <= 2000; id++) {
-            new Token(id, "hash" + id, "member" + id % 2, 3 - id % 2, TokenRole.READ, SCOPE, id < 2000).encode(out);
+            new Token(id, "hash" + id, "member" + id % 2, 3 - id % 2, TokenRole.READ, SCOPE, id < 2000, Token.NO_EXPIRY)
+                    .encode(out);
         }
         TokenTable table = TokenTable.decode(new ByteReader(out.toByteArray()));
 
@@ -93,8 +96,8 @@ class TokenTableTest {
         TokenTable table = TokenTable.EMPTY;
         int expectedBytes = 0;
         for (int id = 1; id <= 1500; id++) {
-            table = table.addToken(
-                            "hash%04d".formatted(id), principalById.apply(id), TokenRole.ADMIN, Scope.UNRESTRICTED)
+            table = table.addToken(new TokenCommand.Create(
+                            "hash%04d".formatted(id), principalById.apply(id), TokenRole.ADMIN, Scope.UNRESTRICTED))
                     .revokeToken(id, isEvictable);
             if (!isEvictable && (id == 1200 || id == 1500)) {
                 table = startTerm(table, "hash0002");
