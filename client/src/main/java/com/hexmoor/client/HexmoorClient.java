@@ -374,8 +374,12 @@ public final class HexmoorClient implements AutoCloseable {
         return call(Reply.CreatedToken.class, () -> {
                     checkCount("scope", scope.size(), FrameLimits.MAX_SCOPE_RANGES);
                     List<ScopeRange> ranges = scope.stream()
-                            .map(range ->
-                                    new ScopeRange(getIndex(range.ledger()), range.firstAccount(), range.lastAccount()))
+                            .map(range -> new ScopeRange(
+                                    range.ledger().equals(AccountRange.EVERY_LEDGER)
+                                            ? ScopeRange.EVERY_LEDGER
+                                            : getIndex(range.ledger()),
+                                    range.firstAccount(),
+                                    range.lastAccount()))
                             .toList();
                     return new Request.CreateToken(principal, role, ranges, expiresAtMillis);
                 })

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.model.AccessToken;
 import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountKey;
@@ -117,8 +118,12 @@ public final class ReplyMapper {
 
     public static AccessToken createToken(Reply.TokenInfo token, @Nullable String secret, LedgerCodes ledgers) {
         List<AccountRange> scope = token.scope().stream()
-                .map(range ->
-                        new AccountRange(ledgers.getCode(range.ledger()), range.firstAccount(), range.lastAccount()))
+                .map(range -> new AccountRange(
+                        range.ledger() == ScopeRange.EVERY_LEDGER
+                                ? AccountRange.EVERY_LEDGER
+                                : ledgers.getCode(range.ledger()),
+                        range.firstAccount(),
+                        range.lastAccount()))
                 .toList();
         return new AccessToken(
                 token.id(),

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 
 /** Parses command arguments. A wrong one throws IllegalArgumentException that names the expected form. */
 final class Arguments {
-    private static final Pattern ACCOUNT_RANGE = Pattern.compile("([A-Za-z0-9]+)(?::([0-9]+)(?:-([0-9]+))?)?");
+    private static final Pattern ACCOUNT_RANGE = Pattern.compile("([A-Za-z0-9]+|\\*)(?::([0-9]+)(?:-([0-9]+))?)?");
 
     private Arguments() {}
 
@@ -29,7 +29,8 @@ final class Arguments {
         Matcher matcher = ACCOUNT_RANGE.matcher(text);
         if (!matcher.matches()) {
             throw new IllegalArgumentException(
-                    "expected a scope such as USD, USD:1001 or USD:1000-1999, but found " + Texts.quote(text));
+                    "expected a scope such as USD, USD:1001, USD:1000-1999 or *:1000-1999, but found "
+                            + Texts.quote(text));
         }
         if (matcher.group(2) == null) {
             return AccountRange.ofLedger(matcher.group(1));

@@ -39,7 +39,7 @@ public final class TokenCommand {
                 split = ",",
                 paramLabel = "RANGE",
                 description =
-                        "What the token may debit and read: USD, USD:1001 or USD:1000-1999 (default: everything).")
+                        "What the token may debit and read: USD, USD:1001, USD:1000-1999 or, on every ledger, *:1000-1999 (default: everything).")
         @Nullable
         List<String> scope;
 

@@ -208,9 +208,10 @@ public sealed interface Reply {
 
     /**
      * Tokens, without their secrets. Release 1.0.0 cannot decode the role MONITOR, so the list has READ in its place, and
-     * the exact roles follow it. The expiries come next.
+     * the exact roles follow it. The expiries come next, and then ledgerCount and the exact scopes, because the list has a range for
+     * each ledger in place of EVERY_LEDGER.
      */
-    record Tokens(List<TokenInfo> tokens) implements Reply {
+    record Tokens(List<TokenInfo> tokens, int ledgerCount) implements Reply {
         private static final int KIND = 9;
 
         @Override
@@ -218,9 +219,13 @@ public sealed interface Reply {
             Lists.encode(
                     tokens,
                     out.writeByte(KIND),
-                    token -> (token.role() == TokenRole.MONITOR ? token.withRole(TokenRole.READ) : token).encode(out));
+                    token -> (token.role() == TokenRole.MONITOR ? token.withRole(TokenRole.READ) : token)
+                            .withScope(ScopeRange.expandLedgers(token.scope(), ledgerCount))
+                            .encode(out));
             tokens.forEach(token -> out.writeByte(token.role().getWireValue()));
             tokens.forEach(token -> out.writeSignedVarint(token.expiresAtMillis()));
+            out.writeVarint(ledgerCount);
+            tokens.forEach(token -> ScopeRange.encodeList(token.scope(), out));
         }
 
         static Tokens decodeBody(ByteReader in) {
@@ -228,10 +233,13 @@ public sealed interface Reply {
             if (in.hasRemaining()) {
                 tokens.replaceAll(token -> token.withRole(TokenRole.decode(in)));
             }
+            int ledgerCount = 0;
             if (in.hasRemaining()) {
                 tokens.replaceAll(token -> token.withExpiry(in.readSignedVarint()));
+                ledgerCount = in.readVarintAsInt();
+                tokens.replaceAll(token -> token.withScope(ScopeRange.decodeList(in)));
             }
-            return new Tokens(List.copyOf(tokens));
+            return new Tokens(List.copyOf(tokens), ledgerCount);
         }
     }
 
@@ -321,6 +329,10 @@ public sealed interface Reply {
 
         TokenInfo withRole(TokenRole newRole) {
             return new TokenInfo(id, principal, newRole, scope, expiresAtMillis);
+        }
+
+        TokenInfo withScope(List<ScopeRange> newScope) {
+            return new TokenInfo(id, principal, role, newScope, expiresAtMillis);
         }
 
         TokenInfo withExpiry(long newExpiresAtMillis) {

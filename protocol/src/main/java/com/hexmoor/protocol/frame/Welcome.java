@@ -20,17 +20,19 @@ public record Welcome(
         out.writeByte(FrameType.WELCOME);
         Lists.encode(ledgers, out, out::writeString);
         out.writeString(principal).writeByte(role.getWireValue());
-        ScopeRange.encodeList(scope, out);
+        ScopeRange.encodeList(ScopeRange.expandLedgers(scope, ledgers.size()), out);
         Lists.encode(gateways, out, out::writeString);
+        ScopeRange.encodeList(scope, out);
     }
 
     /** Decodes the frame after its type byte. */
     public static Welcome decode(ByteReader in) {
-        return new Welcome(
-                Lists.decode(in, in::readString),
-                in.readString(),
-                TokenRole.decode(in),
-                ScopeRange.decodeList(in),
-                in.hasRemaining() ? Lists.decode(in, in::readString) : List.of());
+        List<String> ledgers = Lists.decode(in, in::readString);
+        String principal = in.readString();
+        TokenRole role = TokenRole.decode(in);
+        List<ScopeRange> expandedScope = ScopeRange.decodeList(in);
+        List<String> gateways = in.hasRemaining() ? Lists.decode(in, in::readString) : List.of();
+        List<ScopeRange> scope = in.hasRemaining() ? ScopeRange.decodeList(in) : expandedScope;
+        return new Welcome(ledgers, principal, role, scope, gateways);
     }
 }

@@ -102,7 +102,15 @@ final class SampleFrames {
                 new Reply.Nodes(List.of(new Reply.NodeInfo("standby-0", "standby", 0, "localhost", 80, List.of(0, 1)))),
                 new Reply.CreatedToken(token, "secret"),
                 new Reply.Approval("opaque"),
-                new Reply.Tokens(List.of(token)));
+                new Reply.Tokens(
+                        List.of(
+                                token,
+                                new Reply.TokenInfo(
+                                        "3",
+                                        "bank",
+                                        TokenRole.MONITOR,
+                                        List.of(new ScopeRange(ScopeRange.EVERY_LEDGER, 1, 2)))),
+                        3));
     }
 
     static List<byte[]> listClientFrames() {

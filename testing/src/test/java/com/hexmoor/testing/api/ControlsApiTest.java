@@ -3,6 +3,7 @@ package com.hexmoor.testing.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.hexmoor.protocol.model.AccountOpening;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -20,5 +21,29 @@ class ControlsApiTest {
         Thread.sleep(Math.max(0, Duration.between(Instant.now(), expiresAt).toMillis() + 1));
         assertThat(new CheckedApi(token.get("token").asText(), 1).expectProblem(401, "GET", "/v1/ledgers", ""))
                 .contains("expired");
+    }
+
+    @Test
+    void rangeOnEveryLedgerCoversOnlyItsAccounts() {
+        long account = SharedCluster.openAccount("USD", 10);
+        long other = SharedCluster.openAccount("USD", 10);
+        SharedCluster.getClient()
+                .submit(new AccountOpening("GBP", account, 7, 0))
+                .join();
+        String scope = "[{'ledger':'*','first_account':'%d','last_account':'%d'}]".formatted(account, account);
+        JsonNode token = CheckedApi.ADMIN.send(
+                "POST", "/v1/tokens", "{'principal':'everywhere','role':'transfer','scope':" + scope + "}");
+        var member = new CheckedApi(token.get("token").asText(), 1);
+
+        assertThat(token.get("scope")).isEqualTo(CheckedApi.parseJson(scope));
+        assertThat(CheckedApi.ADMIN.get("/v1/tokens").findValues("scope")).contains(token.get("scope"));
+        assertThat(member.submitTransfers(
+                                CheckedApi.formatTransfer(1, account, other, 1),
+                                CheckedApi.formatTransfer(2, other, account, 1))
+                        .findValuesAsText("status"))
+                .containsExactly("committed", "refused");
+        assertThat(member.get("/v1/ledgers/GBP/accounts").findValuesAsText("balance"))
+                .containsExactly("7");
+        member.expectProblem(403, "GET", "/v1/log", "");
     }
 }

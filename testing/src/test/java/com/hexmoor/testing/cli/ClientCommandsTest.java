@@ -83,6 +83,24 @@ class ClientCommandsTest {
     }
 
     @Test
+    void tokenHasARangeOnEveryLedgerAndAnExpiry() {
+        assertThat(runCommand(
+                                "token",
+                                "create",
+                                "--principal",
+                                "bank-c",
+                                "--role",
+                                "read",
+                                "--scope",
+                                "*:5-9",
+                                "--expires-at",
+                                "2100-01-01")
+                        .assertSuccess()
+                        .output())
+                .contains("[\"*:5-9\"]", "\"expires_at\":\"2100-01-01T00:00:00Z\"");
+    }
+
+    @Test
     void cutoffSelectsAPastState() throws IOException, InterruptedException {
         long payer = SharedCluster.openAccount("USD", 100);
         long payee = SharedCluster.openAccount("USD", 0);

@@ -273,6 +273,10 @@ final class ApprovalTraffic {
     }
 
     private List<ScopeRange> createScope(String principal) {
+        if (random.drawChance(0.5)) {
+            long account = generator.listAccounts(principal).getFirst().account();
+            return List.of(new ScopeRange(ScopeRange.EVERY_LEDGER, account, account));
+        }
         return generator.listAccounts(principal).stream()
                 .map(key -> new ScopeRange(context.getLedgers().getIndex(key.ledger()), key.account(), key.account()))
                 .toList();

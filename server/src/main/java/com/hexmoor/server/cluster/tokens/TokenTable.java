@@ -2,6 +2,7 @@ package com.hexmoor.server.cluster.tokens;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -182,7 +183,7 @@ public final class TokenTable {
         long newRevocationCount = revocationCount;
         for (Token token : tokensById.values()) {
             var scope = new Scope(token.scope().ranges().stream()
-                    .filter(range -> range.ledger() < ledgerCount)
+                    .filter(range -> range.ledger() < ledgerCount || range.ledger() == ScopeRange.EVERY_LEDGER)
                     .toList());
             boolean losesAllAccess = scope.isUnrestricted() && !token.scope().isUnrestricted();
             newRevocationCount += losesAllAccess ? 1 : 0;

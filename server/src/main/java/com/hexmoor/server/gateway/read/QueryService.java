@@ -273,7 +273,7 @@ public final class QueryService {
         var ranges = new ArrayList<ScopeRange>();
         long coveredAccount = Math.max(0, firstAccount) - 1;
         for (ScopeRange range : sorted) {
-            if (range.ledger() == ledger && range.lastAccount() > coveredAccount) {
+            if (range.coversLedger(ledger) && range.lastAccount() > coveredAccount) {
                 ranges.add(new ScopeRange(
                         ledger, Math.max(range.firstAccount(), coveredAccount + 1), range.lastAccount()));
                 coveredAccount = range.lastAccount();

@@ -79,7 +79,8 @@ public final class RequestValidator {
 
     private Reply.@Nullable Failure checkScope(List<ScopeRange> scope) {
         for (ScopeRange range : scope) {
-            Reply.Failure defect = checkAccount(range.ledger(), range.firstAccount());
+            Reply.Failure defect =
+                    checkAccount(range.ledger() == ScopeRange.EVERY_LEDGER ? 0 : range.ledger(), range.firstAccount());
             if (defect != null) {
                 return defect;
             }

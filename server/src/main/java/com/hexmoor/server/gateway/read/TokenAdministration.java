@@ -67,9 +67,8 @@ public final class TokenAdministration {
     void listTokens(PendingCall call) {
         runWithCurrentTable(
                 call,
-                table -> call.sendReply(new Reply.Tokens(table.getTokens().stream()
+                table -> call.sendReply(describeTokens(table.getTokens().stream()
                         .filter(token -> !token.revoked() && !token.isApprovalKey())
-                        .map(TokenAdministration::describeToken)
                         .toList())));
     }
 
@@ -79,10 +78,7 @@ public final class TokenAdministration {
             if (token == null || token.isApprovalKey()) {
                 call.sendFailure(ErrorCode.NOT_FOUND, "no token has that id");
             } else {
-                runCommand(
-                        call,
-                        new TokenCommand.Revoke(token.id()),
-                        () -> new Reply.Tokens(List.of(describeToken(token))));
+                runCommand(call, new TokenCommand.Revoke(token.id()), () -> describeTokens(List.of(token)));
             }
         });
     }
@@ -105,6 +101,12 @@ public final class TokenAdministration {
         } catch (MalformedDataException e) {
             call.sendFailure(ErrorCode.INVALID_REQUEST, "malformed layout: " + e.getMessage());
         }
+    }
+
+    private Reply.Tokens describeTokens(List<Token> tokens) {
+        return new Reply.Tokens(
+                tokens.stream().map(TokenAdministration::describeToken).toList(),
+                runtime.getCluster().ledgers().size());
     }
 
     private void runCommand(PendingCall call, TokenCommand command, Supplier<Reply> createReply) {

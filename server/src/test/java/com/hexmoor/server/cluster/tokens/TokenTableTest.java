@@ -117,4 +117,19 @@ class TokenTableTest {
         table.findInitialCommand(configuredHash).encode(entry);
         return TokenCommand.decode(new ByteReader(entry.toByteArray())).applyTo(table);
     }
+
+    @Test
+    void restoreKeepsARangeOnEveryLedgerAndAnExpiry() {
+        var scope = new Scope(List.of(new ScopeRange(ScopeRange.EVERY_LEDGER, 5, 9)));
+        TokenTable table = new TokenCommand.Create("hash", "bank", TokenRole.READ, scope, 5000)
+                .applyTo(TokenTable.EMPTY)
+                .retainLedgers(1);
+        Token token = TokenTable.decode(
+                        new ByteReader(table.encode(new ByteWriter()).toByteArray()))
+                .findValidToken("hash");
+
+        assertThat(token.expiresAtMillis()).isEqualTo(5000);
+        assertThat(token.scope().allowsAccount(40, 9)).isTrue();
+        assertThat(token.scope().allowsAccount(0, 10)).isFalse();
+    }
 }
