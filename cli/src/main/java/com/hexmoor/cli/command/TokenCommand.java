@@ -31,7 +31,7 @@ public final class TokenCommand {
                 names = "--role",
                 required = true,
                 paramLabel = "ROLE",
-                description = "monitor, read, transfer or admin.")
+                description = "monitor, read, transfer, member_admin or admin.")
         TokenRole role = TokenRole.READ;
 
         @Option(

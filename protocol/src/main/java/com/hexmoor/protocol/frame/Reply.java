@@ -208,8 +208,8 @@ public sealed interface Reply {
 
     /**
      * Tokens, without their secrets. Release 1.0.0 cannot decode the role MONITOR, so the list has READ in its place, and
-     * the exact roles follow it. The expiries come next, and then ledgerCount and the exact scopes, because the list has a range for
-     * each ledger in place of EVERY_LEDGER.
+     * the roles of release 2.0.0 follow it. The expiries come next, and then ledgerCount and the exact scopes, because the list has a range for
+     * each ledger in place of EVERY_LEDGER. The exact roles are last.
      */
     record Tokens(List<TokenInfo> tokens, int ledgerCount) implements Reply {
         private static final int KIND = 9;
@@ -219,13 +219,17 @@ public sealed interface Reply {
             Lists.encode(
                     tokens,
                     out.writeByte(KIND),
-                    token -> (token.role() == TokenRole.MONITOR ? token.withRole(TokenRole.READ) : token)
+                    token -> token.withRole(
+                                    token.role() == TokenRole.MONITOR
+                                            ? TokenRole.READ
+                                            : token.role().toReleasedRole())
                             .withScope(ScopeRange.expandLedgers(token.scope(), ledgerCount))
                             .encode(out));
-            tokens.forEach(token -> out.writeByte(token.role().getWireValue()));
+            tokens.forEach(token -> out.writeByte(token.role().toReleasedRole().getWireValue()));
             tokens.forEach(token -> out.writeSignedVarint(token.expiresAtMillis()));
             out.writeVarint(ledgerCount);
             tokens.forEach(token -> ScopeRange.encodeList(token.scope(), out));
+            tokens.forEach(token -> out.writeByte(token.role().getWireValue()));
         }
 
         static Tokens decodeBody(ByteReader in) {
@@ -238,6 +242,7 @@ public sealed interface Reply {
                 tokens.replaceAll(token -> token.withExpiry(in.readSignedVarint()));
                 ledgerCount = in.readVarintAsInt();
                 tokens.replaceAll(token -> token.withScope(ScopeRange.decodeList(in)));
+                tokens.replaceAll(token -> token.withRole(TokenRole.decode(in)));
             }
             return new Tokens(List.copyOf(tokens), ledgerCount);
         }

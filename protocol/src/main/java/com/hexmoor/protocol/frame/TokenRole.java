@@ -9,11 +9,28 @@ public enum TokenRole {
     TRANSFER,
     ADMIN,
     /** May read only metrics and status. */
-    MONITOR;
+    MONITOR,
+    /** May transfer, open empty accounts, and manage those tokens of its principal that have no more rights than it. */
+    MEMBER_ADMIN;
 
     /** Returns whether this role may do everything that other may. */
     public boolean includes(TokenRole other) {
-        return other == MONITOR || (this != MONITOR && compareTo(other) >= 0);
+        return getRank() >= other.getRank();
+    }
+
+    /** Returns the role that a client of a release before 3.0.0 is told. */
+    TokenRole toReleasedRole() {
+        return this == MEMBER_ADMIN ? TRANSFER : this;
+    }
+
+    private int getRank() {
+        return switch (this) {
+            case MONITOR -> 0;
+            case READ -> 1;
+            case TRANSFER -> 2;
+            case MEMBER_ADMIN -> 3;
+            case ADMIN -> 4;
+        };
     }
 
     @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the protocol.

@@ -19,10 +19,11 @@ public record Welcome(
     public void encode(ByteWriter out) {
         out.writeByte(FrameType.WELCOME);
         Lists.encode(ledgers, out, out::writeString);
-        out.writeString(principal).writeByte(role.getWireValue());
+        out.writeString(principal).writeByte(role.toReleasedRole().getWireValue());
         ScopeRange.encodeList(ScopeRange.expandLedgers(scope, ledgers.size()), out);
         Lists.encode(gateways, out, out::writeString);
         ScopeRange.encodeList(scope, out);
+        out.writeByte(role.getWireValue());
     }
 
     /** Decodes the frame after its type byte. */
@@ -33,6 +34,6 @@ public record Welcome(
         List<ScopeRange> expandedScope = ScopeRange.decodeList(in);
         List<String> gateways = in.hasRemaining() ? Lists.decode(in, in::readString) : List.of();
         List<ScopeRange> scope = in.hasRemaining() ? ScopeRange.decodeList(in) : expandedScope;
-        return new Welcome(ledgers, principal, role, scope, gateways);
+        return new Welcome(ledgers, principal, in.hasRemaining() ? TokenRole.decode(in) : role, scope, gateways);
     }
 }

@@ -71,7 +71,8 @@ public final class RequestJson {
                 return role;
             }
         }
-        throw new IllegalArgumentException("expected monitor, read, transfer or admin, but found " + Texts.quote(text));
+        throw new IllegalArgumentException(
+                "expected monitor, read, transfer, member_admin or admin, but found " + Texts.quote(text));
     }
 
     /** The fields of any of the objects; a Schema selects the ones that an object may have. */

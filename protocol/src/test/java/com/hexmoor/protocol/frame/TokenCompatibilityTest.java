@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class TokenCompatibilityTest {
     private static final List<ScopeRange> SCOPE = List.of(new ScopeRange(ScopeRange.EVERY_LEDGER, 5, 9));
     private static final List<ScopeRange> EXPANDED_SCOPE = List.of(new ScopeRange(0, 5, 9), new ScopeRange(1, 5, 9));
-    private static final TokenRole ROLE = TokenRole.TRANSFER;
+    private static final TokenRole ROLE = TokenRole.MEMBER_ADMIN;
 
     private final ByteWriter out = new ByteWriter();
 

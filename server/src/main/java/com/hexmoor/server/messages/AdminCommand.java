@@ -5,11 +5,14 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.schema.ExecuteCommand;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +80,18 @@ public record AdminCommand(long callerTokenId, long knownRevocationCount, int en
                     ErrorCode.TIMEOUT, "the creation was delayed, and its token may have been revoked since");
         }
         int byteCount = changed.encode(new ByteWriter()).getLength();
+        Token caller = Objects.requireNonNull(tokens.findById(callerTokenId));
+        if (caller.role() == TokenRole.MEMBER_ADMIN
+                && changed.getApprovalKeys().size() == tokens.getApprovalKeys().size()) {
+            // Members leave an eighth of the table to the admins, and each other as much as they take.
+            int principalBytes = changed.countBytes(caller.principalNumber());
+            if (principalBytes > maxTableBytes - maxTableBytes / 8 - byteCount) {
+                return new Reply.Failure(
+                        ErrorCode.INVALID_REQUEST,
+                        "the principal's tokens would take " + principalBytes
+                                + " bytes, above its share of the token table; revoke unused tokens or use fewer ranges");
+            }
+        }
         String message = "the tokens would take " + byteCount + " bytes, above the limit of " + maxTableBytes
                 + "; revoke unused tokens or use fewer ranges";
         return byteCount <= maxTableBytes ? null : new Reply.Failure(ErrorCode.INVALID_REQUEST, message);

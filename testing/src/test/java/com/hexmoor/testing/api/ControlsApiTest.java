@@ -46,4 +46,33 @@ class ControlsApiTest {
                 .containsExactly("7");
         member.expectProblem(403, "GET", "/v1/log", "");
     }
+
+    @Test
+    void memberAdminOpensAnAccountAndManagesAToken() {
+        long account = SharedCluster.allocateAccount();
+        String request = "{'principal':'self-managed','role':'%s','scope':[{'ledger':'USD','first_account':" + account
+                + ",'last_account':" + account + "}]}";
+        var member = new CheckedApi(
+                CheckedApi.ADMIN
+                        .send("POST", "/v1/tokens", request.formatted("member_admin"))
+                        .get("token")
+                        .asText(),
+                1);
+        String opening = "{'ledger':'USD','account':" + account;
+
+        assertThat(member.send(
+                                "POST",
+                                "/v1/accounts",
+                                "{'accounts':[" + opening + ",'opening_balance':1}," + opening + "}]}")
+                        .findValuesAsText("status"))
+                .containsExactly("refused", "committed");
+        assertThat(member.expectProblem(403, "POST", "/v1/tokens", request.formatted("admin")))
+                .contains("role");
+        String id = member.send("POST", "/v1/tokens", request.formatted("transfer"))
+                .get("id")
+                .asText();
+        assertThat(member.get("/v1/tokens").findValuesAsText("role")).containsExactly("member_admin", "transfer");
+        member.send("DELETE", "/v1/tokens/" + id, "");
+        member.expectProblem(404, "DELETE", "/v1/tokens/1", "");
+    }
 }

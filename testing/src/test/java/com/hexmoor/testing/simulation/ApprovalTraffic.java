@@ -284,7 +284,10 @@ final class ApprovalTraffic {
 
     private void createToken(String principal, Consumer<Reply.CreatedToken> onToken) {
         sendAsAdmin(
-                new Request.CreateToken(principal, TokenRole.TRANSFER, createScope(principal)),
+                new Request.CreateToken(
+                        principal,
+                        random.pickElement(List.of(TokenRole.TRANSFER, TokenRole.MEMBER_ADMIN)),
+                        createScope(principal)),
                 reply -> onToken.accept((Reply.CreatedToken) reply));
     }
 

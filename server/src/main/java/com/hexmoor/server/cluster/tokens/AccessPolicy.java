@@ -37,7 +37,7 @@ public final class AccessPolicy {
     public Reply.@Nullable Failure checkOperation(Token token, Operation operation, BitSet approvedChecks) {
         Reply.Failure refusal = switch (operation.getRequiredPrivilege()) {
             case TRANSFER -> checkRole(token, TokenRole.TRANSFER);
-            case ADMIN -> checkRole(token, TokenRole.ADMIN);
+            case ADMIN -> checkAdministration(token, operation);
             case SYSTEM -> SYSTEM_ONLY;
         };
         if (refusal != null || token.scope().isUnrestricted()) {
@@ -45,6 +45,54 @@ public final class AccessPolicy {
         }
         refusal = checkScope(token, operation, approvedChecks);
         return refusal != null ? refusal : checkCredits(token, operation);
+    }
+
+    private static Reply.@Nullable Failure checkAdministration(Token token, Operation operation) {
+        if (token.role() != TokenRole.MEMBER_ADMIN || !operation.opensAccount()) {
+            return checkRole(token, TokenRole.ADMIN);
+        }
+        return operation.openingBalance == 0 && operation.overdraftLimit == 0 && operation.state == Operation.STATE_OPEN
+                ? null
+                : createForbidden("the role member_admin cannot set an opening_balance, an overdraft_limit or a state");
+    }
+
+    /** Returns whether caller, which may manage tokens, may list and revoke other. */
+    public static boolean mayManage(Token caller, Token other) {
+        return !other.isApprovalKey()
+                && (caller.role() != TokenRole.MEMBER_ADMIN
+                        || findExcess(caller, other.principal(), other.role(), other.scope(), other.expiresAtMillis())
+                                == null);
+    }
+
+    private static Reply.@Nullable Failure checkTokenCreation(Token token, Request.CreateToken request) {
+        if (token.role() != TokenRole.MEMBER_ADMIN) {
+            return checkUnscopedAdmin(token);
+        }
+        String field = findExcess(
+                token, request.principal(), request.role(), new Scope(request.scope()), request.expiresAtMillis());
+        return field == null
+                ? null
+                : createForbidden("the new token's " + field + " must not go beyond that of this member_admin token");
+    }
+
+    /** Returns the first field in which a token with these values has rights that caller lacks, or null. */
+    private static @Nullable String findExcess(
+            Token caller, String principal, TokenRole role, Scope scope, long expiresAtMillis) {
+        if (!caller.principal().equals(principal)) {
+            return "principal";
+        }
+        if (!caller.role().includes(role)) {
+            return "role";
+        }
+        if (expiresAtMillis > caller.expiresAtMillis()) {
+            return "expires_at";
+        }
+        return caller.scope().includes(scope) ? null : "scope";
+    }
+
+    private static Reply.@Nullable Failure checkUnscopedAdmin(Token token) {
+        Reply.Failure refusal = checkRole(token, TokenRole.ADMIN);
+        return refusal != null ? refusal : checkUnscoped(token);
     }
 
     /** Limits the sum over all legs, since several may credit one account. */
@@ -110,7 +158,7 @@ public final class AccessPolicy {
         return refusal;
     }
 
-    /** Checks a request whose ledgers exist. Lookups and account pages are also filtered when they are answered. */
+    /** Checks a request whose ledgers exist. Lookups, account pages and tokens are also filtered when they are answered. */
     public Reply.@Nullable Failure checkRequest(Token token, Request request) {
         if (!token.role().includes(TokenRole.READ)) {
             return checkRole(token, TokenRole.READ);
@@ -129,14 +177,10 @@ public final class AccessPolicy {
                         : createForbidden("ledger " + ledgerCodes.get(list.ledger()) + " is outside the token's scope");
             case Request.ReadTotals _, Request.ReadLog _, Request.ListNodes _ -> checkUnscoped(token);
             case Request.CreateApproval create -> checkTerms(token, create.terms());
-            case Request.RotateApprovalKey _,
-                    Request.CreateToken _,
-                    Request.ListTokens _,
-                    Request.RevokeToken _,
-                    Request.ChangeLayout _ -> {
-                Reply.Failure refusal = checkRole(token, TokenRole.ADMIN);
-                yield refusal != null ? refusal : checkUnscoped(token);
-            }
+            case Request.CreateToken create -> checkTokenCreation(token, create);
+            case Request.ListTokens _, Request.RevokeToken _ ->
+                token.role() == TokenRole.MEMBER_ADMIN ? null : checkUnscopedAdmin(token);
+            case Request.RotateApprovalKey _, Request.ChangeLayout _ -> checkUnscopedAdmin(token);
         };
     }
 

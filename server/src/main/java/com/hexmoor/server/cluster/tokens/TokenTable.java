@@ -95,6 +95,15 @@ public final class TokenTable {
                         && token.scope().isUnrestricted());
     }
 
+    /** Returns the encoded size of the valid tokens of one principal. */
+    public int countBytes(long principalNumber) {
+        var out = new ByteWriter();
+        tokensById.values().stream()
+                .filter(token -> !token.revoked() && token.principalNumber() == principalNumber)
+                .forEach(token -> token.encode(out));
+        return out.getLength();
+    }
+
     /** Returns the name of principalNumber, or null if this version of the table does not have it. */
     public @Nullable String findPrincipalName(long principalNumber) {
         return principalNumber >= 0 && principalNumber < principalNames.size()

@@ -6,6 +6,7 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
@@ -68,14 +69,14 @@ public final class TokenAdministration {
         runWithCurrentTable(
                 call,
                 table -> call.sendReply(describeTokens(table.getTokens().stream()
-                        .filter(token -> !token.revoked() && !token.isApprovalKey())
+                        .filter(token -> !token.revoked() && AccessPolicy.mayManage(call.getToken(), token))
                         .toList())));
     }
 
     void revokeToken(PendingCall call, String tokenId) {
         runWithCurrentTable(call, table -> {
             Token token = TOKEN_ID.matcher(tokenId).matches() ? table.findById(Long.parseLong(tokenId)) : null;
-            if (token == null || token.isApprovalKey()) {
+            if (token == null || !AccessPolicy.mayManage(call.getToken(), token)) {
                 call.sendFailure(ErrorCode.NOT_FOUND, "no token has that id");
             } else {
                 runCommand(call, new TokenCommand.Revoke(token.id()), () -> describeTokens(List.of(token)));

@@ -1,0 +1,135 @@
+package com.hexmoor.server.gateway;
+
+import static com.hexmoor.server.gateway.Operations.EUR;
+import static com.hexmoor.server.gateway.Operations.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.protocol.frame.TokenRole;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MemberAdminTest {
+    private static final long EXPIRY_MILLIS = Long.MAX_VALUE / 2;
+    private static final ScopeRange OWN_RANGE = new ScopeRange(USD, 100, 199);
+
+    private final GatewayFixture fixture = GatewayFixture.startCluster(Map.of());
+    private final Reply.CreatedToken token = fixture.admin.callGateway(
+            createRequest(
+                    "bank",
+                    TokenRole.MEMBER_ADMIN,
+                    EXPIRY_MILLIS,
+                    OWN_RANGE,
+                    new ScopeRange(ScopeRange.EVERY_LEDGER, 200, Long.MAX_VALUE)),
+            Reply.CreatedToken.class);
+    private final FrameClient member = fixture.connectClient(1, token.secret());
+
+    @Test
+    void opensOnlyEmptyAccountsInItsScope() {
+        assertThat(member.submitOperation(Operations.createOpening(USD, 100, 0)).outcome())
+                .isEqualTo(Outcome.COMMITTED);
+        assertThat(member.submitOperations(
+                        Operations.createOpening(EUR, 100, 0),
+                        Operations.createOpening(USD, 101, 1),
+                        Operations.createOpening(USD, 101, -1),
+                        new Operation().resetOpening(USD, 101, 0, 1, Operation.STATE_OPEN),
+                        new Operation().resetOpening(USD, 101, 0, 0, Operation.STATE_FROZEN),
+                        Operations.createUpdate(1, USD, 100, 0, Operation.UNCHANGED),
+                        Operations.createUpdate(2, USD, 100, Operation.UNCHANGED, Operation.STATE_OPEN)))
+                .allMatch(result -> result.code() == ErrorCode.FORBIDDEN);
+        fixture.admin.submitOperation(Operations.createTransfer(1, USD, 1, 100, 5));
+        assertThat(member.submitOperation(Operations.createTransfer(3, USD, 100, 1, 5))
+                        .outcome())
+                .isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
+    void createsOnlyTokensWithinItsOwnRights() {
+        member.callGateway(
+                createRequest("bank", TokenRole.MEMBER_ADMIN, EXPIRY_MILLIS, new ScopeRange(USD, 100, Long.MAX_VALUE)),
+                Reply.CreatedToken.class);
+        member.callGateway(
+                createRequest(
+                        "bank", TokenRole.READ, EXPIRY_MILLIS - 1, new ScopeRange(ScopeRange.EVERY_LEDGER, 200, 300)),
+                Reply.CreatedToken.class);
+
+        assertExcess("principal", createRequest("other", TokenRole.READ, EXPIRY_MILLIS, OWN_RANGE));
+        assertExcess("role", createRequest("bank", TokenRole.ADMIN, EXPIRY_MILLIS, OWN_RANGE));
+        assertExcess("expires_at", createRequest("bank", TokenRole.READ, EXPIRY_MILLIS + 1, OWN_RANGE));
+        assertExcess("expires_at", new Request.CreateToken("bank", TokenRole.READ, List.of(OWN_RANGE)));
+        assertExcess("scope", createRequest("bank", TokenRole.READ, EXPIRY_MILLIS));
+        assertExcess(
+                "scope", createRequest("bank", TokenRole.READ, EXPIRY_MILLIS, OWN_RANGE, new ScopeRange(USD, 99, 100)));
+        assertExcess("scope", createRequest("bank", TokenRole.READ, EXPIRY_MILLIS, new ScopeRange(EUR, 199, 200)));
+        assertExcess(
+                "scope",
+                createRequest(
+                        "bank", TokenRole.READ, EXPIRY_MILLIS, new ScopeRange(ScopeRange.EVERY_LEDGER, 100, 199)));
+        assertThat(Stream.of(
+                                new Request.RotateApprovalKey(),
+                                new Request.ChangeLayout(new byte[0]),
+                                new Request.LookupTransfer(Request.LATEST, USD, 0, 1, "admin"))
+                        .map(member::getFailureCode))
+                .containsOnly(ErrorCode.FORBIDDEN);
+    }
+
+    @Test
+    void listsAndRevokesOnlyTokensThatItCouldCreate() {
+        Reply.TokenInfo narrower = createAsAdmin(createRequest("bank", TokenRole.TRANSFER, EXPIRY_MILLIS, OWN_RANGE));
+        List<Reply.TokenInfo> others = List.of(
+                createAsAdmin(createRequest("other", TokenRole.READ, EXPIRY_MILLIS, OWN_RANGE)),
+                createAsAdmin(createRequest("bank", TokenRole.ADMIN, EXPIRY_MILLIS, OWN_RANGE)),
+                createAsAdmin(createRequest("bank", TokenRole.READ, EXPIRY_MILLIS + 1, OWN_RANGE)),
+                createAsAdmin(createRequest("bank", TokenRole.READ, EXPIRY_MILLIS)));
+
+        assertThat(member.callGateway(new Request.ListTokens(), Reply.Tokens.class)
+                        .tokens())
+                .containsExactly(token.token(), narrower);
+        assertThat(others)
+                .allMatch(other -> member.getFailureCode(new Request.RevokeToken(other.id())) == ErrorCode.NOT_FOUND);
+        member.callGateway(new Request.RevokeToken(narrower.id()), Reply.Tokens.class);
+        assertThat(fixture.admin
+                        .callGateway(new Request.ListTokens(), Reply.Tokens.class)
+                        .tokens())
+                .containsAll(others)
+                .doesNotContain(narrower);
+    }
+
+    @Test
+    void oneMemberCannotFillTheTokenTable() {
+        ScopeRange[] scope = LongStream.range(0, FrameLimits.MAX_SCOPE_RANGES)
+                .mapToObj(index -> new ScopeRange(USD, (1L << 62) + 2 * index, (1L << 62) + 2 * index))
+                .toArray(ScopeRange[]::new);
+        Reply reply;
+        do {
+            reply = member.callGateway(createRequest("bank", TokenRole.READ, EXPIRY_MILLIS, scope), Reply.class);
+        } while (reply instanceof Reply.CreatedToken);
+
+        assertThat(((Reply.Failure) reply).message()).contains("its share");
+        fixture.connectWithNewToken("other", TokenRole.MEMBER_ADMIN)
+                .callGateway(createRequest("other", TokenRole.READ, EXPIRY_MILLIS, scope), Reply.CreatedToken.class);
+    }
+
+    private void assertExcess(String expectedField, Request request) {
+        Reply.Failure failure = member.callGateway(request, Reply.Failure.class);
+        assertThat(failure.code()).isEqualTo(ErrorCode.FORBIDDEN);
+        assertThat(failure.message()).contains("token's " + expectedField);
+    }
+
+    private Reply.TokenInfo createAsAdmin(Request request) {
+        return fixture.admin.callGateway(request, Reply.CreatedToken.class).token();
+    }
+
+    private static Request createRequest(String principal, TokenRole role, long expiresAtMillis, ScopeRange... scope) {
+        return new Request.CreateToken(principal, role, List.of(scope), expiresAtMillis);
+    }
+}
