@@ -51,6 +51,12 @@ public final class Fingerprints {
         for (int index = 0; index < transfer.textLength; index++) {
             hash = appendValue(hash, transfer.text[index]);
         }
+        if (transfer.hasData) {
+            hash = appendValue(hash, transfer.data.length);
+            for (byte value : transfer.data) {
+                hash = appendValue(hash, value);
+            }
+        }
         return appendValue(hash, transfer.expiresAtMicros);
     }
 }

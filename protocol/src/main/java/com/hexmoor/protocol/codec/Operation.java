@@ -15,8 +15,12 @@ public final class Operation extends Effects {
     public static final OperationKind UPDATE_ACCOUNT = OperationKind.UPDATE_ACCOUNT;
     public static final OperationKind CREATE_LEDGER = OperationKind.CREATE_LEDGER;
 
+    private static final byte[] NO_BYTES = {};
+
     public static final int NO_REFERENCE = -1;
     public static final int MAX_REFERENCE_BYTES = 140;
+
+    public static final int MAX_DATA_BYTES = 1024;
 
     public OperationKind type = TRANSFER;
 
@@ -24,6 +28,11 @@ public final class Operation extends Effects {
     public final byte[] text = new byte[MAX_REFERENCE_BYTES];
 
     public int textLength = NO_REFERENCE;
+
+    /** The UTF-8 data of a TRANSFER, which is valid only if hasData. The array is never modified. */
+    public byte[] data = NO_BYTES;
+
+    public boolean hasData;
 
     /** The opaque approvals that a client sends after the operation. They are not part of its content. */
     public final byte[][] approvals = new byte[RecordPayload.MAX_APPROVERS][];
@@ -42,7 +51,14 @@ public final class Operation extends Effects {
         conditionCount = 0;
         expiresAtMicros = NO_EXPIRY;
         textLength = NO_REFERENCE;
+        hasData = false;
         approvalCount = 0;
+        return this;
+    }
+
+    public Operation setData(byte[] newData) {
+        data = newData;
+        hasData = true;
         return this;
     }
 

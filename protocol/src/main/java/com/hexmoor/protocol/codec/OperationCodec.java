@@ -6,7 +6,7 @@ package com.hexmoor.protocol.codec;
  */
 public final class OperationCodec {
     /** An upper bound on the encoded size of any operation. */
-    public static final int MAX_ENCODED_BYTES = 2560;
+    public static final int MAX_ENCODED_BYTES = 3600;
 
     private OperationCodec() {}
 

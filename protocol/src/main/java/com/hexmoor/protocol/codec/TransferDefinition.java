@@ -1,6 +1,7 @@
 package com.hexmoor.protocol.codec;
 
 import com.hexmoor.protocol.effect.ClaimedKey;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * pair:    tag, ledger, id, account, account, first amount      (two opposite legs on one ledger and nothing else)
- * general: tag, participant count, ledgers, id, leg count, flags, legs, conditions, [expiry], [reference]
+ * general: tag, participant count, ledgers, id, leg count, flags, legs, conditions, [expiry], [reference], [extension flags, [data]]
  * </pre>
  */
 public final class TransferDefinition extends OperationDefinition {
@@ -17,6 +18,11 @@ public final class TransferDefinition extends OperationDefinition {
     public static final int CONDITION_COUNT_MASK = 0x1F;
     public static final int HAS_EXPIRY = 0x20;
     private static final int HAS_REFERENCE = 0x40;
+    private static final int HAS_EXTENSION = 0x80;
+
+    /** An extension flag. */
+    private static final int HAS_DATA = 0x01;
+
     public static final int NEGATES_PREVIOUS = 0x80;
 
     TransferDefinition() {
@@ -28,7 +34,8 @@ public final class TransferDefinition extends OperationDefinition {
         long[] amounts = operation.legAmounts;
         int flags = operation.conditionCount
                 | (operation.expiresAtMicros == Operation.NO_EXPIRY ? 0 : HAS_EXPIRY)
-                | (operation.textLength == Operation.NO_REFERENCE ? 0 : HAS_REFERENCE);
+                | (operation.textLength == Operation.NO_REFERENCE ? 0 : HAS_REFERENCE)
+                | (operation.hasData ? HAS_EXTENSION : 0);
         if (flags == 0 && operation.legCount == 2 && operation.participantCount == 1 && amounts[0] == -amounts[1]) {
             out.writeByte(PAIR_TAG).writeVarint(operation.legLedgers[0]);
             out.writeLong(operation.idHigh).writeLong(operation.idLow);
@@ -62,6 +69,9 @@ public final class TransferDefinition extends OperationDefinition {
         }
         if ((flags & HAS_REFERENCE) != 0) {
             OperationFields.writeText(operation, out);
+        }
+        if (operation.hasData) {
+            out.writeByte(HAS_DATA).writeSizedBytes(operation.data);
         }
     }
 
@@ -128,6 +138,19 @@ public final class TransferDefinition extends OperationDefinition {
         if ((flags & HAS_REFERENCE) != 0) {
             OperationFields.readText(in, operation);
         }
+        if ((flags & HAS_EXTENSION) != 0) {
+            decodeExtension(in, operation);
+        }
+    }
+
+    private static void decodeExtension(ByteReader in, Operation operation) {
+        int extensionFlags = in.readByte();
+        if (extensionFlags != HAS_DATA) {
+            throw new MalformedDataException("unknown extension flags=" + extensionFlags);
+        }
+        int length = OperationFields.checkCount(in.readCount(), Operation.MAX_DATA_BYTES);
+        int offset = in.skip(length);
+        operation.setData(Arrays.copyOfRange(in.getArray(), offset, offset + length));
     }
 
     private static int getParticipant(Operation operation, int index) {

@@ -263,6 +263,7 @@ public final class JsonOutput implements Closeable, Flushable {
             writeArrayField("conditions", transfer.conditions(), JsonOutput::writeCondition);
         }
         writeOptionalField("reference", transfer.reference());
+        writeOptionalField("data", transfer.data());
         if (transfer.expiresAt() != null) {
             out.writeStringField("expires_at", formatExpiry(transfer.expiresAt()));
         }

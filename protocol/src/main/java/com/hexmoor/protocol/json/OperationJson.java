@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** Parses operations. A document that is wrong as a whole throws {@link HexmoorException} with invalid_request. */
 public final class OperationJson {
     private static final Schema TRANSFER =
-            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals");
+            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "data");
     private static final Schema PACED_TRANSFER =
-            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "at_us");
+            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "data", "at_us");
     private static final Schema LEG = new Schema(3, "ledger", "account", "amount");
     private static final Schema CONDITION = new Schema(2, "ledger", "account", "min_balance", "max_balance");
     private static final Schema OPENING =
@@ -90,7 +90,14 @@ public final class OperationJson {
         }
         TransferId id = Objects.requireNonNull(fields.id);
         return new ParsedOperation.Valid(
-                new Transfer(id, fields.legs, fields.conditions, fields.reference, fields.expiresAt, fields.approvals),
+                new Transfer(
+                        id,
+                        fields.legs,
+                        fields.conditions,
+                        fields.reference,
+                        fields.expiresAt,
+                        fields.approvals,
+                        fields.data),
                 fields.atMicros);
     }
 
@@ -137,6 +144,9 @@ public final class OperationJson {
         String reference;
 
         @Nullable
+        String data;
+
+        @Nullable
         Instant expiresAt;
 
         long atMicros = -1;
@@ -161,6 +171,7 @@ public final class OperationJson {
                 case "reference" -> reference = in.readString();
                 case "expires_at" -> expiresAt = in.readTime();
                 case "approvals" -> approvals = in.readArray(RecordPayload.MAX_APPROVERS, JsonInput::readString);
+                case "data" -> data = in.readString();
                 case "at_us" -> atMicros = in.readNonNegativeLong();
                 case "ledger" -> ledger = in.readString();
                 case "account" -> account = in.readNonNegativeLong();

@@ -87,14 +87,22 @@ public final class OperationMapper {
             target.expiresAtMicros = convertToMicros(transfer.expiresAt());
         }
         if (transfer.reference() != null) {
-            byte[] text = transfer.reference().getBytes(StandardCharsets.UTF_8);
-            checkCount("reference", text.length, Operation.MAX_REFERENCE_BYTES, "bytes of UTF-8");
+            byte[] text = encodeText("reference", transfer.reference(), Operation.MAX_REFERENCE_BYTES);
             System.arraycopy(text, 0, target.text, 0, text.length);
             target.textLength = text.length;
-            if (!target.getText().equals(transfer.reference())) {
-                throw createInvalid("reference contains an unpaired surrogate");
-            }
         }
+        if (transfer.data() != null) {
+            target.setData(encodeText("data", transfer.data(), Operation.MAX_DATA_BYTES));
+        }
+    }
+
+    private static byte[] encodeText(String field, String text, int maxBytes) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        checkCount(field, bytes.length, maxBytes, "bytes of UTF-8");
+        if (!new String(bytes, StandardCharsets.UTF_8).equals(text)) {
+            throw createInvalid(field + " contains an unpaired surrogate");
+        }
+        return bytes;
     }
 
     private static void fillUpdate(AccountUpdate update, LedgerCodes ledgers, Operation target) {
@@ -132,7 +140,9 @@ public final class OperationMapper {
                 source.textLength == Operation.NO_REFERENCE ? null : source.getText(),
                 source.expiresAtMicros == Operation.NO_EXPIRY
                         ? null
-                        : Instant.EPOCH.plus(source.expiresAtMicros, ChronoUnit.MICROS));
+                        : Instant.EPOCH.plus(source.expiresAtMicros, ChronoUnit.MICROS),
+                List.of(),
+                source.hasData ? new String(source.data, StandardCharsets.UTF_8) : null);
     }
 
     /** Rounds up, so that the comparison with a batch's time has the same answer as for the exact time. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param reference at most 140 bytes of UTF-8
  * @param expiresAt the transfer is rejected if its batch's time is at or after this; kept to the microsecond
  * @param approvals up to 4 opaque approvals of other members' debits; they are not part of the id's content, and the log omits them
+ * @param data at most 1,024 bytes of UTF-8, such as remittance information; unlike reference, it is not in statements
  */
 public record Transfer(
         TransferId id,
@@ -17,7 +18,8 @@ public record Transfer(
         List<Condition> conditions,
         @Nullable String reference,
         @Nullable Instant expiresAt,
-        List<String> approvals)
+        List<String> approvals,
+        @Nullable String data)
         implements LedgerOperation {
     public Transfer {
         legs = List.copyOf(legs);
@@ -31,7 +33,7 @@ public record Transfer(
             List<Condition> conditions,
             @Nullable String reference,
             @Nullable Instant expiresAt) {
-        this(id, legs, conditions, reference, expiresAt, List.of());
+        this(id, legs, conditions, reference, expiresAt, List.of(), null);
     }
 
     public static Transfer of(TransferId id, Leg... legs) {
@@ -47,18 +49,22 @@ public record Transfer(
     }
 
     public Transfer withConditions(Condition... newConditions) {
-        return new Transfer(id, legs, List.of(newConditions), reference, expiresAt, approvals);
+        return new Transfer(id, legs, List.of(newConditions), reference, expiresAt, approvals, data);
     }
 
     public Transfer withReference(String newReference) {
-        return new Transfer(id, legs, conditions, newReference, expiresAt, approvals);
+        return new Transfer(id, legs, conditions, newReference, expiresAt, approvals, data);
     }
 
     public Transfer withExpiry(Instant newExpiresAt) {
-        return new Transfer(id, legs, conditions, reference, newExpiresAt, approvals);
+        return new Transfer(id, legs, conditions, reference, newExpiresAt, approvals, data);
     }
 
     public Transfer withApprovals(String... newApprovals) {
-        return new Transfer(id, legs, conditions, reference, expiresAt, List.of(newApprovals));
+        return new Transfer(id, legs, conditions, reference, expiresAt, List.of(newApprovals), data);
+    }
+
+    public Transfer withData(@Nullable String newData) {
+        return new Transfer(id, legs, conditions, reference, expiresAt, approvals, newData);
     }
 }

@@ -257,4 +257,21 @@ class SubmissionTest {
                             fixture.getGateway(0).getSelf().index());
         }
     }
+
+    @Test
+    void dataMustBeUtf8WithinItsLimit() {
+        List<FrameClient.Result> results = GatewayFixture.startCluster(Map.of())
+                .admin
+                .submitOperations(
+                        Operations.createTransfer(1, USD, 1, 2, 1).setData(new byte[] {(byte) 0xC3}),
+                        Operations.createTransfer(1, USD, 1, 2, 1).setData(new byte[Operation.MAX_DATA_BYTES + 1]),
+                        Operations.createTransfer(1, USD, 1, 2, 1).setData(new byte[0]),
+                        Operations.createTransfer(1, USD, 1, 2, 1));
+
+        assertThat(results.get(0).message()).isEqualTo("data is not valid UTF-8");
+        assertThat(results.get(1).code()).isEqualTo(ErrorCode.INVALID_TRANSFER);
+        assertThat(results.subList(2, 4))
+                .extracting(FrameClient.Result::outcome)
+                .containsExactly(Outcome.COMMITTED, Outcome.ID_CONFLICT);
+    }
 }

@@ -94,6 +94,7 @@ final class HttpSubmitter {
     private static void fillJson(Transfer transfer, ObjectNode json) {
         json.put("id", transfer.id().toString())
                 .put("reference", transfer.reference())
+                .put("data", transfer.data())
                 .put("expires_at", Objects.toString(transfer.expiresAt(), null));
         for (Leg leg : transfer.legs()) {
             json.withArrayProperty("legs")

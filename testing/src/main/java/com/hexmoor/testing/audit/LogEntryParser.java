@@ -117,12 +117,13 @@ final class LogEntryParser {
                         condition.has("max_balance") ? parseLong(condition, "max_balance") : Long.MAX_VALUE))
                 .toList();
         return new Transfer(
-                TransferId.parse(json.required("id").asText()),
-                legs,
-                conditions,
-                json.path("reference").textValue(),
-                json.has("expires_at")
-                        ? Instant.parse(json.required("expires_at").asText())
-                        : null);
+                        TransferId.parse(json.required("id").asText()),
+                        legs,
+                        conditions,
+                        json.path("reference").textValue(),
+                        json.has("expires_at")
+                                ? Instant.parse(json.required("expires_at").asText())
+                                : null)
+                .withData(json.path("data").textValue());
     }
 }

@@ -1,5 +1,6 @@
 package com.hexmoor.testing.history;
 
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.ApprovalTerms;
@@ -127,7 +128,8 @@ public final class ExchangeGenerator {
                 violation == Violation.NO_EXPIRY
                         ? null
                         : terms.expiresAt().plusMillis(violation == Violation.LATER_EXPIRY ? 1 : 0));
-        return new Exchange(transfer, isAllowed);
+        String data = random.nextBoolean() ? null : "é".repeat(random.nextInt(Operation.MAX_DATA_BYTES / 2 + 1));
+        return new Exchange(transfer.withData(data), isAllowed);
     }
 
     private static void addPayment(List<Leg> legs, String ledger, long debitAccount, long creditAccount, long amount) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.TransferId;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -74,5 +75,30 @@ class ControlsApiTest {
         assertThat(member.get("/v1/tokens").findValuesAsText("role")).containsExactly("member_admin", "transfer");
         member.send("DELETE", "/v1/tokens/" + id, "");
         member.expectProblem(404, "DELETE", "/v1/tokens/1", "");
+    }
+
+    @Test
+    void dataIsLoggedAndIsPartOfTheContent() {
+        long payer = SharedCluster.openAccount("USD", 10);
+        TransferId id = TransferId.create();
+        String transfer = "{'data':'%s',"
+                + CheckedApi.formatTransfer(id, payer, SharedCluster.openAccount("USD", 0), 1)
+                        .substring(1);
+        String data = "é".repeat(512);
+        JsonNode results = CheckedApi.ADMIN.submitTransfers(
+                transfer.formatted(data + "x"),
+                transfer.formatted(data),
+                transfer.formatted(data),
+                transfer.formatted(data.substring(1) + "è"));
+
+        assertThat(results.at("/0/message").asText()).contains("data has 1025 bytes");
+        assertThat(results.findValuesAsText("status")).containsExactly("refused", "committed", "committed", "rejected");
+        assertThat(results.at("/2/duplicate").asBoolean()).isTrue();
+        assertThat(results.at("/3/code").asText()).isEqualTo("id_conflict");
+        assertThat(CheckedApi.ADMIN
+                        .get("/v1/ledgers/USD/transfers/" + id)
+                        .get("data")
+                        .asText())
+                .isEqualTo(data);
     }
 }

@@ -187,7 +187,11 @@ final class OperationGenerator {
             result = result.withExpiry(Instant.ofEpochMilli(expiryMillis).plusNanos(1000L * random.drawInt(-1, 1)));
         }
         if (random.drawChance(0.05)) {
-            result = result.withReference("é".repeat(random.drawInt(0, Operation.MAX_REFERENCE_BYTES / 2)));
+            int length = random.drawInt(0, Operation.MAX_REFERENCE_BYTES / 2);
+            result = result.withReference("é".repeat(length));
+            if (length % 2 == 0) {
+                result = result.withData("é".repeat(length * Operation.MAX_DATA_BYTES / Operation.MAX_REFERENCE_BYTES));
+            }
         }
         return result;
     }

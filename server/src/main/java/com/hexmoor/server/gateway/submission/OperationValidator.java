@@ -23,8 +23,8 @@ public final class OperationValidator {
 
     private final List<String> ledgerCodes;
     private final CharsetDecoder utf8Decoder = StandardCharsets.UTF_8.newDecoder();
-    private final ByteBuffer referenceBytes = ByteBuffer.allocate(Operation.MAX_REFERENCE_BYTES);
-    private final CharBuffer referenceChars = CharBuffer.allocate(Operation.MAX_REFERENCE_BYTES);
+    private final ByteBuffer textBytes = ByteBuffer.allocate(Operation.MAX_DATA_BYTES);
+    private final CharBuffer textChars = CharBuffer.allocate(Operation.MAX_DATA_BYTES);
 
     /** By ledger index; all zero between calls. */
     private final long[] ledgerSums;
@@ -80,8 +80,11 @@ public final class OperationValidator {
                         "legs name " + ledgerCount + " ledgers; the maximum is " + Operation.MAX_LEG_LEDGERS);
             }
         }
-        if (operation.textLength > 0 && !hasValidReference(operation)) {
+        if (operation.textLength > 0 && !isValidText(operation.text, operation.textLength)) {
             return createInvalid("reference is not valid UTF-8");
+        }
+        if (operation.hasData && !isValidText(operation.data, operation.data.length)) {
+            return createInvalid("data is not valid UTF-8");
         }
         return magnitudeBits < SMALL_AMOUNT_LIMIT && hasZeroSums(operation) ? null : findSumDefect(operation);
     }
@@ -100,12 +103,9 @@ public final class OperationValidator {
         return null;
     }
 
-    private boolean hasValidReference(Operation operation) {
-        referenceBytes.clear().put(operation.text, 0, operation.textLength).flip();
-        return !utf8Decoder
-                .reset()
-                .decode(referenceBytes, referenceChars.clear(), true)
-                .isError();
+    private boolean isValidText(byte[] text, int length) {
+        textBytes.clear().put(text, 0, length).flip();
+        return !utf8Decoder.reset().decode(textBytes, textChars.clear(), true).isError();
     }
 
     private boolean hasZeroSums(Operation operation) {
