@@ -116,6 +116,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [operation-definitions](operation-definitions.md) | One class for each kind of operation |
 | [restore-from-manifests](restore-from-manifests.md) | Restore from manifests |
 | [restore-recomputes](restore-recomputes.md) | A restore computes unpublished records again; an isolated source |
+| [token-expiry](token-expiry.md) | A token's expiry becomes a revocation |
 | [approvals](approvals.md) | The approval key, and retries after an approval has ended |
 | [room-in-the-formats](room-in-the-formats.md) | Wider outcomes, approvers, and one account record |
 | [simulated-recovery-procedures](simulated-recovery-procedures.md) | Store changes, rollbacks and restores in the simulator |

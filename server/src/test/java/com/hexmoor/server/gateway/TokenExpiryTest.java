@@ -62,10 +62,10 @@ class TokenExpiryTest {
 
     @Test
     void slowClockDoesNotExtendAToken() {
-        fixture.findMachines(Role.GATEWAY).get(1).setClockOffsetMillis(-3_600_000);
-        runUntilExpiry(0);
+        fixture.findMachines(Role.GATEWAY).forEach(gateway -> gateway.setClockOffsetMillis(-3_600_000));
         assertThat(member.waitForGoodbye().code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
-        assertThat(fixture.getGateway(0).getEpochMillis()).isLessThan(expiresAtMillis + 1500);
+        assertThat(fixture.findLeader().getRunningProcess().getEpochMillis())
+                .isBetween(expiresAtMillis, expiresAtMillis + 1500);
     }
 
     @Test

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a token's expiry into a revocation. A gateway refuses the token by its own clock, but revokes it only once the log's time has
- * passed the expiry. So a fast clock ends no token for good, and a slow one cannot extend a token while another gateway works.
+ * passed the expiry. It asks the leader about that every second, whatever its own clock shows. So a fast clock revokes no token,
+ * and a slow one extends a token by about a second.
  */
 public final class TokenExpiry {
     private static final long NANOS_PER_MILLI = 1_000_000;
@@ -66,8 +67,9 @@ public final class TokenExpiry {
         }
         if (reportedCount > previousCount) {
             onExpired.accept(Objects.requireNonNull(sequencer.getTokenTable()));
+            nextAttemptNanos = 0;
         }
-        if (reportedCount > 0 && !isRevoking && nowNanos >= nextAttemptNanos) {
+        if (!isRevoking && nowNanos >= nextAttemptNanos) {
             revokeToken(expiringTokens.getFirst());
         }
         long sleepMillis = reportedCount < expiringTokens.size()
@@ -92,6 +94,7 @@ public final class TokenExpiry {
 
     private void finishAttempt(Reply.@Nullable Failure refusal) {
         isRevoking = false;
-        nextAttemptNanos = refusal == null ? 0 : runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
+        long delayNanos = reportedCount > 0 ? RETRY_INTERVAL_NANOS : MAX_SLEEP_MILLIS * NANOS_PER_MILLI;
+        nextAttemptNanos = refusal == null ? 0 : runtime.getNanoTime() + delayNanos;
     }
 }
