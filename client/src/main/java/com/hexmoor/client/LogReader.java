@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,20 @@ public final class LogReader {
      */
     public @Nullable RecordPage readPage() {
         return nextPagePosition <= lastPosition ? loadPage() : null;
+    }
+
+    /** Like {@link #readPage}, with the records as values. The thread that consumes the stream decodes them. */
+    public @Nullable Stream<LogEntry> readEntries() {
+        RecordPage page = readPage();
+        if (page == null) {
+            return null;
+        }
+        RecordPage.Cursor records = page.openCursor();
+        List<String> pagePrincipals = principals;
+        var ledgers = client.getLedgers();
+        var operation = new Operation();
+        return Stream.iterate(records, RecordPage.Cursor::readNext, same -> same)
+                .map(record -> ReplyMapper.createLogEntry(record, pagePrincipals, ledgers, operation));
     }
 
     /** Returns the current record, which is valid until the next {@link #readNext}. */

@@ -1,11 +1,11 @@
 package com.hexmoor.cli.command;
 
+import com.hexmoor.cli.io.StandardOutput;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.GatewayTransport;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.LogReader;
-import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.model.HexmoorException;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,8 +33,6 @@ public final class LogCommand {
         @Option(names = "--follow", description = "Keep printing new operations, also across outages.")
         boolean isFollowing;
 
-        private long exportedCount;
-
         Export() {
             super(BULK_TIMEOUT_MILLIS);
         }
@@ -56,15 +54,13 @@ public final class LogCommand {
             checkOption(firstPosition >= 0, "--from must not be negative");
             long lastPosition = resolveLastPosition(client);
             LogReader log = client.openLogReader(firstPosition, lastPosition);
-            try (JsonOutput out = openJsonOutput()) {
+            var out = new LogPageWriter(new StandardOutput());
+            copyEntries(log, out);
+            while (isFollowing) {
+                Thread.sleep(POLL_INTERVAL);
                 copyEntries(log, out);
-                while (isFollowing) {
-                    out.flush();
-                    Thread.sleep(POLL_INTERVAL);
-                    copyEntries(log, out);
-                }
             }
-            long nextPosition = Math.max(1, firstPosition) + exportedCount;
+            long nextPosition = Math.max(1, firstPosition) + out.getWrittenCount();
             if (nextPosition <= lastPosition) {
                 throw new IllegalStateException("the published order ends before position " + nextPosition
                         + ", although the cluster had committed through position " + lastPosition);
@@ -84,20 +80,20 @@ public final class LogCommand {
             return lastPosition;
         }
 
-        private void copyEntries(LogReader log, JsonOutput out) throws IOException {
+        private void copyEntries(LogReader log, LogPageWriter out) throws IOException {
             try {
-                while (log.readNext()) {
-                    out.writeLogEntry(log.createEntry());
-                    out.writeNewline();
-                    exportedCount++;
+                for (var entries = log.readEntries(); entries != null; entries = log.readEntries()) {
+                    out.addPage(entries);
                     // A follower that never finds the end of the log must still emit whole lines promptly.
                     if (isFollowing) {
                         out.flush();
                     }
                 }
             } catch (HexmoorException e) {
+                out.flush();
                 reportOutage(e);
             }
+            out.flush();
         }
 
         /** Throws e unless the command waits for its cause to end. */
