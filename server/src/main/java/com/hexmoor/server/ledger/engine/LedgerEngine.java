@@ -42,6 +42,7 @@ import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -366,6 +367,16 @@ public final class LedgerEngine {
      */
     public void captureDecidedAccounts(AccountVisitor visitor, Consumer<long[]> onCaptured) {
         captures.captureDecidedAccounts(visitor, onCaptured);
+    }
+
+    /** Returns the balance of account without the effects of {@link #listUndecidedPositions}, or no value if it does not exist. */
+    public OptionalLong readDecidedBalance(long account) {
+        return captures.readDecidedBalance(account);
+    }
+
+    /** Returns them in ascending order. */
+    public long[] listUndecidedPositions() {
+        return graph.listUndecidedPositions();
     }
 
     /** Passes the hash of all accounts after the last executed operation to onCaptured, in a later {@link #doWork}. */

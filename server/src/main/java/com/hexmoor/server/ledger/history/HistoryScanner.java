@@ -65,6 +65,11 @@ public final class HistoryScanner {
         return sealed.segmentCount();
     }
 
+    /** Returns the number of leading segments that are only in the archive. */
+    public long getDeletedCount() {
+        return store.deleted.segmentCount();
+    }
+
     /** See {@link History#getLocalPosition()}. */
     public long getLocalPosition() {
         return store.deleted.lastPosition();

@@ -18,6 +18,7 @@ import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.input.InputRunner;
 import com.hexmoor.server.ledger.input.OutcomeCheck;
 import com.hexmoor.server.ledger.query.CaptureExtent;
+import com.hexmoor.server.ledger.query.CapturedBalance;
 import com.hexmoor.server.ledger.query.ReplicaQueries;
 import com.hexmoor.server.ledger.query.ReplicaView;
 import com.hexmoor.server.ledger.query.SegmentSummary;
@@ -361,6 +362,13 @@ public final class Replica implements ReplicaView {
     public void captureAccounts(AccountVisitor visitor, Consumer<CaptureExtent> onCaptured) {
         long position = getExecutedPosition();
         engine.captureDecidedAccounts(visitor, undecided -> onCaptured.accept(new CaptureExtent(position, undecided)));
+    }
+
+    @Override
+    public CapturedBalance captureBalance(long account) {
+        return new CapturedBalance(
+                engine.readDecidedBalance(account),
+                new CaptureExtent(getExecutedPosition(), engine.listUndecidedPositions()));
     }
 
     @Override

@@ -14,6 +14,7 @@ import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.messages.QueryRequests;
 import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.messages.StatementCursor;
 import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -281,10 +282,14 @@ public final class ReplicaQueries {
 
     private void startStatement(PendingQuery pending, Query.Statement statement, long decidedPosition) {
         pending.awaitedPosition = 0;
+        CapturedBalance current = PastAccounts.mayStartAtCheckpoint(statement)
+                        && view.getExecutedPosition() - decidedPosition <= CapturedBalance.MAX_UNDECIDED_POSITIONS
+                ? view.captureBalance(statement.account())
+                : null;
         view.getHistory()
                 .scan(
                         pending.readsArchive ? queues.archiveQueues.chooseQueue() : queues.statementQueue,
-                        scanner -> readStatement(scanner, pending, statement, decidedPosition),
+                        scanner -> readStatement(scanner, pending, statement, decidedPosition, current),
                         answer -> {
                             if (answer.awaitedPosition == 0) {
                                 pending.finish(answer.message);
@@ -303,13 +308,24 @@ public final class ReplicaQueries {
     }
 
     private StatementAnswer readStatement(
-            HistoryScanner scanner, PendingQuery pending, Query.Statement statement, long decidedPosition) {
-        var reader =
-                new StatementReader(scanner, tailFilters, summarySpace, view.getLedger(), statement, decidedPosition);
-        ByteWriter message = pending.encodeAnswer(() -> reader.readPage(
-                pastAccounts != null && pending.readsArchive
-                        ? pastAccounts.findStatementStart(scanner, statement, statement.clampPosition(decidedPosition))
-                        : statement.cursor()));
+            HistoryScanner scanner,
+            PendingQuery pending,
+            Query.Statement statement,
+            long decidedPosition,
+            @Nullable CapturedBalance current) {
+        int ledger = view.getLedger();
+        Function<Query.Statement, StatementReader> createReader =
+                query -> new StatementReader(scanner, tailFilters, summarySpace, ledger, query, decidedPosition);
+        StatementReader reader = createReader.apply(statement);
+        ByteWriter message = pending.encodeAnswer(() -> {
+            StatementCursor start = current == null
+                    ? null
+                    : current.findStatementStart(scanner, ledger, statement, decidedPosition, createReader);
+            if (start == null && pastAccounts != null && pending.readsArchive) {
+                start = pastAccounts.findStatementStart(scanner, statement, statement.clampPosition(decidedPosition));
+            }
+            return reader.readPage(start == null ? statement.cursor() : start);
+        });
         return new StatementAnswer(message, reader.getAwaitedPosition());
     }
 

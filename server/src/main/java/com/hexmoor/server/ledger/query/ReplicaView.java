@@ -37,6 +37,9 @@ public interface ReplicaView {
      */
     void captureAccounts(AccountVisitor visitor, Consumer<CaptureExtent> onCaptured);
 
+    /** Like {@link #captureAccounts} for one account, at once. It takes time in proportion to the undecided operations. */
+    CapturedBalance captureBalance(long account);
+
     /** Returns the sum of the opening balances at the executed position. */
     BigInteger getIssued();
 }

@@ -38,6 +38,7 @@ final class StatementReader {
     private final List<Reply.Entry> entries = new ArrayList<>();
     private long position;
     private boolean isOpened;
+    private boolean hasReadOpening;
     private long balance;
     private boolean isPastTimeRange;
     private boolean hasMore;
@@ -101,6 +102,18 @@ final class StatementReader {
         }
         var cursor = new StatementCursor(position, isOpened, balance);
         return new Reply.Statement(replyPosition, entries, hasMore ? cursor.formatText(ledger, query.account()) : "");
+    }
+
+    /** Like {@link #readPage}, but returns the state at its end, or null if the page has ended early. */
+    @Nullable
+    StatementCursor sumChanges(StatementCursor start) {
+        readPage(start);
+        return hasMore || awaitedPosition != 0 ? null : new StatementCursor(position, isOpened, balance);
+    }
+
+    /** Returns whether the page has decoded the account's opening, which a summed segment does not show. */
+    boolean hasReadOpening() {
+        return hasReadOpening;
     }
 
     /** Returns the position of the undecided operation on which the page depends, or 0. */
@@ -238,6 +251,7 @@ final class StatementReader {
         isPastTimeRange = record.timeMillis >= query.toTimeMillis();
         if (operation.opensAccount() && operation.account == query.account()) {
             isOpened = true;
+            hasReadOpening = true;
             balance = operation.openingBalance;
         }
         boolean hasLeg = false;

@@ -14,6 +14,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -136,13 +137,25 @@ final class ModelReplica implements ReplicaView {
         for (AccountRecord account : accounts) {
             visitor.visitAccount(account);
         }
-        onCaptured.accept(new CaptureExtent(
+        onCaptured.accept(createExtent());
+    }
+
+    @Override
+    public CapturedBalance captureBalance(long account) {
+        AccountRecord current = log.computeAccounts(ledger, executedPosition, position -> !isUndecided(position))
+                .get(account);
+        return new CapturedBalance(
+                current == null ? OptionalLong.empty() : OptionalLong.of(current.balance()), createExtent());
+    }
+
+    private CaptureExtent createExtent() {
+        return new CaptureExtent(
                 executedPosition,
                 positions.stream()
                         .mapToLong(Long::longValue)
                         .filter(this::isUndecided)
                         .sorted()
-                        .toArray()));
+                        .toArray());
     }
 
     @Override

@@ -120,6 +120,34 @@ class QueryAnswersTest {
         }
     }
 
+    /** The last operations are executed, and only some of them are decided. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void recentStatementNeedsNoEarlierSegment(long seed) {
+        var cluster = new QueryCluster(seed, 1, ITEM_COUNT, Map.of());
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT - 60);
+        cluster.replicas.forEach(zone -> zone.getFirst().decideOperationsAfter(ITEM_COUNT - 30));
+        cluster.cluster.getScheduler().runFor(5 * Scheduler.SECOND);
+        long fromMillis = cluster.log.items.get(ITEM_COUNT * 9 / 10).timeMillis();
+        long toMillis = cluster.log.items.get(ITEM_COUNT - 61).timeMillis();
+        int entryCount = 0;
+        for (long account : cluster.log.computeAccounts(0, ITEM_COUNT - 60).keySet()) {
+            List<Reply.Entry> expected = cluster.log.computeStatement(0, account).stream()
+                    .filter(entry -> entry.timeMillis() >= fromMillis && entry.timeMillis() < toMillis)
+                    .toList();
+            if (expected.isEmpty()
+                    || expected.getFirst().balanceAfter() == expected.getFirst().amount()) {
+                continue;
+            }
+            assertThat(readStatement(cluster, 0, account, fromMillis, toMillis, 3))
+                    .isEqualTo(expected);
+            entryCount += expected.size();
+        }
+        assertThat(entryCount).isGreaterThan(20);
+        assertThat(cluster.zones.stream().flatMap(zone -> listSummaries(zone.getDisk()).stream()))
+                .noneMatch(path -> path.endsWith("/0000000000000000.summary"));
+    }
+
     @Test
     void damagedSummariesAreRebuilt() {
         QueryCluster cluster = startCluster(0);

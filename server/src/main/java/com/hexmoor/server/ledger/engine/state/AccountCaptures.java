@@ -6,6 +6,7 @@ import com.hexmoor.server.scheduling.DependencyGraph;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -31,6 +32,10 @@ public final class AccountCaptures {
 
     public void captureDecidedAccounts(AccountVisitor visitor, Consumer<long[]> onCaptured) {
         decidedCaptures.add(new DecidedCapture(accounts, graph, visitor, onCaptured));
+    }
+
+    public OptionalLong readDecidedBalance(long account) {
+        return DecidedCapture.readBalance(accounts, graph, account);
     }
 
     public void captureHash(LongConsumer onCaptured) {

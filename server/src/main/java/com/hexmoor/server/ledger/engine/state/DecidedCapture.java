@@ -1,9 +1,11 @@
 package com.hexmoor.server.ledger.engine.state;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** One snapshot of all accounts that omits the effects of the undecided operations, and so waits for no outcome. */
@@ -23,6 +25,21 @@ final class DecidedCapture {
             int index = Arrays.binarySearch(numbers, account.number());
             visitor.visitAccount(index >= 0 ? account.withAvailable(balances[index]) : account);
         });
+    }
+
+    /** Returns the balance that a capture would give account now, or no value if that does not exist. */
+    static OptionalLong readBalance(Accounts accounts, DependencyGraph graph, long account) {
+        graph.resolveDecidedChecks();
+        long slot = accounts.table.find(account);
+        if (slot < 0) {
+            return OptionalLong.empty();
+        }
+        AccountRecord stored = accounts.table.readAccount(slot);
+        return OptionalLong.of(
+                accounts.getTag(account, slot) == 0
+                        ? stored.balance()
+                        : stored.withAvailable(accounts.computeDecidedBalance(account))
+                                .balance());
     }
 
     /** Returns whether the capture has completed. */
