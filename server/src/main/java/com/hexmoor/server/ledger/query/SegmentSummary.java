@@ -42,7 +42,34 @@ public final class SegmentSummary {
         void visitRow(long account, int block, long amount);
     }
 
-    /** Reads the entries of a summary block or of a run. */
+    /** Reads the rows of a run: varint account delta, signed varint amount, varint block after firstBlock. */
+    private static final class RunReader {
+        private final ByteReader in;
+        private final int firstBlock;
+
+        /** {@link TournamentTree#EXHAUSTED} after the last row. */
+        long account;
+
+        long amount;
+        long block;
+
+        RunReader(ByteReader in, int firstBlock) {
+            this.in = in;
+            this.firstBlock = firstBlock;
+        }
+
+        void readNext() {
+            if (in.hasRemaining()) {
+                account += in.readVarint();
+                amount = in.readSignedVarint();
+                block = firstBlock + in.readShortVarint();
+            } else {
+                account = TournamentTree.EXHAUSTED;
+            }
+        }
+    }
+
+    /** Reads the entries of a summary block. */
     private static final class EntryReader {
         final ByteReader in;
         final ByteReader blockDeltas = new ByteReader();
@@ -93,7 +120,8 @@ public final class SegmentSummary {
     private final LongArrayList accounts = new LongArrayList();
     private final IntArrayList blocks = new IntArrayList();
     private final LongArrayList amounts = new LongArrayList();
-    private final List<EntryReader> runs = new ArrayList<>();
+    private final ByteWriter runBuffer = new ByteWriter();
+    private final List<RunReader> runs = new ArrayList<>();
 
     private SegmentSummary() {}
 
@@ -181,21 +209,22 @@ public final class SegmentSummary {
     }
 
     private void finishRun() {
+        if (accounts.isEmpty()) {
+            return;
+        }
+        int firstBlock = blocks.getInt(0);
         long[] keys = accounts.toLongArray();
         int[] order = RadixSort.sortIndexes(keys, keys.length);
-        var writer = new EntryWriter();
-        for (int index = 0; index < order.length; index++) {
-            int row = order[index];
-            writer.netAmount += amounts.getLong(row);
-            writer.addBlock(blocks.getInt(row));
-            if (index + 1 == order.length || keys[order[index + 1]] != keys[row]) {
-                writer.finishEntry(keys[row]);
-            }
+        runBuffer.clear();
+        long previousAccount = 0;
+        for (int row : order) {
+            runBuffer.writeVarint(keys[row] - previousAccount).writeSignedVarint(amounts.getLong(row));
+            runBuffer.writeVarint(blocks.getInt(row) - firstBlock);
+            previousAccount = keys[row];
         }
-        var run = new EntryReader(new ByteReader(writer.out.toByteArray()));
-        if (run.readNext()) {
-            runs.add(run);
-        }
+        var run = new RunReader(new ByteReader(runBuffer.toByteArray()), firstBlock);
+        run.readNext();
+        runs.add(run);
         accounts.clear();
         blocks.clear();
         amounts.clear();
@@ -210,13 +239,13 @@ public final class SegmentSummary {
         while (merge.getMinKey() != TournamentTree.EXHAUSTED) {
             long account = merge.getMinKey();
             while (merge.getMinKey() == account) {
-                EntryReader run = runs.get(merge.getMinIndex());
-                writer.netAmount += run.netAmount;
-                for (long block = 0; run.blockDeltas.hasRemaining(); ) {
-                    block += run.blockDeltas.readVarint();
-                    writer.addBlock(block);
-                }
-                merge.replaceMinKey(run.readNext() ? run.account : TournamentTree.EXHAUSTED);
+                RunReader run = runs.get(merge.getMinIndex());
+                do {
+                    writer.netAmount += run.amount;
+                    writer.addBlock(run.block);
+                    run.readNext();
+                } while (run.account == account);
+                merge.replaceMinKey(run.account);
             }
             if (writer.out.isEmpty()) {
                 directory.writeVarint(account);
