@@ -19,9 +19,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries and retries on a cluster whose nodes delete every segment that the archive has. */
 class OldHistoryTest {
@@ -122,6 +125,20 @@ class OldHistoryTest {
         archive.getObjects().keySet().removeIf(key -> key.startsWith(secondSegment));
         restartReplicas();
         assertThat(readStatement(fromTimeMillis)).isNotEmpty().isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void statementUploadsALostSummaryOnlyToAStoreWithTheCommittedManifest(boolean hasManifest) {
+        restartReplicas();
+        String firstSegment = listSegmentKeys().getFirst().replaceFirst("-[0-9a-f]+\\.segment$", "");
+        Predicate<String> isSummary = key -> key.startsWith(firstSegment) && key.endsWith(".summary");
+        assertThat(archive.getObjects().keySet().removeIf(isSummary)).isTrue();
+        archive.getObjects().keySet().removeIf(key -> !hasManifest && key.startsWith("manifests/"));
+
+        assertThat(readStatement(0)).isNotEmpty();
+
+        assertThat(archive.getObjects().keySet().stream().anyMatch(isSummary)).isEqualTo(hasManifest);
     }
 
     @Test

@@ -112,6 +112,7 @@ public final class ReplicaArchiver {
         if (roots != null && !roots.equals(lastRoots)) {
             lastRoots = roots;
             context.objects.setDeletionCheck(() -> roots.allowsLocalDeletion(context.objects.getStore()));
+            context.objects.setWriteCheck(() -> roots.findStoreId(context.objects.getStore()) != StoreId.NONE);
         }
         updateFallbackStores(roots == null ? restoreSourceUrls : roots.restoreSourceUrls());
         if (NodeConfig.isShadow(context.runtime.getSelf().index())) {

@@ -40,10 +40,10 @@ public final class HistorySummaryFile implements AutoCloseable {
         return number < store.deleted.segmentCount();
     }
 
-    /** Repairs the archive's summary from the complete file, if the tree has one. */
+    /** Repairs the archive's summary from the complete file, if the tree has one and the store is this log's. */
     public void upload() {
         ObjectRef ref = store.findObject(number, HistoryFormat.SUMMARY_SUFFIX);
-        if (store.archive != null && ref != null) {
+        if (store.archive != null && ref != null && store.archive.isStoreWritable()) {
             new Reconciler(store.archive.getStore(), List.of(ObjectSource.ofFile(shared.file))).reconcileObject(ref);
         }
     }

@@ -24,6 +24,7 @@ public final class LedgerObjects {
 
     private volatile LedgerTree tree;
     private volatile List<Archive> fallbackStores = List.of();
+    private volatile BooleanSupplier allowsWrites = () -> false;
     private volatile BooleanSupplier allowsLocalDeletion = () -> false;
 
     /** Reads only the local disk. */
@@ -69,6 +70,16 @@ public final class LedgerObjects {
     /** Sets the blocking test of whether two zones have read the store, so that it may hold an only copy. */
     public void setDeletionCheck(BooleanSupplier check) {
         allowsLocalDeletion = check;
+    }
+
+    /** Sets the blocking test of whether the store has the committed manifest. */
+    public void setWriteCheck(BooleanSupplier check) {
+        allowsWrites = check;
+    }
+
+    /** Returns whether this log may write to the store. It blocks, and is false until a leader has named the manifest. */
+    public boolean isStoreWritable() {
+        return allowsWrites.getAsBoolean();
     }
 
     /** Returns a tree that prefers the local copies of its nodes. */
