@@ -265,3 +265,12 @@ Models that had not written these changes checked them, by reading unless stated
 | `RestoredBackupTest.copyIncludesIdFilesThatTheSnapshotDoesNotListAsArchived` | Three cases of an earlier build's restore now expect exactly the [unverified directories](resume-without-the-image.md), instead of none. |
 | `LostLedgerBacklogTest.heldDebitDoesNotRefuseALargeFrameOfOtherAccounts` | Weaker: an expected failure, because [its fix was undone](held-debit-refused-a-large-frame.md). |
 | The seventh review's own changes | As strict, or stricter |
+
+## The logged account quota
+
+| Check | Change |
+|---|---|
+| `StoppedCopyTest.nearlyFullCopyThatHasStoppedRefusesNoOpenings` | It asserted that a stopped copy limits no openings, which could exceed its heap. Its replacement requires that each opening commits or is `forbidden`, and that the copy resumes within its [quota's reserve](large-ledgers.md#the-account-quota). |
+| `AdmissionControlTest.openingsThroughAllGatewaysStopAtTheLoggedQuota` | The capacity comes from the sequencers. The assertions are the same. |
+| `AccountLimitsTest` | Its class is gone. `OpeningLimitsTest` covers the cancelled move. |
+| `AbsentCopyHeapTest` | Stricter: three expected failures must now pass. |

@@ -13,6 +13,11 @@ import java.util.List;
 /** Chooses a node's JVM options from its role and from the nodes that share its machine; see journal/jvm-settings.md. */
 final class JvmOptions {
     private static final long MEBIBYTE = 1 << 20;
+    /** The JVM has 32-bit references up to about this size. */
+    private static final long MAX_COMPRESSED_HEAP_BYTES = 30 * 1024 * MEBIBYTE;
+    /** A smaller heap would gain too little room for accounts to make up for 64-bit references. */
+    private static final long MIN_UNCOMPRESSED_HEAP_BYTES = 36 * 1024 * MEBIBYTE;
+
     private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
     /** A sequencer, relay or gateway counts like a replica with this share of all traffic. */
@@ -111,7 +116,9 @@ final class JvmOptions {
         }
         // A limit commits no memory, so on a shared machine it also covers 30 million accounts.
         long minBytes = (long) ((256 + 4096 * estimateLedgerShare(node)) * MEBIBYTE);
-        return Math.clamp(fairBytes, Math.min(minBytes, memoryBytes / 2), 30 * 1024 * MEBIBYTE);
+        return fairBytes >= MIN_UNCOMPRESSED_HEAP_BYTES
+                ? fairBytes
+                : Math.clamp(fairBytes, Math.min(minBytes, memoryBytes / 2), MAX_COMPRESSED_HEAP_BYTES);
     }
 
     private int selectCoreCount(NodeConfig node, double share) {

@@ -37,6 +37,18 @@ class JvmOptionsTest {
         assertThat(options).noneMatch(option -> option.contains("ActiveProcessorCount"));
     }
 
+    @Test
+    void aLedgerNodesHeapFollowsALargeMachine() {
+        ClusterConfig spread = local.withNodes(local.nodes().stream()
+                .map(node -> node.withAddress(node.id(), 7400))
+                .toList());
+        var node = spread.getNode("ledger-usd-0");
+        assertThat(parseHeapMebibytes(new JvmOptions(spread, 55 * GIBIBYTE, 8).listOptions(node)))
+                .isEqualTo(30 * 1024);
+        assertThat(parseHeapMebibytes(new JvmOptions(spread, 250 * GIBIBYTE, 8).listOptions(node)))
+                .isEqualTo(150 * 1024);
+    }
+
     private static int parseHeapMebibytes(List<String> options) {
         return Integer.parseInt(options.getFirst().replaceAll("-Xmx([0-9]+)m", "$1"));
     }

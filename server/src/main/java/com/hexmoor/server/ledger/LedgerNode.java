@@ -17,6 +17,7 @@ import com.hexmoor.server.ledger.recovery.RetiredReplicas;
 import com.hexmoor.server.ledger.recovery.SiblingStatus;
 import com.hexmoor.server.ledger.shadow.HostingNode;
 import com.hexmoor.server.ledger.shadow.ShadowHost;
+import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ReplicaReport;
@@ -38,8 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** A ledger or standby node. It hosts replicas, and connects them to the relays, the sequencers and each other. */
 public final class LedgerNode implements HostingNode {
     private static final long HOUSEKEEPING_INTERVAL_NANOS = 1_000_000_000;
-    /** The budget allows 5% for the openings that stale reports let through. */
-    private static final double MAX_MOVE_ACCOUNT_RATIO = 1.05;
+    private static final double MAX_MOVE_ACCOUNT_RATIO = 1 + 1.0 / AccountQuotas.RESERVE_DIVISOR;
 
     private final NodeRuntime runtime;
     private final NodeServices services;
@@ -172,6 +172,9 @@ public final class LedgerNode implements HostingNode {
                 sendDurablePositions();
             }
             requestLogEndIfNeeded();
+            if (services.memory().getAccountRatio() > 1) {
+                hosts.forEach(ReplicaHost::applyHeapShare);
+            }
 
             if (isLayoutConfirmed() && !runtime.isLayoutDisputed()) {
                 retiredReplicas.pollVoters();
@@ -211,10 +214,15 @@ public final class LedgerNode implements HostingNode {
         if (freeDiskBytes < diskReserveBytes) {
             problems.add("its disk is nearly full: free_bytes=" + freeDiskBytes + ", reserve=" + diskReserveBytes);
         }
+        if (services.memory().isAboveAccountLimit()) {
+            problems.add(
+                    "it executes nothing, because its accounts fill the heap; raise heap_mebibytes, or move a ledger");
+        }
         double diskDaysLeft = services.historyVolume().estimateDaysLeft();
         return new NodeStatus(
                 freeDiskBytes >= diskReserveBytes
                         && isLayoutConfirmed()
+                        && !services.memory().isAboveAccountLimit()
                         && hosts.stream().allMatch(ReplicaHost::isReady),
                 false,
                 hosts.stream().mapToLong(ReplicaHost::getExecutedPosition).min().orElse(0),
@@ -278,12 +286,15 @@ public final class LedgerNode implements HostingNode {
     private ByteWriter encodeDurablePositions(List<ReplicaHost> reportedHosts) {
         boolean lacksCapacity =
                 freeDiskBytes < diskReserveBytes || services.memory().getAccountRatio() > MAX_MOVE_ACCOUNT_RATIO;
-        var report = DurablePositions.newBuilder();
+        var report =
+                DurablePositions.newBuilder().setAccountQuota(services.memory().getAccountCapacity());
         for (ReplicaHost host : reportedHosts) {
             report.addReplicas(DurablePositions.Replica.newBuilder()
                     .setLedger(host.ledger)
                     .setPosition(
                             host.findReplica().map(Replica::getDurablePosition).orElse(0L))
+                    .setAccountCount(
+                            host.findReplica().map(Replica::getAccountCount).orElse(0L))
                     .setIsBackfilling(!host.isReady() || lacksCapacity));
         }
         return SchemaMessages.encodeMessage(report.build());

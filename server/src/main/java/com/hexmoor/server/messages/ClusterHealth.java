@@ -58,7 +58,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                     .addAllSaturatedAccounts(saturatedAccounts)
                     .addAllLiveNodes(liveNodes)
                     .setBacklogMillis(load.backlogMillis)
-                    .setFreeAccountCount(load.freeAccountCount)
+                    .setAccountCount(load.accountCount)
                     .setAccountPosition(load.accountPosition)
                     .setIds(load.ids.toProto())
                     .setIsSilent(load.silent)
@@ -75,7 +75,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                     proto.getLiveNodesList(),
                     new Load(
                             proto.getBacklogMillis(),
-                            proto.getFreeAccountCount(),
+                            proto.getAccountCount(),
                             proto.getAccountPosition(),
                             IdStatus.fromProto(proto.getIds()),
                             proto.getIsSilent()),
@@ -89,13 +89,21 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
      * @param backlogMillis the queueing delay of slices or cold id checks that the fastest replica last reported. Unlike
      *     the lag, it does not grow while the replicas are silent.
      * @param silent whether every replica has unexecuted work and an overdue report
-     * @param freeAccountCount how many more accounts the fullest live replica can hold after accountPosition
+     * @param accountCount the ledger's accounts at accountPosition, or {@link ReplicaReport#UNKNOWN_COUNT}
      */
-    public record Load(int backlogMillis, long freeAccountCount, long accountPosition, IdStatus ids, boolean silent) {
-        public static final Load NONE = new Load(0, Long.MAX_VALUE, Long.MAX_VALUE);
+    public record Load(int backlogMillis, long accountCount, long accountPosition, IdStatus ids, boolean silent) {
+        public static final Load NONE = new Load(0, ReplicaReport.UNKNOWN_COUNT, Long.MAX_VALUE);
 
-        public Load(int backlogMillis, long freeAccountCount, long accountPosition) {
-            this(backlogMillis, freeAccountCount, accountPosition, IdStatus.NONE, false);
+        public Load(int backlogMillis, long accountCount, long accountPosition) {
+            this(backlogMillis, accountCount, accountPosition, IdStatus.NONE, false);
+        }
+
+        public boolean hasAccountCount() {
+            return accountCount != ReplicaReport.UNKNOWN_COUNT;
+        }
+
+        public boolean hasNewerAccountCount(Load other) {
+            return hasAccountCount() && (!other.hasAccountCount() || accountPosition > other.accountPosition);
         }
     }
 }

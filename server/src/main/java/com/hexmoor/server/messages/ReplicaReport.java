@@ -10,7 +10,6 @@ import java.util.List;
  * @param serving false while the replica recovers, or while its disk is nearly full
  * @param saturated see {@link ClusterHealth.Ledger}
  * @param coldCheckDelayMillis the age of the oldest id check that waits for the local disk, or 0
- * @param freeAccountCount how many more accounts the replica's node can hold after executedPosition
  * @param accountCount the replica's accounts, or UNKNOWN_COUNT
  */
 public record ReplicaReport(
@@ -20,30 +19,20 @@ public record ReplicaReport(
         List<Long> saturatedAccounts,
         List<Hash> hashes,
         int coldCheckDelayMillis,
-        long freeAccountCount,
         IdStatus ids,
         long accountCount) {
     public static final long UNKNOWN_COUNT = -1;
 
     private static final int MAX_VARINT_BYTES = 10;
 
-    /** Creates the report of a replica with no cold check and no limit on its accounts. */
+    /** Creates the report of a replica with no cold check and an unknown number of accounts. */
     public ReplicaReport(
             long executedPosition,
             boolean serving,
             boolean saturated,
             List<Long> saturatedAccounts,
             List<Hash> hashes) {
-        this(
-                executedPosition,
-                serving,
-                saturated,
-                saturatedAccounts,
-                hashes,
-                0,
-                Long.MAX_VALUE,
-                IdStatus.NONE,
-                UNKNOWN_COUNT);
+        this(executedPosition, serving, saturated, saturatedAccounts, hashes, 0, IdStatus.NONE, UNKNOWN_COUNT);
     }
 
     /** What a hash covers. The ordinal is its encoding. */
@@ -74,7 +63,6 @@ public record ReplicaReport(
                 .setIsSaturated(saturated)
                 .addAllSaturatedAccounts(saturatedAccounts.subList(0, sentCount))
                 .setColdCheckDelayMillis(coldCheckDelayMillis)
-                .setFreeAccountCount(freeAccountCount)
                 .setIds(ids.toProto())
                 .setAccountCount(accountCount);
         for (Hash hash : hashes) {
@@ -96,7 +84,6 @@ public record ReplicaReport(
                         .map(hash -> new Hash(hash.getPosition(), toScope(hash.getScope()), hash.getValue()))
                         .toList(),
                 proto.getColdCheckDelayMillis(),
-                proto.getFreeAccountCount(),
                 IdStatus.fromProto(proto.getIds()),
                 proto.getAccountCount());
     }

@@ -6,7 +6,6 @@ import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.RelayHealth;
 import com.hexmoor.server.messages.ReplicaReport;
-import com.hexmoor.server.relay.health.AccountLimits;
 import com.hexmoor.server.relay.health.LedgerMonitor;
 import com.hexmoor.server.relay.log.BatchWindow;
 import com.hexmoor.server.relay.peers.Feeds;
@@ -43,7 +42,6 @@ public final class LedgerPeers {
     /** By served ledger. */
     private final Int2ObjectHashMap<LedgerMonitor> monitors = new Int2ObjectHashMap<>();
 
-    private final AccountLimits accountLimits = new AccountLimits();
     private final BitSet assignedLedgers = new BitSet();
 
     /** Replaced on each change, because the slicer's thread reads it. */
@@ -139,14 +137,6 @@ public final class LedgerPeers {
 
     void onReport(ReplicaPeer replica, ReplicaReport report, BatchWindow window, long nowNanos) {
         getOrCreateMonitor(replica.ledger).onReport(replica, report, window, nowNanos);
-        if (report.accountCount() != ReplicaReport.UNKNOWN_COUNT) {
-            accountLimits.onReport(
-                    runtime.getCluster(),
-                    replica.node.config.index(),
-                    replica.ledger,
-                    report.accountCount(),
-                    report.freeAccountCount());
-        }
     }
 
     void reportTie(int ledger) {
@@ -183,7 +173,6 @@ public final class LedgerPeers {
     /** Updates each ledger's lag estimates and publishers, and stops serving the ledgers that need it no longer. */
     RelayHealth updateHealth(BatchWindow window, long nowNanos) {
         discountOwnPause(nowNanos);
-        updateAccountLimits();
         var ledgers = new TreeMap<Integer, ClusterHealth.Ledger>();
         servedLedgers.stream().forEach(ledger -> {
             LedgerMonitor monitor = getOrCreateMonitor(ledger);
@@ -195,19 +184,6 @@ public final class LedgerPeers {
             }
         });
         return new RelayHealth(window.getHead().position(), servedLedgers, ledgers);
-    }
-
-    private void updateAccountLimits() {
-        monitors.values().forEach(LedgerMonitor::clearAccountLimit);
-        for (NodeConfig node : runtime.getCluster().nodes()) {
-            long freeCount = accountLimits.estimateFreeCount(runtime.getCluster(), node);
-            for (int ledger : node.ledgers()) {
-                LedgerMonitor monitor = monitors.get(ledger);
-                if (monitor != null) {
-                    monitor.limitAccountsIfAbsent(node.index(), freeCount);
-                }
-            }
-        }
     }
 
     /** The reports that the replicas sent during a pause may still be unread, so it does not count as their silence. */

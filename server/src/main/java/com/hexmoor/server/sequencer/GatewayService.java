@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.messages.AdminCommand;
 import com.hexmoor.server.messages.GatewayProtocol;
 import com.hexmoor.server.messages.MessageFragments;
@@ -66,6 +67,7 @@ final class GatewayService {
         @Nullable
         TokenTable sentTokens;
 
+        AccountQuotas sentQuotas = AccountQuotas.NONE;
         long nextHeartbeatNanos;
 
         /** Whether the leader has dropped a chunk for its ledgers, which holds up the session's later chunks too. */
@@ -150,7 +152,9 @@ final class GatewayService {
         if (type == MessageType.HELLO) {
             long session =
                     SchemaMessages.parseBody(GatewayHello.parser(), message).getSession();
-            gateways.computeIfAbsent(link, _ -> new Gateway(link, session)).sentTokens = null;
+            Gateway sender = gateways.computeIfAbsent(link, _ -> new Gateway(link, session));
+            sender.sentTokens = null;
+            sender.sentQuotas = AccountQuotas.NONE;
             return;
         }
         if (type == MessageType.CHECK_TOKENS) {
@@ -335,7 +339,13 @@ final class GatewayService {
         // A leader sends its proposer's state, because the gateway must know this term's branch before it sends a
         // chunk, although it may not be committed yet.
         SequencerState state = proposer == null ? committedState : proposer.getState();
+        ByteString newQuotas = ByteString.EMPTY;
+        if (proposer != null && !state.getAccountQuotas().equals(gateway.sentQuotas)) {
+            gateway.sentQuotas = state.getAccountQuotas();
+            newQuotas = SchemaMessages.toField(gateway.sentQuotas.encode(new ByteWriter()));
+        }
         LeaderState message = LeaderState.newBuilder()
+                .setAccountQuotas(newQuotas)
                 .setTerm(raft.getTerm())
                 .setIsLeader(proposer != null)
                 .setAdmissionEpoch(isAdmitting && !gateway.isBlocked ? admissionEpoch : 0)

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
@@ -15,6 +16,7 @@ import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.schema.ClockReading;
+import com.hexmoor.server.schema.DurablePositions;
 import com.hexmoor.server.schema.FetchLogEnd;
 import com.hexmoor.server.schema.LogEnd;
 import com.hexmoor.server.sequencer.archive.CatalogService;
@@ -57,6 +59,7 @@ public final class SequencerNode implements Node {
     private final LogRetention retention;
     private final RoundTripMonitor roundTrips;
     private final CatalogService catalog;
+    private final AccountQuotaReports quotaReports = new AccountQuotaReports();
     private final long maxUnwrittenBytes;
     /** The send time of each unanswered FETCH_LOG_END. */
     private final Map<Link, Long> logEndRequests = new LinkedHashMap<>();
@@ -124,7 +127,11 @@ public final class SequencerNode implements Node {
             case FETCH_SLICE -> slices.onFetchSlice(link, message);
             case CANCEL_QUERY -> {} // A search is short.
             case QUERY -> cutoffs.onQuery(link, message);
-            case DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
+            case DURABLE_POSITIONS -> {
+                DurablePositions report = SchemaMessages.parseBody(DurablePositions.parser(), message);
+                retention.onDurablePositions(link, report);
+                quotaReports.addReport(link.getPeer(), report);
+            }
             case FETCH_LOG_END ->
                 logEndRequests.put(
                         link,
@@ -180,6 +187,11 @@ public final class SequencerNode implements Node {
             if (!mayLogBeLost()) {
                 proposer.applyAdminTokenHash();
                 retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
+                AccountQuotas quotas =
+                        quotaReports.pollUpdate(proposer.getState().getAccountQuotas(), nowNanos);
+                if (quotas != null) {
+                    proposer.recordAccountQuotas(quotas);
+                }
             }
             if (retention.areFixedSettingsConfirmed() && isLogVerified()) {
                 proposer.recordFixedSettings();

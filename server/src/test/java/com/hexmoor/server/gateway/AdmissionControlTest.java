@@ -282,9 +282,9 @@ class AdmissionControlTest {
     }
 
     @Test
-    void openingsThroughAllGatewaysStopAtTheReportedCapacity() {
-        fixture.relays.forEach(relay -> relay.accountCapacity = 500);
-        fixture.runForMillis(100);
+    void openingsThroughAllGatewaysStopAtTheLoggedQuota() {
+        fixture.reportAccountQuota(500);
+        fixture.runForMillis(500);
         List<FrameClient> clients = List.of(client, fixture.connectClient(1, GatewayFixture.ADMIN_SECRET));
         List<byte[]> openings = Collections.nCopies(1000, Operations.encode(createOpening(USD, 1, 0)));
         clients.forEach(sender -> sender.sendItems(FrameClient.TIMEOUT_MILLIS, openings));
@@ -368,7 +368,7 @@ class AdmissionControlTest {
     }
 
     private void reportUsdDelays(int lagMillis, int backlogMillis) {
-        var load = new ClusterHealth.Load(backlogMillis, Long.MAX_VALUE, Long.MAX_VALUE);
+        var load = new ClusterHealth.Load(backlogMillis, 0, Long.MAX_VALUE);
         var health =
                 new ClusterHealth.Ledger(true, lagMillis, false, List.of(), ScriptedRelay.HEALTHY.liveNodes(), load);
         fixture.relays.forEach(relay -> relay.healthOverrides.put(USD, health));

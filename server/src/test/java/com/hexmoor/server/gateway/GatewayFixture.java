@@ -2,6 +2,7 @@ package com.hexmoor.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.Hello;
@@ -16,8 +17,10 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.schema.DurablePositions;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -91,6 +94,40 @@ final class GatewayFixture {
     static GatewayFixture startWithScriptedRelays(
             Map<String, String> settings, Function<NodeRuntime, Node> gatewayFactory) {
         return new GatewayFixture(settings, true, gatewayFactory);
+    }
+
+    /** Reports to the sequencers that a node of the first ledger has room for accountQuota accounts. It needs scripted relays. */
+    void reportAccountQuota(long accountQuota) {
+        var report = SchemaMessages.encodeMessage(
+                DurablePositions.newBuilder().setAccountQuota(accountQuota).build());
+        findMachines(Role.LEDGER).stream()
+                .filter(machine -> machine.getConfig().ledgers().contains(0))
+                .findFirst()
+                .orElseThrow()
+                .start(runtime -> {
+                    runtime.getCluster()
+                            .findNodes(Role.SEQUENCER)
+                            .forEach(node -> runtime.connect(node.index()).send(report));
+                    return new IdleNode();
+                });
+    }
+
+    private static final class IdleNode implements Node {
+        @Override
+        public void onMessage(Link link, ByteReader message) {}
+
+        @Override
+        public void onClosed(Link link) {}
+
+        @Override
+        public long doWork(long nowNanos) {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public NodeStatus getStatus() {
+            return new NodeStatus(true, false, 0, List.of(), List.of());
+        }
     }
 
     /** Opens a link that has sent nothing. */

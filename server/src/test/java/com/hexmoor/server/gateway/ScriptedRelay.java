@@ -57,7 +57,6 @@ final class ScriptedRelay implements Node {
 
     final List<BalanceRead> balanceReads = new ArrayList<>();
     /** The first ledger's capacity, of which every operation takes one account. */
-    long accountCapacity = Long.MAX_VALUE;
 
     /** If it is the slower one, the second replica determines the lag. */
     long secondReplicaNanosPerOperation;
@@ -188,7 +187,7 @@ final class ScriptedRelay implements Node {
                 false,
                 List.of(),
                 HEALTHY.liveNodes(),
-                new ClusterHealth.Load(measureDelayMillis(queue), Math.max(0, accountCapacity - position), position));
+                new ClusterHealth.Load(measureDelayMillis(queue), position, position));
         List<ClusterHealth.Ledger> ledgers = IntStream.range(0, Operations.LEDGERS.size())
                 .mapToObj(ledger -> healthOverrides.getOrDefault(ledger, ledger == 0 ? first : HEALTHY))
                 .toList();

@@ -13,7 +13,6 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeStatus;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -57,7 +56,6 @@ class AbsentCopyHeapTest {
     }
 
     @Test
-    @ExpectedFailure("the excess openings are forbidden")
     void standbyThatIsDownLimitsOpeningsAfterAllRelaysRestart() {
         standby.crash();
         cluster.context
@@ -67,7 +65,18 @@ class AbsentCopyHeapTest {
     }
 
     @Test
-    @ExpectedFailure("the accounts fit in the heap")
+    void standbyThatIsDownLimitsOpeningsAfterEveryOtherNodeRestarts() {
+        cluster.context.getScheduler().runFor(5 * SECOND);
+        standby.crash();
+        List<SimulatedMachine> others = cluster.context.findMachines(
+                node -> node.index() != standby.getConfig().index());
+        others.forEach(SimulatedMachine::crash);
+        others.forEach(machine -> machine.start(NodeFactory::createNode));
+        cluster.context.getScheduler().runFor(20 * SECOND);
+        checkOpeningsFitTheStandby();
+    }
+
+    @Test
     void inputStopsAtTheHeapsLimitAndResumesWithALargerHeap() {
         enlargeReplicaHeaps();
         standby.crash();
@@ -79,7 +88,6 @@ class AbsentCopyHeapTest {
     }
 
     @Test
-    @ExpectedFailure("the accounts fit in the heap")
     void checkpointThatExceedsTheHeapIsNotLoaded() {
         enlargeReplicaHeaps();
         assertThat(openAccounts(20_000)).allMatch(Result::isCommitted);
@@ -176,7 +184,6 @@ class AbsentCopyHeapTest {
         assertThat(standby.getRunningProcess().sumMetric(ACCOUNT_RATIO)).isBetween(1.0, 1.05);
     }
 
-    /** The recovery is asserted first, so that an expected failure of the refusal does not skip it. */
     private void checkRefusalAndRecovery() {
         double smallHeapRatio = standby.getRunningProcess().sumMetric(ACCOUNT_RATIO);
         NodeStatus smallHeapStatus = standby.getStatus();

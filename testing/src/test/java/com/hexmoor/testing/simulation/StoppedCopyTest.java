@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -25,9 +29,9 @@ class StoppedCopyTest {
         requireOpenings("EUR", 5_000_000, 7, 1000);
     }
 
-    /** The stopped replica has room for fewer accounts than one batch, and would refuse the rest if it ran. */
+    /** The stopped replica has room for fewer accounts than one batch, and must hold all of them when it continues. */
     @Test
-    void nearlyFullCopyThatHasStoppedRefusesNoOpenings() {
+    void nearlyFullCopyThatHasStoppedAdmitsOpeningsUpToItsQuota() {
         enlargeSiblings();
         for (long firstAccount = 6_000_000;
                 stopped.getRunningProcess().sumMetric("hexmoor_account_heap_ratio") < 0.98;
@@ -35,7 +39,28 @@ class StoppedCopyTest {
             requireOpenings("USD", firstAccount, 1, 50);
         }
         fillDisk();
-        requireOpenings("USD", 5_000_000, 3, 300);
+        var results = new ArrayList<Result>();
+        new FrameConnection(
+                        cluster.context,
+                        cluster.getMachine("gateway-0").getConfig().index(),
+                        ClusterGenerator.ADMIN_TOKEN)
+                .submitItems(
+                        LongStream.range(5_000_000, 5_000_900)
+                                .mapToObj(account ->
+                                        new Connection.Item(new AccountOpening("USD", account, 0, 0), results::add))
+                                .toList(),
+                        3000);
+        cluster.context.getScheduler().runFor(5 * SECOND);
+        stopped.getDisk().setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+        cluster.context.getScheduler().runFor(20 * SECOND);
+
+        assertThat(results)
+                .hasSize(900)
+                .anyMatch(Result::isCommitted)
+                .allMatch(result -> result.isCommitted() || result.code() == ResultCode.FORBIDDEN);
+        assertThat(stopped.getStatus().ready()).isTrue();
+        assertThat(stopped.getRunningProcess().sumMetric("hexmoor_account_heap_ratio"))
+                .isBetween(1.0, 1.05);
     }
 
     private void enlargeSiblings() {

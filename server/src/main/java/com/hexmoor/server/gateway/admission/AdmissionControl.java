@@ -12,6 +12,7 @@ import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.PrincipalUsage;
 import com.hexmoor.server.gateway.connection.RefusalFences;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
+import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
@@ -48,6 +49,10 @@ public final class AdmissionControl {
 
     private LedgerAdmission[] gates = {};
     private HeapAllowancePools allowancePools;
+    private AccountQuotas quotas = AccountQuotas.NONE;
+    /** Null if one of its inputs has changed since it was last needed. */
+    private @Nullable OpeningLimits openingLimits;
+
     private int gatewayCount;
     private long operationsInFlight;
     private boolean isShuttingDown;
@@ -105,6 +110,7 @@ public final class AdmissionControl {
 
     public void onClusterChanged() {
         gatewayCount = runtime.getCluster().findNodes(Role.GATEWAY).size();
+        openingLimits = null;
         int previousCount = gates.length;
         gates = Arrays.copyOf(gates, runtime.getCluster().ledgers().size());
         for (int ledger = previousCount; ledger < gates.length; ledger++) {
@@ -249,7 +255,7 @@ public final class AdmissionControl {
                 causes.add(gate.saturated);
             } else if (gate.isLagExcessive()) {
                 causes.add(gate.lagging);
-            } else if (gate.load.freeAccountCount() <= 0) {
+            } else if (getOpeningLimits().getFreeCount(gate.ledger) <= 0) {
                 causes.add(gate.full);
             }
         }
@@ -269,6 +275,8 @@ public final class AdmissionControl {
         if (relayViews.getLastReportNanos() != lastAppliedReportNanos) {
             lastAppliedReportNanos = relayViews.getLastReportNanos();
             relayOutageNanos = 0;
+            quotas = sequencer.getAccountQuotas();
+            openingLimits = null;
             relayViews.drainChangedLedgers(ledger -> gates[ledger].applyView(relayViews.getLedger(ledger)));
         }
     }
@@ -456,21 +464,27 @@ public final class AdmissionControl {
 
     /** Returns whether operation is an account opening that its ledger has no memory for. */
     public boolean exceedsAccountCapacity(Operation operation) {
-        return operation.opensAccount() && gates[operation.ledger].load.freeAccountCount() <= 0;
+        return operation.opensAccount() && getOpeningLimits().getFreeCount(operation.ledger) <= 0;
     }
 
-    /**
-     * Between reports each gateway uses an equal part of half of the free accounts. The other half covers the openings that
-     * other gateways have admitted under an earlier report.
-     */
+    /** Between reports each gateway uses an equal part of the openings that may be unreported. */
     private @Nullable RefusalCause checkAccountCapacity(LedgerAdmission gate) {
-        long freeCount = gate.load.freeAccountCount();
-        if (freeCount <= 0) {
+        OpeningLimits limits = getOpeningLimits();
+        if (limits.getFreeCount(gate.ledger) <= 0) {
             return gate.full;
         }
-        return lastAppliedReportNanos == 0 || 2 * openings.getCount() * gatewayCount >= freeCount
+        return lastAppliedReportNanos == 0
+                        || openings.getCount() * gatewayCount >= limits.getMaxUnreportedCount(gate.ledger)
                 ? gate.backlogged
                 : null;
+    }
+
+    private OpeningLimits getOpeningLimits() {
+        if (openingLimits == null) {
+            openingLimits =
+                    new OpeningLimits(runtime.getCluster(), quotas, ledger -> gates[ledger].getAccountCount(quotas));
+        }
+        return openingLimits;
     }
 
     public void changeOperationsInFlight(ClientConnection connection, int change) {

@@ -2,6 +2,7 @@ package com.hexmoor.server.gateway.admission;
 
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.server.gateway.common.RefusalCause;
+import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -20,6 +21,7 @@ final class LedgerAdmission {
 
     private static final int RECENT_ACCOUNT_COUNT = 64;
 
+    final int ledger;
     final RefusalCause unavailable;
     final RefusalCause backlogged;
     final RefusalCause lagging;
@@ -46,10 +48,12 @@ final class LedgerAdmission {
     /** A direct-mapped cache of the accounts for which a queue has been charged. */
     private final long[] recentAccounts = new long[RECENT_ACCOUNT_COUNT];
 
+    private long lastReportedAccountCount;
     private boolean isSaturated;
     private long[] saturatedAccounts = {};
 
     LedgerAdmission(NodeRuntime runtime, int ledger, UnreportedUsage unreportedBytes) {
+        this.ledger = ledger;
         this.unreportedBytes = unreportedBytes;
         String code = runtime.getCluster().ledgers().get(ledger);
         String subject = "ledger " + code;
@@ -103,8 +107,15 @@ final class LedgerAdmission {
                 labels);
     }
 
+    long getAccountCount(AccountQuotas logged) {
+        return load.hasAccountCount()
+                ? load.accountCount()
+                : Math.max(lastReportedAccountCount, logged.getAccountCount(ledger));
+    }
+
     void applyView(ClusterHealth.Ledger view) {
         load = view.load();
+        lastReportedAccountCount = load.hasAccountCount() ? load.accountCount() : lastReportedAccountCount;
         allowance = view.allowance();
         isAvailable = view.available() && Math.min(load.backlogMillis(), view.lagMillis()) < STALL_MILLIS;
         // An unavailable ledger gets no work, so its delays must not limit that of the others.

@@ -252,7 +252,7 @@ public final class RelayViews implements ReplicaClient.Relays {
         HeapAllowance allowance = HeapAllowance.UNKNOWN;
         // A saturated replica's allowance is only for operations that a probe has cleared.
         boolean isAllowanceSaturated = false;
-        ClusterHealth.Load fullest = ClusterHealth.Load.NONE;
+        ClusterHealth.Load newest = ClusterHealth.Load.NONE;
         ClusterHealth.Ledger leastSaturated = null;
         List<Integer> liveNodes = List.of();
         for (Report report : freshReports) {
@@ -264,7 +264,7 @@ public final class RelayViews implements ReplicaClient.Relays {
                 lagMillis = Math.clamp((long) view.lagMillis() + report.relayLagMillis, 0, lagMillis);
                 backlogMillis =
                         Math.clamp((long) view.load().backlogMillis() + report.relayLagMillis, 0, backlogMillis);
-                fullest = view.load().freeAccountCount() < fullest.freeAccountCount() ? view.load() : fullest;
+                newest = view.load().hasNewerAccountCount(newest) ? view.load() : newest;
                 if (view.allowance().position() > allowance.position()) {
                     allowance = view.allowance();
                     isAllowanceSaturated = view.saturated();
@@ -283,8 +283,8 @@ public final class RelayViews implements ReplicaClient.Relays {
                 liveNodes,
                 new ClusterHealth.Load(
                         available ? backlogMillis : 0,
-                        fullest.freeAccountCount(),
-                        fullest.accountPosition(),
+                        newest.accountCount(),
+                        newest.accountPosition(),
                         ids,
                         available && silent),
                 allowance);

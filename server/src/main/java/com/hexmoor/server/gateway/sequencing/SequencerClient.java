@@ -9,6 +9,7 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.messages.AdminCommand;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.ChunkTokens;
@@ -89,6 +90,7 @@ public final class SequencerClient {
     private long lastLeaderMessageNanos;
     private long committedPosition;
     private BitSet refusedLedgers = new BitSet();
+    private AccountQuotas accountQuotas = AccountQuotas.NONE;
 
     private final CommandQueue commands = new CommandQueue();
 
@@ -128,6 +130,10 @@ public final class SequencerClient {
     /** Returns whether the leader has no room for further operations of ledger. */
     public boolean isLedgerRefused(int ledger) {
         return refusedLedgers.get(ledger);
+    }
+
+    public AccountQuotas getAccountQuotas() {
+        return accountQuotas;
     }
 
     /** Returns the highest committed position that a leader has reported. It is not a linearizable read position. */
@@ -303,6 +309,9 @@ public final class SequencerClient {
         leaderTerm = term;
         admissionEpoch = epoch;
         refusedLedgers = SchemaMessages.toLedgerSet(state.getRefusedLedgersList());
+        if (!state.getAccountQuotas().isEmpty()) {
+            accountQuotas = AccountQuotas.decode(SchemaMessages.readField(state.getAccountQuotas()));
+        }
         boolean hasNewBranches = history.setBranches(LogBranches.fromProto(state.getBranchesList()));
         recordCommit(state.getCommittedPosition());
         if (hasNewBranches) {

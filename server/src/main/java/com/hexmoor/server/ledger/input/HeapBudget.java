@@ -2,11 +2,14 @@ package com.hexmoor.server.ledger.input;
 
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.server.cluster.LedgerPlacement;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.QueuePool;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -31,7 +34,7 @@ public final class HeapBudget {
     private static final int IDS_AND_ACCOUNTS_PERCENT = 73;
     private static final int MIN_ACCOUNT_PERCENT = 5;
 
-    /** A slot of 32 bytes at the account table's lowest load, and 5% for openings that stale reports let through. */
+    /** A slot of 32 bytes at the account table's lowest load, and the {@link AccountQuotas#RESERVE_DIVISOR reserve}. */
     private static final int ACCOUNT_BYTES = 51;
 
     /** The same at the table's mean load, for a ledger that takes no openings. */
@@ -57,6 +60,11 @@ public final class HeapBudget {
     private final int idPercent;
     private volatile long maxGraphBytes;
     private final Int2ObjectHashMap<Share> shares = new Int2ObjectHashMap<>();
+    /** The sum over the shares, which workers and loading threads change too. */
+    private final AtomicLong nodeAccountCount = new AtomicLong();
+
+    /** The accounts that take the ids' heap too. More would exhaust the heap. */
+    private volatile long accountLimit;
 
     public HeapBudget(NodeRuntime runtime) {
         this.runtime = runtime;
@@ -70,7 +78,15 @@ public final class HeapBudget {
                 runtime.getMemoryBytes(), runtime.getSelf().ledgers().size());
         maxGraphBytes = Math.max(MIN_GRAPH_BYTES, getNodeBytes(GRAPH_PERCENT));
         List<Integer> hosted = runtime.getSelf().ledgers();
-        shares.keySet().removeIf(ledger -> !hosted.contains(ledger));
+        // The node that runs a shadow has reserved its accounts in its own budget.
+        accountLimit = NodeConfig.isShadow(runtime.getSelf().index())
+                ? Long.MAX_VALUE
+                : getNodeBytes(IDS_AND_ACCOUNTS_PERCENT) / MEAN_ACCOUNT_BYTES;
+        for (int ledger : List.copyOf(shares.keySet())) {
+            if (!hosted.contains(ledger)) {
+                shares.remove(ledger).releaseAccounts();
+            }
+        }
         hosted.forEach(ledger -> getShare(ledger).fraction = estimateFraction(ledger));
     }
 
@@ -81,10 +97,16 @@ public final class HeapBudget {
 
     /** Returns the share of the accounts' heap that is in use. */
     public double getAccountRatio() {
-        return (double) sumShares(share -> share.accountCount) / getAccountCapacity();
+        return (double) nodeAccountCount.get() / getAccountCapacity();
     }
 
-    private long getAccountCapacity() {
+    /** Returns whether the node's replicas must execute nothing more, because their accounts exceed the heap's limit. */
+    public boolean isAboveAccountLimit() {
+        return nodeAccountCount.get() > accountLimit;
+    }
+
+    /** Returns the node's quota: the accounts at which gateways refuse openings. */
+    public long getAccountCapacity() {
         return computeAccountCapacity(usableBytes, idPercent);
     }
 
@@ -124,15 +146,14 @@ public final class HeapBudget {
         return usableBytes * percent / 100;
     }
 
-    /** Returns the heap for ids: their own part, less what the shadow's accounts need beyond the accounts' part. */
+    /** Returns the heap for ids: their own part, less what the accounts, with the shadow's, need beyond the accounts' part. */
     private long getNodeIdBytes() {
         long shadowCount = sumShares(share -> share.shadowAccountCount);
-        long accountBytes = (sumShares(share -> share.accountCount) + shadowCount) * MEAN_ACCOUNT_BYTES;
-        return shadowCount == 0
-                ? getNodeBytes(idPercent)
-                : Math.min(
-                        getNodeBytes(idPercent),
-                        getNodeBytes(IDS_AND_ACCOUNTS_PERCENT - SHADOW_BUFFER_PERCENT) - accountBytes);
+        long accountBytes = (nodeAccountCount.get() + shadowCount) * MEAN_ACCOUNT_BYTES;
+        int sharedPercent = shadowCount == 0
+                ? Math.max(IDS_AND_ACCOUNTS_PERCENT, idPercent + MIN_ACCOUNT_PERCENT)
+                : IDS_AND_ACCOUNTS_PERCENT - SHADOW_BUFFER_PERCENT;
+        return Math.min(getNodeBytes(idPercent), getNodeBytes(sharedPercent) - accountBytes);
     }
 
     private boolean hasStalledReplica() {
@@ -160,6 +181,7 @@ public final class HeapBudget {
         private volatile long accountCount;
         private volatile long shadowAccountCount;
         private boolean isLoaded;
+        private boolean isRemoved;
 
         private Share(double fraction) {
             this.fraction = fraction;
@@ -276,12 +298,42 @@ public final class HeapBudget {
             waitingReadCount = newWaitingReadCount;
         }
 
-        void setAccountCount(long newAccountCount) {
-            accountCount = newAccountCount;
+        synchronized void setAccountCount(long newAccountCount) {
+            if (!isRemoved) {
+                nodeAccountCount.addAndGet(newAccountCount - accountCount);
+                accountCount = newAccountCount;
+            }
+        }
+
+        private synchronized void releaseAccounts() {
+            setAccountCount(0);
+            isRemoved = true;
+        }
+
+        /** Records the replica's accounts, and returns {@link #isAboveAccountLimit}. Any thread may call it. */
+        boolean checkAccountLimit(long newAccountCount) {
+            if (newAccountCount != accountCount) {
+                setAccountCount(newAccountCount);
+            }
+            return isAboveAccountLimit();
+        }
+
+        /** Counts the accounts of a checkpoint that replaces the replica's, and returns false, counting none, if they exceed the limit. */
+        public boolean tryChargeCheckpoint(long checkpointAccountCount) {
+            synchronized (nodeAccountCount) {
+                boolean fits = hasRoomForCheckpoint(checkpointAccountCount);
+                setAccountCount(fits ? checkpointAccountCount : 0);
+                return fits;
+            }
+        }
+
+        public boolean hasRoomForCheckpoint(long checkpointAccountCount) {
+            return checkpointAccountCount == 0
+                    || checkpointAccountCount <= accountLimit - (nodeAccountCount.get() - accountCount);
         }
 
         /** Returns how many more accounts fit on the node, in all of its ledgers together. */
-        long getFreeAccountCount() {
+        private long getFreeAccountCount() {
             return Math.max(0, getAccountCapacity() - sumShares(Share::getChargedAccountCount));
         }
 

@@ -105,7 +105,9 @@ public final class InputRunner {
                         * LedgerPlacement.estimateRelativeLoad(
                                 ledger, runtime.getSelf().ledgers()));
         historyByteCost = TURN_BYTES / historyTurnBytes;
-        inbox.setHistoryItemBytes((int) Math.min(TURN_BYTES, historyTurnBytes));
+        // The limit on accounts is checked between items, so one item's openings must be a small part of the heap.
+        long maxItemBytes = Math.clamp(memory.getTotalBytes() / 128, MIN_HISTORY_TURN_BYTES, TURN_BYTES);
+        inbox.setHistoryItemBytes((int) Math.min(maxItemBytes, historyTurnBytes));
         inbox.setRestoredPosition(runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION));
         inbox.setCursor(engine.getCursor());
         inbox.setBatchListener(engine::announceRecord);
@@ -167,7 +169,6 @@ public final class InputRunner {
                 saturatedAccounts,
                 engine.collectHashes(),
                 (int) (idIndex.getLocalCheckDelayNanos() / 1_000_000),
-                memory.getFreeAccountCount(),
                 idIndex.pollStatus(),
                 engine.getAccountCount());
     }
@@ -251,7 +252,10 @@ public final class InputRunner {
 
     /** The cap on undecided operations cannot deadlock: every participant has executed the oldest one. */
     private boolean isBlocked() {
-        return idIndex.isBacklogged() || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes() || isAboveCap();
+        return idIndex.isBacklogged()
+                || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes()
+                || isAboveCap()
+                || memory.checkAccountLimit(engine.getAccountCount());
     }
 
     private long executeInput(long nowNanos, boolean diskFull) {

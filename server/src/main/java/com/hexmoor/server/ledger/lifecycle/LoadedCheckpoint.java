@@ -38,6 +38,11 @@ record LoadedCheckpoint(
         return loaded;
     }
 
+    /** Returns the accounts that {@link #load} would put in memory. */
+    static int readAccountCount(NodeRuntime runtime, Generation generation) {
+        return new CheckpointStore(runtime, generation.getDirectory(ReplicaPart.CHECKPOINTS)).readAccountCount();
+    }
+
     private void verifyFiles(Disk disk, Generation generation, boolean isCopy) {
         String directory = generation.getDirectory(ReplicaPart.HISTORY);
         var history = new HistoryVerifier(

@@ -191,6 +191,7 @@ public final class ReplicaHost {
     long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
         Replica current = replica;
         if (current == null) {
+            loader.retryDeferredLoad();
             return backoff.isScheduled() ? advanceBackoff(nowNanos) : Long.MAX_VALUE;
         }
         try {
@@ -352,7 +353,8 @@ public final class ReplicaHost {
     }
 
     public void addProblems(List<String> problems, long nowNanos) {
-        new ReplicaProblems(runtime, code, this, conflicts, admission, snapshots).addProblems(problems, nowNanos);
+        new ReplicaProblems(runtime, code, this, conflicts, admission, loader, snapshots)
+                .addProblems(problems, nowNanos);
     }
 
     boolean knowsLogEnd() {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.lifecycle;
 
+import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.recovery.ConservationCheck;
 import com.hexmoor.server.ledger.recovery.Generation;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
@@ -9,6 +10,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a ledger's replica from one generation of its files. The checkpoint loads in the background, and one of the two
@@ -20,24 +22,53 @@ final class ReplicaLoader {
     private final ReplicaDirectory directory;
     private final NodeServices services;
     private final ConservationCheck conservation = new ConservationCheck();
+    private final HeapBudget.Share memory;
+    private @Nullable DeferredLoad deferredLoad;
     private boolean isDeleted;
+
+    /** A load that waits for the heap for accountCount accounts. */
+    private record DeferredLoad(long accountCount, Runnable retry) {}
 
     ReplicaLoader(NodeRuntime runtime, int ledger, ReplicaDirectory directory, NodeServices services) {
         this.runtime = runtime;
         this.ledger = ledger;
         this.directory = directory;
         this.services = services;
+        memory = services.memory().getShare(ledger);
+    }
+
+    /** Starts a deferred load if another ledger has left the node since. */
+    void retryDeferredLoad() {
+        DeferredLoad deferred = deferredLoad;
+        if (deferred != null && memory.hasRoomForCheckpoint(deferred.accountCount)) {
+            deferredLoad = null;
+            deferred.retry.run();
+        }
+    }
+
+    /** Returns the state of the load in progress, for an operator. */
+    String describeLoad() {
+        return deferredLoad == null
+                ? "is loading its checkpoint"
+                : "has a checkpoint with " + deferredLoad.accountCount
+                        + " accounts, which exceed the heap; raise heap_mebibytes, or move a ledger";
     }
 
     void openCurrentGeneration(Consumer<Replica> onOpened, Consumer<CorruptDataException> onCorrupt) {
         Generation current = directory.getCurrentGeneration();
-        loadReplica(() -> LoadedCheckpoint.load(runtime, current, false), this::createReplica, onOpened, onCorrupt);
+        loadReplica(
+                current,
+                () -> LoadedCheckpoint.load(runtime, current, false),
+                this::createReplica,
+                onOpened,
+                onCorrupt);
     }
 
     /** Makes earlier the current generation, if it passes the checks of a start. */
     void openEarlierGeneration(
             Generation earlier, Consumer<Replica> onOpened, Consumer<CorruptDataException> onCorrupt) {
         loadReplica(
+                earlier,
                 () -> LoadedCheckpoint.load(runtime, earlier, false),
                 loaded -> directory.adoptGeneration(earlier, () -> createReplica(loaded)),
                 onOpened,
@@ -55,6 +86,7 @@ final class ReplicaLoader {
             Consumer<Replica> onOpened,
             Consumer<CorruptDataException> onCorrupt) {
         loadReplica(
+                generation,
                 () -> {
                     prepareFiles.run();
                     return LoadedCheckpoint.load(runtime, generation, true);
@@ -72,14 +104,24 @@ final class ReplicaLoader {
     }
 
     private void loadReplica(
+            Generation generation,
             Supplier<LoadedCheckpoint> load,
             Function<LoadedCheckpoint, Replica> open,
             Consumer<Replica> onOpened,
             Consumer<CorruptDataException> onCorrupt) {
-        getQueue().compute(() -> deferCorruption(load), result -> {
+        Supplier<Runnable> task = () -> {
+            long accountCount = LoadedCheckpoint.readAccountCount(runtime, generation);
+            if (!memory.tryChargeCheckpoint(accountCount)) {
+                return () -> deferredLoad =
+                        new DeferredLoad(accountCount, () -> loadReplica(generation, load, open, onOpened, onCorrupt));
+            }
+            LoadedCheckpoint loaded = load.get();
+            return () -> onOpened.accept(open.apply(loaded));
+        };
+        getQueue().compute(() -> deferCorruption(task), completion -> {
             try {
                 if (!isDeleted) {
-                    onOpened.accept(open.apply(result.get()));
+                    completion.run();
                 }
             } catch (CorruptDataException cause) {
                 onCorrupt.accept(cause);
@@ -87,11 +129,10 @@ final class ReplicaLoader {
         });
     }
 
-    /** Runs load, and returns a supplier that returns its result or throws its CorruptDataException. */
-    private static Supplier<LoadedCheckpoint> deferCorruption(Supplier<LoadedCheckpoint> load) {
+    /** Runs task, and returns its completion, or one that throws its CorruptDataException. */
+    private static Runnable deferCorruption(Supplier<Runnable> task) {
         try {
-            LoadedCheckpoint loaded = load.get();
-            return () -> loaded;
+            return task.get();
         } catch (CorruptDataException cause) {
             return () -> {
                 throw cause;

@@ -17,6 +17,7 @@ record ReplicaProblems(
         ReplicaHost host,
         OutcomeConflicts conflicts,
         MoveAdmission admission,
+        ReplicaLoader loader,
         SnapshotClient snapshots) {
     void addProblems(List<String> problems, long nowNanos) {
         OutcomeConflictException conflict = conflicts.getUnresolved();
@@ -26,7 +27,7 @@ record ReplicaProblems(
         }
         Replica replica = host.findReplica().orElse(null);
         if (replica == null) {
-            problems.add(code + " is loading its checkpoint");
+            problems.add(code + " " + loader.describeLoad());
             return;
         }
         replica.maintenance.addProblems(problems, nowNanos);

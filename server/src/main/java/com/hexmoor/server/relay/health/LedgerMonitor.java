@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * its reads, and compares their state hashes. None of this affects an outcome.
  */
 public final class LedgerMonitor {
-    /** A replica that stays at one position behind a sibling for this long has stopped executing, although it reports. */
-    private static final long STOPPED_NANOS = 1_000_000_000;
-
     /** How much further behind than the second-fastest copy another may be, and still keep up. */
     private static final long LAG_TOLERANCE_NANOS = 100_000_000;
 
@@ -55,9 +52,6 @@ public final class LedgerMonitor {
     private final long silenceTimeoutNanos;
     private final List<ReplicaPeer> live = new ArrayList<>();
     private final List<ReplicaPeer> readers = new ArrayList<>();
-
-    /** The fewest free accounts of the ledger's nodes that are down, or have not caught up since their return. */
-    private long absentFreeAccountCount = Long.MAX_VALUE;
 
     /** When two voters were last live, or else when this monitor was created. */
     private long majorityNanos;
@@ -91,28 +85,10 @@ public final class LedgerMonitor {
     }
 
     public void onReport(ReplicaPeer replica, ReplicaReport report, BatchWindow window, long nowNanos) {
-        long position = report.executedPosition();
-        if (replica.report == null
-                || replica.report.executedPosition() != position
-                || replicas.stream()
-                        .allMatch(other -> other.report == null || other.report.executedPosition() <= position)) {
-            replica.progressNanos = nowNanos;
-        }
         replica.report = report;
-        replica.hasServed |= report.serving();
         replica.reportNanos = nowNanos;
         replica.lagAtReportNanos = window.getLagNanos(report.executedPosition(), nowNanos);
         divergence.onHashes(replica, report.hashes());
-    }
-
-    public void clearAccountLimit() {
-        absentFreeAccountCount = Long.MAX_VALUE;
-    }
-
-    public void limitAccountsIfAbsent(int node, long freeCount) {
-        if (live.stream().noneMatch(replica -> replica.node.config.index() == node && replica.hasServed)) {
-            absentFreeAccountCount = Math.min(absentFreeAccountCount, freeCount);
-        }
     }
 
     /** Updates the lag estimates and the choice of publishers, and returns the ledger's health. */
@@ -252,9 +228,7 @@ public final class LedgerMonitor {
 
     private ClusterHealth.Load describeLoad() {
         long backlogMillis = Integer.MAX_VALUE;
-        ReplicaReport fullest = null;
-        // Gateways count their openings until this position passes them, which a stopped replica's never does.
-        ReplicaReport fullestExecuting = null;
+        ReplicaReport newest = null;
         IdStatus ids = IdStatus.NONE;
         // A rebuilt replica has its old history only in the archive, and must not slow the two that have it locally.
         int unstalledCount = 0;
@@ -267,20 +241,17 @@ public final class LedgerMonitor {
                 ids = ids.mergeWith(report.ids());
                 unstalledCount += report.serving() && !report.ids().isArchiveStalled() ? 1 : 0;
             }
-            if (fullest == null || report.freeAccountCount() < fullest.freeAccountCount()) {
-                fullest = report;
-            }
-            if (replica.reportNanos - replica.progressNanos < STOPPED_NANOS
-                    && (fullestExecuting == null || report.freeAccountCount() < fullestExecuting.freeAccountCount())) {
-                fullestExecuting = report;
+            if (report.accountCount() != ReplicaReport.UNKNOWN_COUNT
+                    && (newest == null || report.executedPosition() > newest.executedPosition())) {
+                newest = report;
             }
         }
-        return fullest == null
+        return live.isEmpty()
                 ? ClusterHealth.Load.NONE
                 : new ClusterHealth.Load(
                         (int) backlogMillis,
-                        Math.min(fullest.freeAccountCount(), absentFreeAccountCount),
-                        Objects.requireNonNullElse(fullestExecuting, fullest).executedPosition(),
+                        newest == null ? ReplicaReport.UNKNOWN_COUNT : newest.accountCount(),
+                        newest == null ? Long.MAX_VALUE : newest.executedPosition(),
                         unstalledCount >= 2 ? new IdStatus(ids.coverPosition(), false) : ids,
                         live.stream()
                                 .allMatch(

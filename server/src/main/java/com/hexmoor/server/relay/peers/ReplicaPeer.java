@@ -71,15 +71,9 @@ public final class ReplicaPeer {
     // The replica's reports.
     public @Nullable ReplicaReport report;
 
-    /** Whether any report over this link was of a serving replica. */
-    public boolean hasServed;
-
     public HeapAllowance allowance = HeapAllowance.UNKNOWN;
     public long reportNanos;
     public long lagAtReportNanos;
-
-    /** When a report last had a new position, or one that no sibling had passed. */
-    public long progressNanos;
 
     public final ArrayDeque<ReplicaReport.Hash> recentHashes = new ArrayDeque<>();
 

@@ -14,6 +14,7 @@ import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.messages.AdminCommand;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogCursor;
@@ -240,6 +241,11 @@ public final class Proposer {
                     state.getLineage(),
                     FixedSettings.of(runtime.getCluster().settings()));
         }
+    }
+
+    public void recordAccountQuotas(AccountQuotas quotas) {
+        state.setAccountQuotas(quotas);
+        appendNoOp(state.getLogId(), state.getRestartTerm(), state.getLineage(), state.getFixedSettings());
     }
 
     public void appendCatalog(LogCatalog catalog) {

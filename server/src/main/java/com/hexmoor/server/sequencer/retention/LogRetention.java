@@ -1,11 +1,9 @@
 package com.hexmoor.server.sequencer.retention;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.SettingKeys;
-import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -65,15 +63,14 @@ public final class LogRetention {
         startNanos = runtime.getNanoTime();
     }
 
-    public void onDurablePositions(Link link, ByteReader message) {
+    public void onDurablePositions(Link link, DurablePositions report) {
         updateLayout();
         NodeConfig peer = runtime.getCluster().nodes().get(link.getPeer());
         // The report of a node without replicas does not count, because a node that has no replica yet knows nothing
         // about the log.
         boolean isInformative = !(peer.role().hostsReplicas() && peer.ledgers().isEmpty());
         boolean hasPosition = false;
-        for (DurablePositions.Replica replica :
-                SchemaMessages.parseBody(DurablePositions.parser(), message).getReplicasList()) {
+        for (DurablePositions.Replica replica : report.getReplicasList()) {
             int ledger = replica.getLedger();
             long position = replica.getPosition();
             // Position 0 does not count, because a restarted replica reports 0 until it has replayed its history.

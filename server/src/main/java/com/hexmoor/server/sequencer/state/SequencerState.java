@@ -7,6 +7,7 @@ import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.messages.AdminCommand;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogBranches;
@@ -61,6 +62,7 @@ public final class SequencerState {
     private int clusterVersion = ClusterVersion.INITIAL;
     private LogCatalog catalog = LogCatalog.EMPTY;
     private LogLineage lineage = LogLineage.EMPTY;
+    private AccountQuotas accountQuotas = AccountQuotas.NONE;
 
     private @Nullable FixedSettings fixedSettings;
     private List<String> adminTokenHashes = List.of();
@@ -122,6 +124,15 @@ public final class SequencerState {
         return adminTokenHashes;
     }
 
+    public AccountQuotas getAccountQuotas() {
+        return accountQuotas;
+    }
+
+    /** Only for a leader's state at its last index, which must then append a no-op. */
+    public void setAccountQuotas(AccountQuotas quotas) {
+        accountQuotas = quotas;
+    }
+
     public LogSummary getSummary() {
         return summary;
     }
@@ -179,8 +190,8 @@ public final class SequencerState {
 
     /**
      * Writes the payload of a no-op: long log id, varint restart term, a count of varints that are ignored,
-     * the fixed settings or NO_SETTINGS_TAG, hashes, the new {@link #getAdminTokenHashes}, the lineage, and the varint
-     * {@link ClusterVersion}. The start state has only the first.
+     * the fixed settings or NO_SETTINGS_TAG, hashes, the new {@link #getAdminTokenHashes}, the lineage, the varint
+     * {@link ClusterVersion}, and the {@link AccountQuotas}. The start state has only the first.
      */
     public ByteWriter encodeNoOp(
             ByteWriter out,
@@ -191,7 +202,7 @@ public final class SequencerState {
             List<String> hashes) {
         out.writeLong(newLogId).writeVarint(newRestartTerm).writeVarint(0);
         encodeHashes(hashes, settings == null ? out.writeByte(NO_SETTINGS_TAG) : settings.encode(out));
-        return newLineage.encode(out).writeVarint(clusterVersion);
+        return accountQuotas.encode(newLineage.encode(out).writeVarint(clusterVersion));
     }
 
     public static ByteWriter encodeHashes(List<String> hashes, ByteWriter out) {
@@ -215,6 +226,7 @@ public final class SequencerState {
         copy.adminTokenHashes = adminTokenHashes;
         copy.restartTerm = restartTerm;
         copy.lineage = lineage;
+        copy.accountQuotas = accountQuotas;
         copy.clusterVersion = clusterVersion;
         copy.lastIndex = lastIndex;
         return copy;
@@ -234,6 +246,7 @@ public final class SequencerState {
         adminTokenHashes = in.hasRemaining() ? decodeHashes(in) : adminTokenHashes;
         lineage = in.hasRemaining() ? LogLineage.decode(in) : lineage;
         clusterVersion = in.hasRemaining() ? ClusterVersion.decode(in) : clusterVersion;
+        accountQuotas = in.hasRemaining() ? AccountQuotas.decode(in) : accountQuotas;
     }
 
     /** Returns whether the next byte of in is tag, and skips it if so. */

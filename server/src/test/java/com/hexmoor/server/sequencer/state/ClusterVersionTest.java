@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,10 +14,12 @@ class ClusterVersionTest {
     void logOfANewerClusterVersionIsRefused() {
         var state = new SequencerState();
         ByteWriter noOp = state.encodeNoOp(LogEntry.createBuffer(64), 1, 0, LogLineage.EMPTY, null, List.of());
-        assertThat((int) noOp.getArray()[noOp.getLength() - 1]).isEqualTo(4);
+        int versionOffset =
+                noOp.getLength() - AccountQuotas.NONE.encode(new ByteWriter()).getLength() - 1;
+        assertThat((int) noOp.getArray()[versionOffset]).isEqualTo(4);
         applyNoOp(state, noOp);
 
-        noOp.getArray()[noOp.getLength() - 1] = ClusterVersion.NEWEST + 1;
+        noOp.getArray()[versionOffset] = ClusterVersion.NEWEST + 1;
         assertThatThrownBy(() -> applyNoOp(state, noOp)).hasMessageContaining("clusterVersion=5");
     }
 
