@@ -54,6 +54,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [old-retries](old-retries.md) | Old retries, and cold checks during an outage of the archive |
 | [id-shards](id-shards.md) | Ids and histories on other machines; a prototype that was not chosen |
 | [checkpoints](checkpoints.md) | Full and incremental account checkpoints |
+| [large-ledgers](large-ledgers.md) | Checkpoints, statements and the account quota for a billion accounts |
+| [storage-cost](storage-cost.md) | The CPU of the storage threads |
 | [statements-and-scans](statements-and-scans.md) | Answering queries off the execution path |
 | [replica-recovery](replica-recovery.md) | Recovery by replaying histories |
 | [snapshots](snapshots.md) | Rebuilding a replica from its siblings' files |
