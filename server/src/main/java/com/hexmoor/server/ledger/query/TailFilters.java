@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * as it scans, so that the next one skips most of that tail. Thread-safe.
  */
 final class TailFilters {
-    private static final int MAX_SECTION_BYTES = 128 << 10;
+    /** A statement decodes a whole section for each of its entries. */
+    private static final int MAX_SECTION_BYTES = 16 << 10;
     /** 4 MiB. An undecided operation keeps segments from being sealed, so the tail has no limit of its own. */
-    private static final int MAX_FILTER_COUNT = 256;
+    private static final int MAX_FILTER_COUNT = 2048;
 
     private static final int PROBE_COUNT = 3;
     private static final int PROBE_HASH_BITS = 21;
