@@ -30,6 +30,19 @@ The first grows with the table, and the second with the changes. The longest ste
 An increment still proves that it is complete: the table subtracts each record's old term at its first write, and the scan adds the new terms to the rest. Damage that precedes
 that write cancels out. A scan of all accounts finds it, at `account_scrub_per_second`, and so does each load. Tracking stops at an eighth of the accounts, so a small, busy ledger pays for few marks.
 
+## Recent statements
+
+The last seconds of USD accounts with about 25 entries, on an idle cluster with 1 million accounts and deleted segments. The CPU is that of the query threads of both answering replicas, and all variants gave the same entries.
+
+| Variant | ms a statement, four rounds of 60 |
+|---|---|
+| From a common checkpoint | 8.3; 6.7; 7.8; 6.4 |
+| From the current balance | 7.9; 7.8; 7.3, after a first round of 30 that built summaries |
+| The same, with tail filters for 16 KiB instead of 128 KiB | 5.1; 3.6; 4.3; 3.9 |
+
+The guess that the checkpoint was the cost was wrong at this size: the second pass over the later history costs as much. It matters because it does not grow with the accounts.
+What remains is decoding every record of a block for each entry, twice. The first statement on a new segment still builds its summary, in about 0.3 s.
+
 ## The account quota
 
 Relays remembered the free accounts of a node that was down, so their restart lifted its limit. The leader now logs each node's quota, and gateways combine that with the relays' counts.

@@ -10,7 +10,7 @@ the check of each read record's ledger took 22. On a starved machine at 230,000/
 | Outcome lookups for other replicas | 250 | The ledger check of each loaded block, 113 |
 | Archive | 52 | Summaries 18, SHA-256 12 |
 | Checkpoint digests | 26 | The whole active segment, at each checkpoint |
-| Syncs | 22 | `fdatasync` 9 in another profile, of 19 |
+| Syncs | 22 | `fdatasync`, which was half of it in another profile |
 | Writes | 11 | |
 
 The first line was a surprise. A slow machine makes operations overdue, each repair round asks every copy, and each position costs a block read.
@@ -37,6 +37,6 @@ Continuing the previous scan without that read is cheaper still, and the sealing
 
 ## Not built
 
-- **One journal and sync for a node.** The syncs are about 2% of all CPU, and the change would touch every recovery rule of the history. Keeping the journal open would save a quarter of that, but
+- **One journal and sync for a node.** The syncs are about 2% of all CPU, and the change would touch every recovery rule of the history. Keeping the journal open would save about a fifth of that, but
   opening it is how a lost journal is found.
 - **Summaries** are still the largest job, at about 280 ns a record on two copies. Sorting, varints and the merge have about equal parts.
