@@ -11,7 +11,7 @@ import java.util.List;
 public final class ApprovalMapper {
     private ApprovalMapper() {}
 
-    /** @throws HexmoorException with invalid_request or unknown_ledger */
+    /** Converts source, or throws {@link HexmoorException} with invalid_request or unknown_ledger. */
     public static Terms createTerms(ApprovalTerms source, LedgerCodes ledgers) {
         TransferId id = source.transferId();
         if ((id != null) == source.reusable()) {
