@@ -67,7 +67,7 @@ class ClientCommandsTest {
                 .get("approval")
                 .asText();
         String line =
-                ("{'id':'ID','approvals':['%s'],%s,{'ledger':'USD','account':%d,'amount':-10},{'ledger':'EUR','account':%d,'amount':9}]}")
+                "{'id':'ID','approvals':['%s'],%s,{'ledger':'USD','account':%d,'amount':-10},{'ledger':'EUR','account':%d,'amount':9}]}"
                         .formatted(approval, common, payer, payee)
                         .replace('\'', '"');
         UUID id = UUID.randomUUID();
