@@ -82,6 +82,8 @@ Single runs at the same time, in ns a transfer of `clearing` that the profile at
 | `Long.compress` joins a varint's bytes | 77 | No: it is slow on processors without a fast instruction for it |
 | Plans of 64 operations | 89 | No |
 
+Whole runs with the vectorized hash took 408, 445 and 468 ns of CPU time a transfer, against 451, 463 and 471 at the same time. That is 4%, and within the noise.
+
 ## What remains
 
 - Id claims run on one worker, and the running thread verifies and parses a slice before any worker starts.

@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.engine.plan;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.files.SipHashBatch;
 import com.hexmoor.server.ledger.engine.state.PartitionedChecks;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.ledger.history.History;
@@ -69,7 +70,7 @@ public final class Plan extends Padded {
 
     final int ledger;
     final PlanDecoder decoder;
-    private final IdKeys idKeys;
+    private final SipHashBatch idHasher;
     private int[] descriptors = {};
 
     /** An operation's checks are those from its element of this array to the next. */
@@ -78,7 +79,7 @@ public final class Plan extends Padded {
     public Plan(int ledger, String ledgerCode, IdKeys idKeys) {
 
         this.ledger = ledger;
-        this.idKeys = idKeys;
+        idHasher = new SipHashBatch(idKeys.hasher());
         decoder = new PlanDecoder(this, ledgerCode);
     }
 
@@ -198,8 +199,12 @@ public final class Plan extends Padded {
         return input.timesMillis[firstIndex + operation] * 1000 >= expiresAtMicros ? EXPIRED_FLAG : 0;
     }
 
+    /** Sets idHashes to {@link IdKeys#hashKey} of the decoded ids. */
+    void hashIds() {
+        idHasher.hashTriples(idFields, idHashes, operationCount);
+    }
+
     void setId(int operation, long space, long high, long low) {
-        idHashes[operation] = idKeys.hashKey(space, high, low);
         idFields[ID_FIELD_COUNT * operation] = space;
         idFields[ID_FIELD_COUNT * operation + 1] = high;
         idFields[ID_FIELD_COUNT * operation + 2] = low;

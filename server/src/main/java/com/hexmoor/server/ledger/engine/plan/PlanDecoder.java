@@ -26,6 +26,7 @@ final class PlanDecoder {
                 decodeOperation(operation);
             }
         }
+        plan.hashIds();
     }
 
     /** Decodes an operation of any kind. */

@@ -23,7 +23,7 @@ public final class PlanPipeline {
     /** Small enough that a plan and the cache lines that it prefetches stay in the first-level cache or near it. */
     private static final int MAX_PLAN_OPERATIONS = 128;
 
-    private static final int TYPICAL_PLAN_BYTES = 44 << 10;
+    private static final int TYPICAL_PLAN_BYTES = 40 << 10;
     /** How many plans the workers may be ahead. A whole turn's input fits, so they seldom wait. */
     private static final int RING_PLANS = 64;
 

@@ -73,6 +73,7 @@ class OrdinaryTransfersTest {
     }
 
     private static List<Object> listFields(Plan plan) {
+        plan.hashIds();
         var fields = new ArrayList<Object>(List.of(
                 Arrays.toString(plan.idFields),
                 plan.idHashes[0],
