@@ -55,7 +55,7 @@ public final class SipHashBatch {
             }
             runRound(lanes);
         }
-        Arrays.fill(lanes, WORD, WORD + LANE_COUNT, (long) WORD_COUNT * Long.BYTES << 56);
+        Arrays.fill(lanes, WORD, WORD + LANE_COUNT, ((long) WORD_COUNT * Long.BYTES) << 56);
         runRound(lanes);
         Arrays.fill(lanes, WORD, WORD + LANE_COUNT, 0);
         for (int lane = 0; lane < LANE_COUNT; lane++) {

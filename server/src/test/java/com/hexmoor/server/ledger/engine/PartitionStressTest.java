@@ -120,7 +120,7 @@ class PartitionStressTest {
     }
 
     private Operation openAccount() {
-        long account = balances.size() + 1;
+        long account = balances.size() + 1L;
         balances.put(account, account % 2 == 0 ? 100_000L : 300L);
         expectedOutcomes.addInt(Outcome.COMMITTED);
         return createOpening(account, account % 2 == 0 ? 100_000L : 300L);
@@ -156,7 +156,7 @@ class PartitionStressTest {
 
     /** The highest number is not yet open. */
     private long drawAccount() {
-        return 1 + random.nextInt(random.nextInt(8) == 0 ? HOT_ACCOUNT_COUNT : balances.size() + 1);
+        return 1L + random.nextInt(random.nextInt(8) == 0 ? HOT_ACCOUNT_COUNT : balances.size() + 1);
     }
 
     private int checkLegs(Operation transfer) {

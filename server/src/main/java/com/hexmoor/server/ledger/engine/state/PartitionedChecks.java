@@ -51,7 +51,7 @@ public final class PartitionedChecks {
             items[offset + ACCOUNT] = checks.accounts[check];
             items[offset + AMOUNT] = checks.isOrdinaryLeg(check) ? checks.amounts[check] : 0;
             int awaitingBit = checks.awaitsOtherLedgers(check) ? 1 : 0;
-            items[offset + REFERENCE] = 2 * check + awaitingBit;
+            items[offset + REFERENCE] = 2L * check + awaitingBit;
             awaitingCounts[partition] += awaitingBit;
         }
     }
@@ -65,6 +65,6 @@ public final class PartitionedChecks {
     }
 
     private static int getPartition(long account, int partitionCount) {
-        return (int) ((account * FIBONACCI_MULTIPLIER >>> Integer.SIZE) * partitionCount >>> Integer.SIZE);
+        return (int) ((((account * FIBONACCI_MULTIPLIER) >>> Integer.SIZE) * partitionCount) >>> Integer.SIZE);
     }
 }
