@@ -237,7 +237,8 @@ final class RecordBlock {
         for (int index = 1; index < recordCount; ) {
             long pairs = peekShortPairs(in, recordCount - index);
             if (pairs >= 0) {
-                position += (pairs & PAIR_DELTA_BITS) * 0x0001_0001_0001_0001L >>> 48;
+                // The product has the sum of the four deltas in its highest 16 bits.
+                position += ((pairs & PAIR_DELTA_BITS) * 0x0001_0001_0001_0001L) >>> 48;
                 in.skip(Long.BYTES);
                 index += PAIRS_PER_WORD;
             } else {
@@ -259,7 +260,7 @@ final class RecordBlock {
             long pairs = peekShortPairs(in, count - index);
             if (pairs >= 0) {
                 for (int pair = 0; pair < PAIRS_PER_WORD; pair++) {
-                    position += pairs >>> (Short.SIZE * pair) & 0xFF;
+                    position += (pairs >>> (Short.SIZE * pair)) & 0xFF;
                     positions[index + pair] = position;
                     payloadOffsets[index + pair] = payloadBytes;
                     payloadBytes += (int) (pairs >>> (Short.SIZE * pair + Byte.SIZE)) & 0xFF;
