@@ -132,7 +132,8 @@ final class ClusterGenerator {
         drawSetting("history_fetch_bytes", 200, 50_000);
         drawSetting("history_scrub_pause_millis", 200, 10_000);
         drawSetting("scan_step_slots", 4, 4096);
-        drawSetting("account_scrub_per_second", 5, 500);
+        // This takes no draw, which would change the later settings of every recorded seed.
+        settings.put("account_scrub_per_second", settings.get("scan_step_slots"));
         drawSetting("max_inbox_bytes", 2000, 1 << 20);
         drawSetting("relay_message_interval_micros", 10, 2000);
         drawPowerOfTwo("log_segment_bytes", 9, 15);
