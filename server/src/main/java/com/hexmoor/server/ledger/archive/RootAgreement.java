@@ -152,9 +152,7 @@ final class RootAgreement {
         if (next != null && nowNanos >= nextNanos) {
             return startVerification(roots, adopted.tree(), next);
         }
-        return nowNanos >= deadline
-                ? startProposal(roots, adopted.tree(), decided.mark())
-                : Math.min(deadline, nextNanos);
+        return nowNanos >= deadline ? startProposal(roots, adopted, decided.mark()) : Math.min(deadline, nextNanos);
     }
 
     private boolean isAdoptionOf(LedgerRoots roots) {
@@ -265,11 +263,12 @@ final class RootAgreement {
         return context.segments.getSealedCount() > Math.max(segmentCount, context.segments.getDeletedCount());
     }
 
-    private long startProposal(LedgerRoots roots, LedgerTree parent, LogCursor decidedMark) {
+    private long startProposal(LedgerRoots roots, TreeAdopter.Adoption adopted, LogCursor decidedMark) {
+        LedgerTree parent = adopted.tree();
         RootProposer.Proposal previous = proposal;
         List<TreeEntry> entries = backups.listEntries();
         // The first proposer has only just sealed its segment, so a tail would add little to the backup.
-        boolean omitsTail = isFirstProposer() && entries.isEmpty() && hasSegmentAfter(parent.getSegmentCount());
+        boolean omitsTail = isFirstProposer() && entries.isEmpty() && hasSegmentAfter(adopted.segmentCount());
         LogCursor through = omitsTail ? parent.getEnd() : decidedMark;
         List<String> idNames = listIdFiles(parent);
         return startTask(

@@ -73,9 +73,9 @@ public final class TickPolicy {
         return getResultIntervalNanos(2 * (relayCount / ClusterConfig.ZONE_COUNT - 1));
     }
 
-    /** Returns the time between a root's votes, which go to each other root. */
+    /** Returns the time between a root's votes. It has no minimum, because the replicas' publications already pace them. */
     public long getVoteIntervalNanos() {
-        return getResultIntervalNanos(ClusterConfig.ZONE_COUNT - 1);
+        return loadIntervalNanos * 2 / 3;
     }
 
     /** Returns the time between health reports, idleNanos after the last batch. Each gateway hears from every relay. */
