@@ -36,4 +36,7 @@ Seed 5008617 misses its deadline on some commits, by 205 ms on the one that was 
 0.9 s at 2,344 and 1.4 s at 3,579. A frame of retries was then refused as `overloaded`, and its client's backoff used up the slack of 1.5 s.
 
 The model gives the other hops 1.25 times the mean latency and half a tick, but the roots' vote only the mean latency, although votes have a tick of 0.5 ms.
-The same allowance would add 0.6 ms to a link, and about 0.4 s to that deadline. That loosens a limit, so it was not done without a second review.
+The system was changed first: at a low rate a vote no longer waits for a tick. The seed still missed its deadline, by 55 ms for the first late call.
+
+A second review then found the model wrong by its own rule. It gives every hop 1.25 times the mean latency, because a round waits for its slowest message, and the
+vote's hop was added without that factor. The hop now has it, and no allowance for a tick. **That loosens the limit of a link by about 5%.**
