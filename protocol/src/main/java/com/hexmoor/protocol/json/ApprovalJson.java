@@ -11,7 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the terms of an approval. Any mistake throws {@link HexmoorException} with invalid_request. */
+/** Parses the terms of an approval. Any mistake throws HexmoorException with invalid_request. */
 public final class ApprovalJson {
     private static final JsonInput.Schema TERMS =
             new JsonInput.Schema(3, "submitter", "expires_at", "legs", "transfer_id", "reusable", "conditions");
