@@ -355,5 +355,11 @@ public final class SnapshotClient {
                             .setByteCount(byteCount)
                             .build()));
         }
+
+        /** An empty range gets no reply. */
+        @Override
+        public void sendKeepAlive() {
+            attempt.sendMessage(SchemaMessages.encodeMessage(ledger, FetchSnapshotRange.getDefaultInstance()));
+        }
     }
 }

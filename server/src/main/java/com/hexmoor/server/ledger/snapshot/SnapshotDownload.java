@@ -27,9 +27,15 @@ public final class SnapshotDownload {
         boolean isOpen();
 
         void requestRange(FileEntry entry, long fileOffset, int byteCount);
+
+        /** Tells a source that ends idle sessions that the download continues. */
+        default void sendKeepAlive() {}
     }
 
     private static final long REPLY_TIMEOUT_NANOS = 10_000_000_000L;
+
+    /** Well below the idle timeout of {@link SnapshotServer}, which a slow local disk can exceed between two requests. */
+    private static final long KEEP_ALIVE_INTERVAL_NANOS = 5_000_000_000L;
     /** Keeps the dirty pages from delaying another process's fsync on the same disk. */
     private static final long SYNC_INTERVAL_BYTES = 8 << 20;
 
@@ -74,6 +80,7 @@ public final class SnapshotDownload {
 
     private int verifiedCount;
     private long writtenBytes;
+    private long nextKeepAliveNanos;
     private @Nullable String failure;
 
     SnapshotDownload(
@@ -84,6 +91,7 @@ public final class SnapshotDownload {
         queue = new StorageQueue(runtime, "snapshot-write");
         syncQueue = new StorageQueue(runtime, "snapshot-sync");
         this.windowBytes = windowBytes;
+        nextKeepAliveNanos = runtime.getNanoTime() + KEEP_ALIVE_INTERVAL_NANOS;
         requestBytes = Math.min(MAX_REQUEST_BYTES, Math.ceilDiv(windowBytes, 4));
         unassignedFiles = new ArrayList<>(manifest.files());
         unassignedFiles.sort(Comparator.comparing(FileEntry::isCanonical));
@@ -175,7 +183,17 @@ public final class SnapshotDownload {
         return null;
     }
 
+    /** Only a completed task keeps the sessions open, so that a hung disk does not pin the sources' files. */
+    private void onDiskProgress() {
+        long nowNanos = runtime.getNanoTime();
+        if (nowNanos >= nextKeepAliveNanos) {
+            nextKeepAliveNanos = nowNanos + KEEP_ALIVE_INTERVAL_NANOS;
+            sources.forEach(state -> state.source.sendKeepAlive());
+        }
+    }
+
     private void onWritten(SourceState state, FileCopy copy, int byteCount) {
+        onDiskProgress();
         state.pendingBytes -= byteCount;
         state.lastProgressNanos = runtime.getNanoTime();
         writtenBytes += byteCount;
@@ -188,6 +206,7 @@ public final class SnapshotDownload {
     }
 
     private void onFinished(SourceState state, FileCopy copy) {
+        onDiskProgress();
         if (!sources.contains(state)) {
             return;
         }
@@ -237,7 +256,7 @@ public final class SnapshotDownload {
         FileCopy(FileEntry entry) {
             this.entry = entry;
             path = generation.getDirectory(entry.part()) + "/" + entry.name();
-            queue.execute(this::createFile);
+            queue.execute(this::createFile, SnapshotDownload.this::onDiskProgress);
         }
 
         void createFile() {
