@@ -30,3 +30,6 @@ Of the 6,464 submissions of the next 4 s, 36 miss the deadline. The test therefo
 
 **After [two computations for outcomes](two-computations-for-outcomes.md).** The result depends on the phase of the nodes' timers. With eight start delays, the maximum latency was
 412, 1,271, 1,580, 2,023, 2,434, 3,207, 3,523 and 4,794 ms. Two builds just before missed the deadline in 7 and in 0 of the 8. The test now tries 28 start delays.
+
+**After [chunk stamps](chunk-stamps.md).** With the root of zone 1 crashed, 91 start delays gave at most 627 ms, which looked like a fix. It was only another schedule:
+with the crashed root's zone varied, a later build took 682 to 5,407 ms in nine runs. The test now crashes each zone's root at each start delay.

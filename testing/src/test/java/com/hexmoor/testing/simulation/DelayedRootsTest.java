@@ -46,16 +46,18 @@ class DelayedRootsTest {
     private final Random random = new Random(1);
     private long lastId = 1L << 40;
 
-    /** The latency depends on the phase of the nodes' timers. */
+    /** The latency depends on the phase of the nodes' timers, and on the zone of the crashed root. */
     @Test
     @ExpectedFailure(LATENCY_PROMISE)
     void dependentTransfersMeetTheDeadlineWithDelayedRoots() {
         for (int startDelayMillis = 0; startDelayMillis < 1000; startDelayMillis += 37) {
-            var run = new DelayedRootsTest();
-            run.openAccounts();
-            run.crashLedgerWithWaitingTransfers();
-            run.context.getScheduler().runFor(startDelayMillis * MILLISECOND);
-            run.checkLatencyAfterRestarts(300);
+            for (int crashedZone = 0; crashedZone < 3; crashedZone++) {
+                var run = new DelayedRootsTest();
+                run.openAccounts();
+                run.crashLedgerWithWaitingTransfers();
+                run.context.getScheduler().runFor(startDelayMillis * MILLISECOND);
+                run.checkLatencyAfterRestarts(300, crashedZone);
+            }
         }
     }
 
@@ -63,7 +65,7 @@ class DelayedRootsTest {
     void dependentTransfersMeetTheDeadlineWithoutTheDelay() {
         openAccounts();
         crashLedgerWithWaitingTransfers();
-        checkLatencyAfterRestarts(0);
+        checkLatencyAfterRestarts(0, 1);
     }
 
     private void openAccounts() {
@@ -94,7 +96,7 @@ class DelayedRootsTest {
         context.getScheduler().runFor(2 * SECOND);
     }
 
-    private void checkLatencyAfterRestarts(int rootDelayMillis) {
+    private void checkLatencyAfterRestarts(int rootDelayMillis, int crashedZone) {
         List<SimulatedMachine> roots = context.findMachines(node -> node.role() == Role.RELAY);
         restartUnderLoad(roots);
         delayRoutes(roots, rootDelayMillis);
@@ -103,7 +105,7 @@ class DelayedRootsTest {
                 node -> node.role() == Role.LEDGER && !node.ledgers().contains(LOST_LEDGER)));
         // Each zone loses its replica of a different ledger.
         context.findMachines(node -> node.ledgers().contains(node.zone())).forEach(SimulatedMachine::crash);
-        roots.get(1).crash();
+        roots.get(crashedZone).crash();
 
         List<Call> calls = runLoad(4);
         context.requireProgress(
