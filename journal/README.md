@@ -28,6 +28,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [sequencer-log-layout](sequencer-log-layout.md) | Snapshots as log entries, in a log with gaps |
 | [follower-commit](follower-commit.md) | Committing on followers before the leader |
 | [sequencing-latency](sequencing-latency.md) | The floor of the sequencing stage, and when a slow leader gives way |
+| [batch-cost](batch-cost.md) | The messages and wakeups of a batch, and what bounds their rate |
+| [chunk-stamps](chunk-stamps.md) | Confirming batch time without a round trip |
 | [chunk-replication](chunk-replication.md) | Replicating chunks from the gateways |
 | [batch-time](batch-time.md) | Batch time as the median of three clocks |
 | [leader-failover](leader-failover.md) | Shortening a failover under load |

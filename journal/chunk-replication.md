@@ -32,7 +32,7 @@ At 1,400,000/s the modes are equal within the noise. At 2,000,000/s USD shed loa
 weak evidence, and the second mode happened to meet USD's stalls. The placement times do not depend on USD. Copies cost a
 gateway about a quarter of a core, and a root under 3% of its thread at 1,400,000/s. Fewer than 40 of 3,300 chunks a second were fetched.
 
-The threshold of 8 KiB was not tuned. With six gateways it corresponds to about 750,000 transfers/s, below which the
+Copies now also need [a high rate](batch-cost.md#changes). The threshold of 8 KiB was not tuned. With six gateways it corresponds to about 750,000 transfers/s, below which the
 first rows show nothing to gain.
 
 **Wrong guess.** We had blamed the refusals at 2,000,000/s on the single stream. On these machines the stream kept up
