@@ -107,7 +107,7 @@ public final class InputRunner {
         historyByteCost = TURN_BYTES / historyTurnBytes;
         // The limit on accounts is checked between items, so one item's openings must be a small part of the heap.
         long maxItemBytes = Math.clamp(memory.getTotalBytes() / 128, MIN_HISTORY_TURN_BYTES, TURN_BYTES);
-        inbox.setHistoryItemBytes((int) Math.min(maxItemBytes, historyTurnBytes));
+        inbox.setHistoryItemBytes((int) Math.min(maxItemBytes, (long) historyTurnBytes));
         inbox.setRestoredPosition(runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION));
         inbox.setCursor(engine.getCursor());
         inbox.setBatchListener(engine::announceRecord);
