@@ -62,5 +62,6 @@ One piece of history overshot it by 4,700 accounts on a heap of 4 MiB, so those 
 ## Open
 
 - No cluster has run with a billion accounts: its four copies need 170 GB.
-- Growth replaces segments, whose garbage only a full collection frees. Those paused the process for 0.35 to 0.6 s at 5 to 6 GB, so seconds are likely at 42 GB.
+- Growth replaces segments, whose garbage only a full collection frees. Those paused the process for 0.35 to 0.6 s at 5 to 6 GB, and once for 2.2 s in a heap of 19 GB on an overloaded machine.
+  That run of one table with a billion accounts was stopped unfinished, because the machine was short of memory.
 - A table has at most 2^18 segments, which hold about 1.4 billion accounts.
