@@ -13,7 +13,7 @@ four messages to each batch. Between regions it adds 5 ms, until a witness answe
 A gateway on the leader's host shares its suspensions, so its chunks always wait for a round. A layout with a gateway on each sequencer's machine therefore gains little.
 
 **Gain.** On one machine at 100,000 transfers/s and 485 batches/s, the sequencers sent 64 clock requests a second, of which 30 are periodic. Before, the leader sent two for each
-batch. In a cold start on an overloaded machine, about a fifth of the batches needed a round, because stamps arrived over 2 ms late. In the simulator, with followers 20 ms away, a placement takes at most
+batch. In a cold start on an overloaded machine, about 30% of the batches needed a round; we infer that stamps arrived over 2 ms late. In the simulator, with followers 20 ms away, a placement takes at most
 23 ms instead of 26. Latency on real machines is not measured.
 
 **Cost.** Batch time may be behind a chunk's send by a further 2 ms and half a round trip. A jump of the leader's monotonic clock goes unnoticed for up to 200 ms if a gateway of another zone is wrong by the same amount.

@@ -36,7 +36,7 @@ final class ScratchOperations {
                 ? TransferId.ofTime(transferNumber, random.nextLong(), random.nextLong())
                 : new TransferId(random.nextLong(), random.nextLong());
         operation.resetTransfer(id.high(), id.low());
-        int firstLedger = Math.min(random.nextInt(ledgerCount), random.nextInt(ledgerCount));
+        int firstLedger = random.nextInt(1 + random.nextInt(ledgerCount));
         int participantCount = random.nextInt(6) == 0 ? random.nextInt(2, ledgerCount + 1) : 1;
         for (int index = 0; index < participantCount; index++) {
             addLegs(operation, (firstLedger + index) % ledgerCount, random);
