@@ -26,6 +26,20 @@ class SipHashTest {
     }
 
     @Test
+    void hashOfBytesMatchesBouncyCastleAtEveryLength() {
+        var random = new Random(2);
+        var hasher = new SipHash(random.nextLong(), random.nextLong());
+        var bytes = new byte[300];
+        random.nextBytes(bytes);
+        for (int length = 0; length <= bytes.length - 3; length++) {
+            var reference = new org.bouncycastle.crypto.macs.SipHash(1, 3);
+            reference.init(new KeyParameter(encodeWords(hasher.key0(), hasher.key1())));
+            reference.update(bytes, 3, length);
+            assertThat(hasher.hashBytes(bytes, 3, length)).isEqualTo(reference.doFinal());
+        }
+    }
+
+    @Test
     void theKeyDependsOnTheSecretAndNotOnThePublicClusterId() {
         String secret = "a".repeat(64);
         SipHash original = createHasher(1, secret, Map.of());

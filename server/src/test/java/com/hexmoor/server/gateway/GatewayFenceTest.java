@@ -34,7 +34,7 @@ class GatewayFenceTest {
                 .getMachine(replica)
                 .start(_ ->
                         new ScriptedNode((link, request) -> answerLookup(link, request, RetryProtocol.ARCHIVED_ID)));
-        var load = new ClusterHealth.Load(0, 0, Long.MAX_VALUE, new IdStatus(0, true), false);
+        var load = new ClusterHealth.Load(0, 0, Long.MAX_VALUE, new IdStatus(0, true, false), false);
         var health = new ClusterHealth.Ledger(true, 0, false, List.of(), List.of(replica), load);
         fixture.relays.forEach(relay -> relay.healthOverrides.put(USD, health));
         fixture.runForMillis(200);

@@ -37,9 +37,9 @@ class ArchiveOutageTest {
         assertThat(collectWarningsAfter(0, 60)).isEmpty();
     }
 
-    /** A gateway refuses the retries. Without intervals that cover them, it sequences them until 256 wait. */
+    /** A gateway refuses the retries of ordered ids. Without intervals that cover them, it sequences them until 256 wait. */
     @ParameterizedTest
-    @CsvSource({"true, true, 0, 0", "false, true, 0, 0", "false, false, 256, 999"})
+    @CsvSource({"true, true, 0, 0", "false, true, 0, 0", "true, false, 256, 999"})
     void oldRetriesDuringAnOutageDoNotStopFreshTransfers(
             boolean hasOrderedIds, boolean hasCover, long minWaitingCount, long maxWaitingCount) {
         if (!hasCover) {
@@ -71,7 +71,7 @@ class ArchiveOutageTest {
                         .filter(call -> !call.isFinished())
                         .count())
                 .as("retries that need the archive")
-                .isGreaterThanOrEqualTo(256);
+                .isBetween(hasOrderedIds ? 256L : 0, hasOrderedIds ? Long.MAX_VALUE : 0);
 
         cluster.context.getCluster().getArchive().setFailureProbability(0);
         cluster.requireFinished(30 * SECOND);

@@ -22,6 +22,7 @@ final class EmptyIdCovers {
                         ledger,
                         SchemaMessages.parseBody(ArchivedIdIntervals.parser(), message).toBuilder()
                                 .setIntervals(SchemaMessages.toField(intervals))
+                                .setOrderedIntervals(SchemaMessages.toField(intervals))
                                 .build());
                 message.wrap(replacement.getArray(), 0, replacement.getLength());
             }

@@ -9,6 +9,8 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ResultStream;
@@ -28,7 +30,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.commons.support.ReflectionSupport;
@@ -91,7 +93,7 @@ class HungArchiveTest {
     @Test
     void confirmationLeavesAReplicaWhoseArchiveHangs() {
         List<LedgerOperation> originals = archiveUsdTransfers();
-        delayConfirmingReplica(originals.getFirst(), 60 * SECOND);
+        delayConfirmingReplica(originals.get(1000), 60 * SECOND);
 
         Call retry = submitRetry(originals.get(500));
 
@@ -104,7 +106,7 @@ class HungArchiveTest {
     @Test
     void hedgedConfirmationAwaitsTheOnlySiblingThatCanAnswer() {
         List<LedgerOperation> originals = archiveUsdTransfers();
-        delayConfirmingReplica(originals.getFirst(), SECOND);
+        delayConfirmingReplica(originals.get(1000), SECOND);
         cluster.context
                 .findMachines(node -> node.ledgers().contains(0)
                         && !List.of("ledger-usd-0", "ledger-usd-1").contains(node.id()))
@@ -193,12 +195,15 @@ class HungArchiveTest {
         }
     }
 
-    /** Returns the transfers, oldest first. They have no leg on EUR, whose replicas would confirm them too. */
+    /** Returns the transfers, oldest first. They have no leg on EUR, whose replicas would confirm them too, and no digests. */
     private List<LedgerOperation> archiveUsdTransfers() {
-        List<LedgerOperation> originals = Stream.<LedgerOperation>generate(() -> cluster.workload
-                        .getGenerator()
-                        .createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS))
-                .limit(2000)
+        List<LedgerOperation> originals = LongStream.rangeClosed(1, 2000)
+                .<LedgerOperation>mapToObj(number -> Transfer.of(
+                        TransferId.ofTime(number, 0, 0),
+                        "USD",
+                        AccountUniverse.FUNDED_ACCOUNTS.getFirst(),
+                        AccountUniverse.FUNDED_ACCOUNTS.getLast(),
+                        1))
                 .toList();
         for (int start = 0; start < originals.size(); start += 100) {
             cluster.workload.submitOperations(cluster.workload.getAdmin(), originals.subList(start, start + 100));

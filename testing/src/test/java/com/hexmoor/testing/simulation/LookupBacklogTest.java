@@ -4,11 +4,16 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.scheduling.rules.IdKeys;
+import com.hexmoor.server.schema.ArchivedIdIntervals;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.List;
@@ -16,7 +21,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** History is deleted, so every unordered id needs a lookup. A principal's queue holds 10,000 bytes. */
+/** History is deleted, and the gateway takes every id for one without a digest, so each needs a lookup. A principal's queue holds 10,000 bytes. */
 class LookupBacklogTest {
     private final StartedCluster cluster = new StartedCluster(Map.of(
             "archive_url", "file:/archive",
@@ -29,6 +34,7 @@ class LookupBacklogTest {
 
     @Test
     void burstAboveTheQueueLimitCommitsItsFirstFrame() {
+        cluster.getMachine("gateway-0").getRunningProcess().setMessageInterceptor(LookupBacklogTest::markAllIdsOrdered);
         for (int frame = 0; frame < 10; frame++) {
             submitFrame(frame);
             cluster.requireFinished(SECOND);
@@ -50,6 +56,20 @@ class LookupBacklogTest {
                 .isTrue();
         assertThat(first.getLastResult().code()).isEqualTo(ResultCode.COMMITTED);
         cluster.requireFinished(30 * SECOND);
+        assertThat(cluster.getMachine("gateway-0").getRunningProcess().sumMetric("hexmoor_gateway_id_lookups_total"))
+                .isGreaterThan(900);
+    }
+
+    private static void markAllIdsOrdered(ByteReader message) {
+        if (MessageType.peek(message) == MessageType.ID_INTERVALS) {
+            MessageType.read(message);
+            int ledger = message.readVarintAsInt();
+            ArchivedIdIntervals reply = SchemaMessages.parseBody(ArchivedIdIntervals.parser(), message);
+            ByteWriter replacement = SchemaMessages.encodeMessage(
+                    ledger,
+                    reply.toBuilder().setOrderedIntervals(reply.getIntervals()).build());
+            message.wrap(replacement.getArray(), 0, replacement.getLength());
+        }
     }
 
     private List<SimulatedClient.Call> submitFrame(long frame) {

@@ -142,7 +142,7 @@ class OldHistoryTest {
     }
 
     @Test
-    void lostArchiveDelaysOldRetriesButNoFreshTransfer() {
+    void lostArchiveDelaysNoFreshTransferAndNoRetryOfAnUnorderedId() {
         restartReplicas();
         Map<String, byte[]> intact = new TreeMap<>(archive.getObjects());
         archive.getObjects().keySet().removeIf(key -> key.endsWith(".segment"));
@@ -151,11 +151,9 @@ class OldHistoryTest {
 
         cluster.workload.submitOperations(
                 cluster.workload.getAdmin(), List.of(log.get(500).operation()));
-        cluster.context.getScheduler().runFor(3 * SECOND);
-        assertThat(cluster.workload.isFinished()).isFalse();
+        cluster.requireFinished(SECOND);
 
         intact.forEach(archive.getObjects()::putIfAbsent);
-        cluster.requireFinished(30 * SECOND);
         audit.auditCluster();
     }
 

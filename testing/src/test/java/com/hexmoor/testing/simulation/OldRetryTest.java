@@ -94,7 +94,8 @@ class OldRetryTest {
             requireResults(submitFresh(20), 100 * MILLISECOND);
             requireCurrentReads();
         }
-        assertThat(retries).noneMatch(Call::isFinished);
+        // Unordered ids have digests, so their retries need no archive.
+        assertThat(retries).allMatch(retry -> retry.isFinished() != hasOrderedIds);
 
         archive.setFailureProbability(0);
         archive.setCallNanos(0);
@@ -105,7 +106,7 @@ class OldRetryTest {
     @Test
     void retriesThatPrecedeTheDetectionOfAnOutageAreFewAndDelayNoFreshTransfer() {
         EmptyIdCovers.installInterceptor(cluster);
-        fillArchive(false);
+        fillArchive(true);
         archive.setFailureProbability(1);
         for (int start = 1; start < 1500; start += 50) {
             submitOperations(createTransfers(start, start + 50));
@@ -124,6 +125,62 @@ class OldRetryTest {
         archive.setFailureProbability(0);
         cluster.requireFinished(30 * SECOND);
         audit.auditCluster();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, 0", "400, 0", "2000, 20", "400, 20"})
+    void retryOfARandomIdGetsItsResultDuringAnOutage(int laterTransferCount, long outageSeconds) {
+        isOrdered = false;
+        checkDebitAfterRetry(laterTransferCount, outageSeconds * SECOND);
+    }
+
+    @Test
+    void freshRandomIdsNeedNoLookup() {
+        fillArchive(false);
+        double lookupCount = countLookups();
+
+        requireResults(submitFresh(500), 100 * MILLISECOND);
+
+        assertThat(countLookups()).isEqualTo(lookupCount);
+    }
+
+    @Test
+    void reusedRandomIdsAreAnsweredAfterARestartDuringAnOutage() {
+        fillArchive(false);
+        requireResults(submitFresh(100), SECOND);
+        scheduler.runFor(2 * SECOND);
+        archive.setFailureProbability(1);
+        for (SimulatedMachine replica :
+                cluster.context.findMachines(node -> !node.ledgers().isEmpty())) {
+            replica.losePower();
+            replica.start(NodeFactory::createNode);
+            scheduler.runFor(2 * SECOND);
+        }
+
+        List<Call> calls =
+                submitOperations(List.of(createTransfer(100, 1), createTransfer(102, 1), createTransfer(200, 2)));
+
+        requireResults(calls, 200 * MILLISECOND);
+        assertThat(calls)
+                .map(call -> call.getLastResult().code())
+                .containsExactly(ResultCode.COMMITTED, ResultCode.COMMITTED, ResultCode.ID_CONFLICT);
+        archive.setFailureProbability(0);
+        audit.auditCluster();
+    }
+
+    @Test
+    void logPageWithASequencedRetryOfARandomIdNeedsNoArchive() {
+        fillArchive(false);
+        requireResults(submitFresh(1), SECOND);
+        long position = cluster.context.getHistory().getObservedPosition();
+        archive.setFailureProbability(1);
+
+        requireResults(submitOperations(createTransfers(50, 53)), 100 * MILLISECOND);
+
+        assertThat(audit.sendRequests(List.of(new Request.ReadLog(position, 10))))
+                .noneMatch(Reply.Failure.class::isInstance);
+        archive.setFailureProbability(0);
+        assertThat(countLoggedDuplicates()).isEqualTo(3);
     }
 
     @Test
@@ -172,7 +229,7 @@ class OldRetryTest {
         }
         requireResults(submitOperations(createTransfers(1, 20)), SECOND);
         network.heal();
-        assertThat(countLoggedDuplicates()).isZero();
+        assertThat(countLoggedDuplicates()).isEqualTo(19);
     }
 
     @ParameterizedTest
@@ -393,7 +450,7 @@ class OldRetryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true, 1", "false, true, 0", "false, false, 301"})
+    @CsvSource({"true, true, 1", "false, true, 301", "false, false, 301"})
     void onlyOldRetriesStayOutOfTheLog(boolean hasOrderedIds, boolean hasCover, int expectedDuplicateCount) {
         if (!hasCover) {
             EmptyIdCovers.installInterceptor(cluster);
@@ -436,7 +493,6 @@ class OldRetryTest {
     }
 
     private void checkDebitAfterRetry(int laterTransferCount, long outageNanos, Runnable startOutage) {
-        isOrdered = false;
         long account = 4_000_000;
         LedgerOperation original = Transfer.of(createId(1), "USD", account, PAYEE, 1);
         requireResults(submitOperations(List.of(new AccountOpening("USD", account, 2, 0), original)), SECOND);
@@ -450,9 +506,8 @@ class OldRetryTest {
         var retrier = new SimulatedClient(cluster.context, "admin", ClusterGenerator.ADMIN_TOKEN, 3000);
         List<Call> retries = cluster.workload.submitOperations(retrier, List.of(original));
         scheduler.runFor(SECOND);
-        assertThat(retries).noneMatch(Call::isFinished);
-
-        Call fresh = submitOperations(List.of(Transfer.of(createId(3), "USD", account, PAYEE, 1)))
+        assertThat(retries).allMatch(retry -> retry.isFinished() != isOrdered);
+        Call fresh = submitOperations(List.of(Transfer.of(createId(lastNumber + 2), "USD", account, PAYEE, 1)))
                 .getFirst();
         assertThat(scheduler.runUntil(fresh::isFinished, 25 * SECOND))
                 .as(FRESH_PROMISE)
@@ -502,6 +557,10 @@ class OldRetryTest {
         assertThat(scheduler.runUntil(cluster.workload::isFinished, timeoutNanos))
                 .as(RATE_PROMISE)
                 .isTrue();
+    }
+
+    private double countLookups() {
+        return cluster.getMachine("gateway-0").getRunningProcess().sumMetric("hexmoor_gateway_id_lookups_total");
     }
 
     private long countLoggedDuplicates() {

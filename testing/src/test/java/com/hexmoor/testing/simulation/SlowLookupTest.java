@@ -5,12 +5,14 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Id lookups take longer than twice gateway_overload_grace_millis. */
@@ -27,10 +29,13 @@ class SlowLookupTest {
                 "gateway_overload_grace_millis", "20"));
         Scheduler scheduler = cluster.context.getScheduler();
         SimulatedClient client = cluster.workload.getAdmin();
-        List<LedgerOperation> originals = Stream.<LedgerOperation>generate(() -> cluster.workload
-                        .getGenerator()
-                        .createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS))
-                .limit(2000)
+        List<LedgerOperation> originals = LongStream.rangeClosed(1, 2000)
+                .<LedgerOperation>mapToObj(number -> Transfer.of(
+                        TransferId.of(number),
+                        "USD",
+                        AccountUniverse.FUNDED_ACCOUNTS.getFirst(),
+                        AccountUniverse.FUNDED_ACCOUNTS.getLast(),
+                        1))
                 .toList();
         for (int start = 0; start < originals.size(); start += 100) {
             cluster.workload.submitOperations(client, originals.subList(start, start + 100));

@@ -16,6 +16,8 @@ final class ArchivedIds {
 
     /** Contains every id that the ledger claimed through coverPosition. */
     private IdRanges cover = IdRanges.EMPTY;
+    /** Contains the ordered ones among them. Replicas keep digests of the others. */
+    private IdRanges orderedCover = IdRanges.EMPTY;
 
     private long coverPosition;
 
@@ -37,6 +39,7 @@ final class ArchivedIds {
                 && status.coverPosition() == 0
                 && health.available()
                 && !health.load().equals(ClusterHealth.Load.NONE)) {
+            orderedCover = IdRanges.EMPTY;
             cover = IdRanges.EMPTY;
             coverPosition = 0;
             isCoverKnown = true;
@@ -57,7 +60,7 @@ final class ArchivedIds {
     }
 
     boolean coversId(long domain, long high, long low) {
-        return !isCoverKnown || cover.contains(domain, high, low);
+        return !isCoverKnown || (status.lacksDigests() ? cover : orderedCover).contains(domain, high, low);
     }
 
     /** The cover can be older than a replica's deletions, so every id counts during an outage. */
@@ -88,6 +91,7 @@ final class ArchivedIds {
         boolean isReported = receivedPosition > 0 && receivedPosition == status.coverPosition();
         if (isReported || receivedPosition > coverPosition) {
             cover = received;
+            orderedCover = IdRanges.decode(SchemaMessages.readField(reply.getOrderedIntervals()));
             coverPosition = receivedPosition;
             isCoverKnown = true;
         }

@@ -20,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,11 @@ public final class History {
     /** Returns the position through which records are, or may soon be, only in the archive. */
     public long getDeletionPosition() {
         return Math.max(announcedDeletionPosition, getLocalPosition());
+    }
+
+    /** Sets the function that {@link HistoryScanner#findArchivedOutcome} calls. */
+    public void setArchivedOutcomes(LongToIntFunction findOutcome) {
+        store.archivedOutcomes = findOutcome;
     }
 
     /** Keeps the records after position on local disk and in snapshots. Until the first call, that is all of them. */

@@ -75,7 +75,7 @@ final class HistoryFetches {
                 .toArray();
     }
 
-    /** Resolves only the repeats whose originals follow skippedPosition. */
+    /** Reads no original's record through skippedPosition. */
     static List<FoundOutcome> readOutcomes(HistoryScanner scanner, long[] ascendingPositions, long skippedPosition) {
         var found = new ArrayList<FoundOutcome>();
         HistoryRecord record = scanner.record;
@@ -94,16 +94,17 @@ final class HistoryFetches {
         }
         // In this order, each block of originals is read once.
         found.sort(Comparator.comparingLong(FoundOutcome::originalPosition));
-        found.replaceAll(item -> item.outcome == Outcome.REPEAT && item.originalPosition > skippedPosition
-                ? resolveRepeat(scanner, item)
-                : item);
+        found.replaceAll(item -> item.outcome == Outcome.REPEAT ? resolveRepeat(scanner, item, skippedPosition) : item);
         found.sort(Comparator.comparingLong(FoundOutcome::position));
         return found;
     }
 
-    /** Returns repeat unchanged if its original is undecided. */
-    private static FoundOutcome resolveRepeat(HistoryScanner scanner, FoundOutcome repeat) {
-        int originalOutcome = scanner.readRecord(repeat.originalPosition).outcome;
+    /** Returns repeat unchanged if its original is undecided or skipped. */
+    private static FoundOutcome resolveRepeat(HistoryScanner scanner, FoundOutcome repeat, long skippedPosition) {
+        int originalOutcome = scanner.findArchivedOutcome(repeat.originalPosition);
+        if (originalOutcome == Outcome.UNDECIDED && repeat.originalPosition > skippedPosition) {
+            originalOutcome = scanner.readRecord(repeat.originalPosition).outcome;
+        }
         return originalOutcome == Outcome.UNDECIDED
                 ? repeat
                 : new FoundOutcome(

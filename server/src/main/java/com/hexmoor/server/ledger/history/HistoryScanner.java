@@ -132,6 +132,11 @@ public final class HistoryScanner {
         return unverifiedOutcomes.maskOutcome(position, originals.getOutcome(originalIndex));
     }
 
+    /** Returns the outcome of a first use whose record is only archived, if the id index has it locally, and otherwise UNDECIDED. */
+    public int findArchivedOutcome(long position) {
+        return position <= getLocalPosition() ? store.archivedOutcomes.applyAsInt(position) : Outcome.UNDECIDED;
+    }
+
     /** Returns the position of the last record whose time is at most timeMillis, or 0. It moves the cursor. */
     public long findPositionAtTime(long timeMillis) {
         long number = store.catalog.findFirst(0, sealed.segmentCount(), range -> range.lastTimeMillis() > timeMillis);

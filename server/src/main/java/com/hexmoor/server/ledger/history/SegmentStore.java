@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.objects.ArchiveCache;
 import com.hexmoor.server.objects.ObjectRef;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class SegmentStore {
 
     /** The archive cache holds this many times pageBytes. */
     private static final int ARCHIVE_CACHE_PAGES = 128;
+
+    /** See {@link HistoryScanner#findArchivedOutcome}. */
+    volatile LongToIntFunction archivedOutcomes = _ -> Outcome.UNDECIDED;
 
     final HistoryDirectory directory;
     final SegmentCatalog catalog;

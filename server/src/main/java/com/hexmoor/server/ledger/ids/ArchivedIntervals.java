@@ -1,8 +1,12 @@
 package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.server.files.StorageQueue;
+import com.hexmoor.server.ledger.ids.PartitionHistogram.Classification;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps intervals for the gateways that cover the ids whose records are, or may soon be, only in the archive. */
 final class ArchivedIntervals {
@@ -32,13 +36,46 @@ final class ArchivedIntervals {
         return deletionPosition == 0 ? IdCover.EMPTY : cover;
     }
 
+    /**
+     * Passes intervals of the ordered ids through endPosition to onFound, or null if all ids in (afterPosition, endPosition] are
+     * ordered. view must be current, and no buffer may have an id through endPosition.
+     */
+    void findOrderedIds(IdView view, long afterPosition, long endPosition, Consumer<@Nullable IdIntervals> onFound) {
+        List<IdIntervals> found = new ArrayList<>(1);
+        view.retain();
+        queue.execute(
+                () -> {
+                    List<Classification> open = partitions.classifyOpenIds(endPosition, view.sealedIntervals);
+                    if (view.lastUnorderedPosition > afterPosition
+                            || open.stream().anyMatch(ids -> !ids.unordered().isEmpty())) {
+                        found.add(coverParts(listSealedIntervals(view, endPosition), listOrderedIntervals(open)));
+                    }
+                },
+                () -> onFound.accept(found.isEmpty() ? null : found.getFirst()));
+        queue.releaseAfterTasks(view::release);
+    }
+
     private IdCover coverThrough(IdView view, long position) {
-        Stream<IdInterval> sealed = view.openSummaries.stream()
+        List<IdInterval> sealed = listSealedIntervals(view, position);
+        return new IdCover(
+                coverParts(sealed, partitions.listRunIntervals(position)),
+                coverParts(sealed, listOrderedIntervals(partitions.classifyOpenIds(position, view.sealedIntervals))),
+                position);
+    }
+
+    private static List<IdInterval> listSealedIntervals(IdView view, long position) {
+        return view.openSummaries.stream()
                 .flatMap(file -> IdSummary.decode(file.readAll(), file.name).children().stream())
                 .filter(child -> child.name().getFirstPosition() <= position)
-                .flatMap(child -> child.intervals().asList().stream());
-        List<IdInterval> parts = Stream.concat(sealed, partitions.listRunIntervals(position).stream())
+                .flatMap(child -> child.intervals().asList().stream())
                 .toList();
-        return new IdCover(IdIntervals.cover(parts, MAX_INTERVAL_COUNT), position);
+    }
+
+    private static List<IdInterval> listOrderedIntervals(List<Classification> open) {
+        return open.stream().flatMap(ids -> ids.ordered().stream()).toList();
+    }
+
+    private static IdIntervals coverParts(List<IdInterval> sealed, List<IdInterval> others) {
+        return IdIntervals.cover(Stream.concat(sealed.stream(), others.stream()).toList(), MAX_INTERVAL_COUNT);
     }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One background search for the operation that claimed an id, for a later operation or for a lookup. The index proposes
- * candidates, and their records decide. One thread at a time uses it.
+ * candidates, and their records or digests decide. One thread at a time uses it.
  */
 final class ColdCheck {
     private static final long[] NO_CANDIDATES = {};
@@ -35,6 +35,8 @@ final class ColdCheck {
     boolean mayBeFiltered;
     /** Whether the search continues after a candidate, because the first was another id's. */
     boolean isExhaustive;
+    /** Whether a candidate has no digest, so that its record must be read. */
+    boolean lacksDigest;
     /** Whether the last step needed something that is unavailable. */
     boolean hasFailed;
 
@@ -124,6 +126,7 @@ final class ColdCheck {
 
     void clearCandidates() {
         candidates = NO_CANDIDATES;
+        lacksDigest = false;
     }
 
     /** Skips the search. */
@@ -141,10 +144,16 @@ final class ColdCheck {
     }
 
     void matchCandidates(IdRecords.Matcher matcher) {
-        original = null;
-        for (int index = 0; index < candidates.length && original == null; index++) {
-            original = matcher.matchRecord(candidates[index], key, payload);
+        IdRecords.Original found = null;
+        for (int index = 0; index < candidates.length && found == null; index++) {
+            found = matcher.matchRecord(candidates[index], key, payload);
         }
+        finishMatch(found);
+    }
+
+    /** found is null if every candidate is another id's. */
+    void finishMatch(IdRecords.@Nullable Original found) {
+        original = found;
         state = original != null || isExhaustive ? State.DONE : State.SEARCH;
         isExhaustive = true;
     }

@@ -31,6 +31,7 @@ final class ColdCheckRunner {
     private final int ledger;
     private final IdCheckQueues sharedQueues;
     private final IdRecords records;
+    private final DigestMatcher digestMatcher;
     private final SealedFiles sealedFiles;
     private final long partitionPositions;
     private final ColdCheckPool local;
@@ -48,6 +49,7 @@ final class ColdCheckRunner {
             int ledger,
             IdCheckQueues sharedQueues,
             IdRecords records,
+            ClaimDigests digests,
             IdDirectory directory,
             SealedFiles sealedFiles,
             @Nullable IdArchive archive,
@@ -56,6 +58,7 @@ final class ColdCheckRunner {
         this.ledger = ledger;
         this.sharedQueues = sharedQueues;
         this.records = records;
+        digestMatcher = new DigestMatcher(digests, directory.hasher);
         this.sealedFiles = sealedFiles;
         partitionPositions = limits.partitionPositions();
         var summaries = new LruCache<>(limits.summaryCacheBytes(), IdSummary::estimateHeapBytes);
@@ -162,13 +165,19 @@ final class ColdCheckRunner {
 
     private boolean needsArchive(ColdCheck check) {
         return check.state == ColdCheck.State.ARCHIVE_SEARCH
-                || (check.state == ColdCheck.State.MATCH && check.getOldestCandidate() <= records.getLocalPosition());
+                || (check.state == ColdCheck.State.MATCH
+                        && check.getOldestCandidate() <= records.getLocalPosition()
+                        && (check.lacksDigest
+                                || check.getOldestCandidate()
+                                        > digestMatcher.digests().getPosition()));
     }
 
     private void retryChecks(int maxCount) {
         for (int remaining = Math.min(maxCount, failed.size()); remaining > 0; remaining--) {
             ColdCheck check = failed.remove();
             check.hasFailed = false;
+            // The digest may have been built meanwhile.
+            check.lacksDigest = false;
             add(check);
         }
     }
@@ -177,12 +186,14 @@ final class ColdCheckRunner {
         List<ColdCheck> searches = new ArrayList<>(batch.checks.size());
         List<ColdCheck> matches = new ArrayList<>();
         long maxPosition = 0;
+        // In the local pool, digests take the place of the records through this position.
+        long archivedPosition = pool.equals(local) ? records.getLocalPosition() : 0;
         for (ColdCheck check : batch.checks) {
-            if (check.state == ColdCheck.State.MATCH) {
+            if (check.state != ColdCheck.State.MATCH) {
+                searches.add(check);
+            } else if (check.getOldestCandidate() > archivedPosition) {
                 matches.add(check);
                 maxPosition = Math.max(maxPosition, check.getNewestCandidate());
-            } else {
-                searches.add(check);
             }
         }
         boolean isShort = pool.equals(local) && !isDiskSlow && batch.checks.size() < Policy.LOCAL.minBatchSize();
@@ -197,7 +208,14 @@ final class ColdCheckRunner {
         }
         // The queue runs this directly after the searches, so their candidates need no second wake-up.
         records.scan(
-                maxPosition, queue, matcher -> runMatches(matcher, searches, matches), () -> finishBatch(pool, batch));
+                maxPosition,
+                queue,
+                matcher -> {
+                    matchDigests(matcher, batch.checks, archivedPosition);
+
+                    runMatches(matcher, searches, matches);
+                },
+                () -> finishBatch(pool, batch));
     }
 
     private void runSearches(ColdCheckPool pool, ColdSearch search, List<ColdCheck> checks, IdView view) {
@@ -217,6 +235,14 @@ final class ColdCheckRunner {
             corruption = exception;
         } finally {
             view.release();
+        }
+    }
+
+    private void matchDigests(IdRecords.Matcher matcher, List<ColdCheck> checks, long archivedPosition) {
+        for (ColdCheck check : checks) {
+            if (check.state == ColdCheck.State.MATCH && check.getOldestCandidate() <= archivedPosition) {
+                digestMatcher.matchCandidates(check, matcher);
+            }
         }
     }
 

@@ -67,6 +67,15 @@ final class IdBuffers {
         return Math.max(frozenPosition, active.getLatestPosition());
     }
 
+    /** Returns a position through which the claims are in runs; 0 if there has been none since opening. */
+    long getFlushedPosition() {
+        long position = Math.min(getLatestPosition(), active.getFirstPosition() - 1);
+        for (IdBuffer buffer : frozen) {
+            position = Math.min(position, buffer.getFirstPosition() - 1);
+        }
+        return position;
+    }
+
     /** Returns the sum of {@link IdKey#hashClaim} over the claims since opening. */
     long getClaimHash() {
         return frozenClaimHash + active.getClaimHash();

@@ -40,6 +40,7 @@ final class IdDirectory {
     private final Set<String> retainedNames = new LinkedHashSet<>();
     private List<String> lastManifestNames = List.of();
     private List<String> confirmedNames = List.of();
+    private volatile boolean isClosed;
 
     IdDirectory(NodeRuntime runtime, String path, SipHash hasher) {
         this.hasher = hasher;
@@ -204,7 +205,19 @@ final class IdDirectory {
         return disk.getFreeBytes() - diskReserveBytes;
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Ends a long task after {@link #close}. */
+    void requireOpen() {
+        if (isClosed) {
+            throw new CorruptDataException("directory " + path + " is closed");
+        }
+    }
+
     void close() {
+        isClosed = true;
         queue.close();
         syncQueue.close();
         liveFiles.forEach(file -> queue.releaseAfterTasks(file::release));

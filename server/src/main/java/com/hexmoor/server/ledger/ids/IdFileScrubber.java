@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** In each step, verifies one sealed file that is only local, and a part of a run. Damage is corruption, because no other copy exists. */
+/** In each step, verifies one sealed file that is only local, and a part of a run or of a file of digests. Damage is corruption, because no other copy exists. */
 final class IdFileScrubber {
     private static final long STEP_INTERVAL_NANOS = 30_000_000_000L;
 
@@ -16,6 +16,7 @@ final class IdFileScrubber {
 
     private final IdDirectory directory;
     private final IdTiers tiers;
+    private final ClaimDigests digests;
     private final SealedFiles sealedFiles;
     private final StorageQueue queue;
     /** The next step takes the first files that end after it. */
@@ -25,16 +26,22 @@ final class IdFileScrubber {
     private boolean isRunning;
 
     /** The runs that the present pass has yet to read. */
-    private final ArrayDeque<IdRun> pendingRuns = new ArrayDeque<>();
+    private final ArrayDeque<VerifiableFile> pendingRuns = new ArrayDeque<>();
     /** Of the first pending run, once a step has started it. */
-    private @Nullable IdRunVerifier runVerifier;
+    private VerifiableFile.@Nullable Verifier runVerifier;
 
     private boolean isReadingRun;
     private boolean isExpedited;
 
     /** It starts at a random position, so that frequent restarts leave no file unread. */
     IdFileScrubber(
-            NodeRuntime runtime, IdDirectory directory, SealedFiles sealedFiles, IdTiers tiers, long sealedPosition) {
+            NodeRuntime runtime,
+            IdDirectory directory,
+            SealedFiles sealedFiles,
+            IdTiers tiers,
+            ClaimDigests digests,
+            long sealedPosition) {
+        this.digests = digests;
         this.tiers = tiers;
         this.directory = directory;
         this.sealedFiles = sealedFiles;
@@ -74,13 +81,14 @@ final class IdFileScrubber {
         queue.close();
     }
 
-    private List<IdRun> listRuns() {
-        return Stream.concat(tiers.getFilteredRuns().stream(), tiers.getColdRuns().stream())
+    private List<VerifiableFile> listRuns() {
+        return Stream.of(tiers.getFilteredRuns(), tiers.getColdRuns(), digests.getFiles())
+                .<VerifiableFile>flatMap(List::stream)
                 .toList();
     }
 
     private void startRunStep() {
-        List<IdRun> liveRuns = listRuns();
+        List<VerifiableFile> liveRuns = listRuns();
         if (pendingRuns.isEmpty() && !isExpedited) {
             pendingRuns.addAll(liveRuns);
         }
@@ -88,12 +96,12 @@ final class IdFileScrubber {
         while (!pendingRuns.isEmpty() && !liveRuns.contains(pendingRuns.element())) {
             finishRun();
         }
-        IdRun run = pendingRuns.peek();
+        VerifiableFile run = pendingRuns.peek();
         if (run == null) {
             isExpedited = false;
             return;
         }
-        IdRunVerifier verifier = runVerifier == null ? new IdRunVerifier(run.file(), run.layout()) : runVerifier;
+        VerifiableFile.Verifier verifier = runVerifier == null ? run.createVerifier() : runVerifier;
         runVerifier = verifier;
         isReadingRun = true;
         run.file().retain();

@@ -21,6 +21,8 @@ public final class IdFileVerifier {
         Matcher run = RUN_NAME.matcher(path);
         if (run.find()) {
             IdLayout.verifyPages(file, HexFormat.fromHexDigits(run.group(1)));
+        } else if (path.endsWith(DigestFile.SUFFIX)) {
+            DigestFile.verifyByName(file);
         } else if (path.endsWith(SealedName.PARTITION)) {
             checkHash(path, file, handle.getSize());
         } else {

@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.files.SnapshotFile;
@@ -79,6 +80,8 @@ public final class IdIndex {
     private final ColdChecks checks;
     private final @Nullable IdArchiveMonitor monitor;
     private final ArchivedIntervals archivedIntervals;
+    private final ClaimDigests digests;
+    private final DigestBuilder digestBuilder;
     private final IdFileScrubber scrubber;
     private IdView view;
     /** The state hash without the claims since opening. */
@@ -136,13 +139,16 @@ public final class IdIndex {
         partitions = new IdPartitions(ledger, directory, jobs, tiers, limits, sealedFiles::addFile);
         buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
         rebuilder = new IdFilterRebuilder(directory.queue, filter, tiers, buffers, jobs);
-        runner = new ColdCheckRunner(runtime, ledger, checkQueues, records, directory, sealedFiles, archive, limits);
+        digests = new ClaimDigests(runtime, directory);
+        runner = new ColdCheckRunner(
+                runtime, ledger, checkQueues, records, digests, directory, sealedFiles, archive, limits);
         checks = new ColdChecks(
                 runner,
                 records,
                 this::claimFresh,
                 key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()));
         archivedIntervals = new ArchivedIntervals(directory.queue, partitions);
+        digestBuilder = new DigestBuilder(runtime, records, directory, archivedIntervals, digests);
         monitor = archive == null ? null : new IdArchiveMonitor(runtime, archive);
         try {
             if (stored != null) {
@@ -155,7 +161,11 @@ public final class IdIndex {
             throw exception;
         }
         view = new IdView(tiers, partitions);
-        scrubber = new IdFileScrubber(runtime, directory, sealedFiles, tiers, partitions.getSealedPosition());
+        scrubber = new IdFileScrubber(runtime, directory, sealedFiles, tiers, digests, partitions.getSealedPosition());
+        records.setArchivedOutcomes(position -> {
+            ClaimDigest digest = digests.findDigest(position);
+            return digest == null ? Outcome.UNDECIDED : digest.outcome();
+        });
     }
 
     /**
@@ -320,10 +330,16 @@ public final class IdIndex {
         };
         buffers.flushAll(() -> {
             tiers.encode(manifest);
+            digests.encode(manifest);
             sealedFiles.encode(manifest, partitions.getSealedPosition());
             partitions.encode(manifest, onPartCompleted);
             updateView();
-            directory.syncFiles(view.files, onPartCompleted);
+            directory.syncFiles(
+                    Stream.concat(
+                                    view.files.stream(),
+                                    digests.getFiles().stream().map(DigestFile::file))
+                            .toList(),
+                    onPartCompleted);
         });
         // The completion makes the runtime call doWork, even if the caller already has in this turn.
         directory.queue.execute(() -> {});
@@ -391,6 +407,8 @@ public final class IdIndex {
         if (monitor == null) {
             return IdStatus.NONE;
         }
+        // The history announces a deletion without a call of this index.
+        needsMaintenance |= records.getDeletionPosition() > digests.getPosition();
         long nowNanos = runtime.getNanoTime();
         boolean isStalled = hasSlowChecks()
                 && (runner.getSlowCount() >= STALLED_CHECK_COUNT
@@ -400,7 +418,8 @@ public final class IdIndex {
                         && partitions.getLocalIntervals().getCount() > 0);
         return new IdStatus(
                 Math.max(pollArchivedIntervals().position(), records.getDeletionPosition()),
-                (needsProbe && monitor.pollOutage(nowNanos)) || isStalled);
+                (needsProbe && monitor.pollOutage(nowNanos)) || isStalled,
+                records.getLocalPosition() > digests.getPosition());
     }
 
     /** Returns intervals that cover the ids whose checks may need the archive. */
@@ -444,6 +463,8 @@ public final class IdIndex {
             monitor.close();
         }
         runner.close();
+        digestBuilder.close();
+        digests.close();
         sealedFiles.close();
         directory.close();
         jobs.close();
@@ -456,6 +477,7 @@ public final class IdIndex {
         baseStateHash = manifest.stateHash;
         manifest.checks.forEach(checks::add);
         tiers.openRuns(manifest);
+        digests.openFiles(manifest);
         sealedFiles.restoreProgress(manifest.progress);
         partitions.restoreState(manifest);
         manifest.verifyFiles(directory::openIfPresent, false);
@@ -496,6 +518,8 @@ public final class IdIndex {
         buffers.startFlushIfDue();
         tiers.startMerges(partitions.getNumber(buffers.getLatestPosition()), partitions.getLocalIntervals());
         sealedFiles.doWork(nowNanos, records.getLocalPosition());
+        digests.doWork();
+        digestBuilder.startStepIfDue(nowNanos, view, buffers.getFlushedPosition());
         long deadlineNanos = Math.min(
                 rebuilder.doWork(nowNanos, getHotCount()),
                 jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
@@ -507,6 +531,7 @@ public final class IdIndex {
                 || buffers.isFlushing()
                 || partitions.isSealing()
                 || tiers.isEvicting()
+                || digestBuilder.isRunning()
                 || !jobs.isIdle()
                 || sealedFiles.isRoundRunning()
                 || scrubber.isExpedited();

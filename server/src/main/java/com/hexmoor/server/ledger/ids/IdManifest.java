@@ -29,6 +29,10 @@ final class IdManifest {
 
     final List<Run> hotRuns;
     final List<Run> coldRuns;
+    /** See {@link ClaimDigests#getPosition}. */
+    final long digestPosition;
+
+    final List<DigestFile.Layout> digestLayouts;
     final SealedFiles.Progress progress;
     final long partitionPositions;
     final long sealedPosition;
@@ -55,6 +59,8 @@ final class IdManifest {
         }
         hotRuns = decodeRuns(in);
         coldRuns = decodeRuns(in);
+        digestPosition = in.readVarint();
+        digestLayouts = decodeList(in, DigestFile.Layout::decode);
         progress = new SealedFiles.Progress(in.readVarint(), decodeList(in, SealedName::decode));
         partitionPositions = in.readVarint();
         sealedPosition = in.readVarint();
@@ -117,6 +123,7 @@ final class IdManifest {
 
         void verifyFiles() {
             streamRuns().forEach(run -> verifyPages(run.name(), run.layout()));
+            digestLayouts.forEach(this::verifyDigests);
             List<IdSummary.Child> roots = new ArrayList<>();
             openSummaryNames.reversed().forEach(name -> roots.addAll(readChildren(name)));
             checkRoots(roots);
@@ -124,6 +131,16 @@ final class IdManifest {
             while (!unvisitedNames.isEmpty()) {
                 verifySealedFile(unvisitedNames.last(), null);
             }
+        }
+
+        private void verifyDigests(DigestFile.Layout layout) {
+            readFile(layout.getName(), file -> {
+                var digests = new DigestFile(file, layout);
+                digests.checkFile();
+                if (readsAllPages) {
+                    digests.visitDigests(_ -> {});
+                }
+            });
         }
 
         /** Checks that the open summaries account for every sealed id. */

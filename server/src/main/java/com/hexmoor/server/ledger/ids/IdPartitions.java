@@ -135,6 +135,13 @@ final class IdPartitions {
         return parts;
     }
 
+    /** Classifies the ids of the open partitions through position, as sealing would now. Only tasks may call it. */
+    List<PartitionHistogram.Classification> classifyOpenIds(long position, IdIntervals sealedIntervals) {
+        return histograms.headMap(getNumber(position), true).values().stream()
+                .map(histogram -> histogram.classifyIds(sealedIntervals, _ -> {}))
+                .toList();
+    }
+
     boolean isSealing() {
         return seal != null;
     }

@@ -3,7 +3,7 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.server.runtime.CorruptDataException;
 
 /** Reads a run or partition in steps, and checks that a lookup finds exactly the entries of its layout's hash. For one use. */
-final class IdRunVerifier {
+final class IdRunVerifier implements VerifiableFile.Verifier {
     private static final int READ_PAGE_COUNT = 64;
 
     private final IdFile file;
@@ -23,12 +23,13 @@ final class IdRunVerifier {
         new IdRunVerifier(file, layout).verifyPages(layout.pageCount);
     }
 
-    boolean isComplete() {
+    @Override
+    public boolean isComplete() {
         return nextPage == layout.pageCount;
     }
 
-    /** Reads up to maxPageCount more pages, and throws {@link CorruptDataException} if they fail a check. */
-    void verifyPages(long maxPageCount) {
+    @Override
+    public void verifyPages(long maxPageCount) {
         var bytes = new byte[READ_PAGE_COUNT * IdLayout.PAGE_BYTES + IdLayout.PADDING_BYTES];
         for (long endPage = Math.min(layout.pageCount, nextPage + maxPageCount); nextPage < endPage; ) {
             int length = (int) Math.min(READ_PAGE_COUNT, endPage - nextPage) * IdLayout.PAGE_BYTES;

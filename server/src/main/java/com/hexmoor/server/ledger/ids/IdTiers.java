@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The local runs and their merge policy. The filter covers the runs of open partitions and the hot runs. When it is full,
@@ -78,6 +79,14 @@ final class IdTiers {
 
     List<IdRun> getColdRuns() {
         return coldRuns;
+    }
+
+    /** Returns a position after which no sealed partition has unordered ids. */
+    long getLastUnorderedPosition() {
+        return Stream.concat(hot.runs.stream(), cold.runs.stream())
+                .mapToLong(run -> run.layout().lastPosition)
+                .max()
+                .orElse(0);
     }
 
     /** Returns a number that grows whenever the runs change; 0 if there has never been one. */

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class IdView {
     final long version;
     final long sealedPosition;
+    final long lastUnorderedPosition;
     final List<IdRun> filteredRuns;
     final List<IdRun> coldRuns;
     final IdIntervals sealedIntervals;
@@ -22,6 +23,7 @@ final class IdView {
     IdView(IdTiers tiers, IdPartitions partitions) {
         version = tiers.getVersion();
         sealedPosition = partitions.getSealedPosition();
+        lastUnorderedPosition = tiers.getLastUnorderedPosition();
         filteredRuns = tiers.getFilteredRuns();
         coldRuns = tiers.getColdRuns();
         coldIntervals = coldRuns.isEmpty() ? IdIntervals.EMPTY : partitions.getLocalIntervals();

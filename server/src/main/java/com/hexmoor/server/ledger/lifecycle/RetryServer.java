@@ -69,8 +69,11 @@ final class RetryServer {
             IdCover cover = idIndex.pollArchivedIntervals();
             var intervals = new ByteWriter();
             cover.intervals().encode(intervals);
+            var orderedIntervals = new ByteWriter();
+            cover.orderedIntervals().encode(orderedIntervals);
             ArchivedIdIntervals reply = ArchivedIdIntervals.newBuilder()
                     .setIntervals(SchemaMessages.toField(intervals))
+                    .setOrderedIntervals(SchemaMessages.toField(orderedIntervals))
                     .setPosition(cover.position())
                     .build();
             MessageFragments.sendMessage(link, SchemaMessages.encodeMessage(ledger, reply));

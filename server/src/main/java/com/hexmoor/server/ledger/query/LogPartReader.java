@@ -157,6 +157,11 @@ final class LogPartReader {
         var outcomes = new HashMap<Long, Integer>();
         int blockCount = 0;
         for (long position : ascendingPositions) {
+            int archivedOutcome = scanner.findArchivedOutcome(position);
+            if (archivedOutcome != Outcome.UNDECIDED) {
+                outcomes.put(position, archivedOutcome);
+                continue;
+            }
             blockCount += scanner.isInCurrentBlock(position) ? 0 : 1;
             if (blockCount > MAX_BLOCKS_PER_TASK || pending.isFinished()) {
                 break;

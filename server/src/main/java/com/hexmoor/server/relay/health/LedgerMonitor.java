@@ -232,6 +232,7 @@ public final class LedgerMonitor {
         IdStatus ids = IdStatus.NONE;
         // A rebuilt replica has its old history only in the archive, and must not slow the two that have it locally.
         int unstalledCount = 0;
+        int withDigestsCount = 0;
         for (ReplicaPeer replica : live) {
             ReplicaReport report = Objects.requireNonNull(replica.report);
             // A standby hosts fewer ledgers, so its short backlog would hide that of the replicas that answer.
@@ -240,6 +241,7 @@ public final class LedgerMonitor {
                         backlogMillis, Math.max(replica.lagAtReportNanos / 1_000_000, report.coldCheckDelayMillis()));
                 ids = ids.mergeWith(report.ids());
                 unstalledCount += report.serving() && !report.ids().isArchiveStalled() ? 1 : 0;
+                withDigestsCount += report.serving() && !report.ids().lacksDigests() ? 1 : 0;
             }
             if (report.accountCount() != ReplicaReport.UNKNOWN_COUNT
                     && (newest == null || report.executedPosition() > newest.executedPosition())) {
@@ -252,7 +254,10 @@ public final class LedgerMonitor {
                         (int) backlogMillis,
                         newest == null ? ReplicaReport.UNKNOWN_COUNT : newest.accountCount(),
                         newest == null ? Long.MAX_VALUE : newest.executedPosition(),
-                        unstalledCount >= 2 ? new IdStatus(ids.coverPosition(), false) : ids,
+                        new IdStatus(
+                                ids.coverPosition(),
+                                ids.isArchiveStalled() && unstalledCount < 2,
+                                ids.lacksDigests() && withDigestsCount < 2),
                         live.stream()
                                 .allMatch(
                                         replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2));

@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.tree.LedgerObjects;
@@ -31,8 +32,36 @@ import java.util.regex.Matcher;
 /** An id index on a simulated machine, with a log of operations against which every answer is checked. */
 final class IdIndexFixture implements IdRecords, IdCheckListener {
     static final String DIRECTORY = "USD/ids";
+    static final byte[] PAYLOAD = {1, 2, 3};
 
     record Checkpoint(byte[] manifest, int position, Set<Long> pendingPositions) {}
+
+    private record LoggedClaim(IdKey key, long getPosition, int getOutcome) implements Claim {
+        @Override
+        public long getTimeMillis() {
+            return getPosition / 10;
+        }
+
+        @Override
+        public long getSpace() {
+            return key.space();
+        }
+
+        @Override
+        public long getHigh() {
+            return key.high();
+        }
+
+        @Override
+        public long getLow() {
+            return key.low();
+        }
+
+        @Override
+        public long hashContent(SipHash hasher) {
+            return hasher.hashBytes(PAYLOAD, 0, PAYLOAD.length);
+        }
+    }
 
     final ComponentHarness harness;
     final Random random;
@@ -246,6 +275,18 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
             public Original matchRecord(long position, IdKey key, byte[] payload) {
                 return readKey(position).equals(key) ? new Original(position, 0, recordOutcome, true) : null;
             }
+
+            @Override
+            public long visitClaims(long afterPosition, long endPosition, int maxCount, Consumer<Claim> visitor) {
+                for (long position = afterPosition + 1; position <= endPosition; position++) {
+                    requireRecord(position);
+                    IdKey key = log.get((int) position - 1);
+                    if (firstPositions.get(key) == position) {
+                        visitor.accept(new LoggedClaim(key, position, recordOutcome));
+                    }
+                }
+                return endPosition;
+            }
         };
     }
 
@@ -265,10 +306,14 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
         }
     }
 
-    private IdKey readKey(long position) {
+    private void requireRecord(long position) {
         if (position == lostPosition) {
             throw new HistoryUnavailableException("the record at position=" + position + " is lost");
         }
+    }
+
+    private IdKey readKey(long position) {
+        requireRecord(position);
         recordReadCount++;
         return log.get((int) position - 1);
     }
@@ -280,7 +325,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
         if (result == IdIndex.FRESH || (result > 0 && isInMemory(result))) {
             checkFirstPosition(position, result == IdIndex.FRESH ? position : result);
         } else {
-            index.startCheck(key, position, result, new byte[] {1, 2, 3});
+            index.startCheck(key, position, result, PAYLOAD);
             pendingPositions.add(position);
         }
     }

@@ -77,7 +77,9 @@ class SealedIdsTest {
         assertThat(pollStalled(fixture)).isFalse();
 
         fixture.areRecordsAvailable = false;
-        fixture.submit(fixture.log.getFirst());
+        // A counter's id is ordered, so it has no digest.
+        fixture.submit(
+                fixture.log.stream().filter(key -> key.space() == 1).findFirst().orElseThrow());
         assertThat(pollStalled(fixture)).isTrue();
     }
 
@@ -288,7 +290,7 @@ class SealedIdsTest {
 
     @Test
     void cancelledLookupsDoNotAccumulateWhileTheArchiveHangs() {
-        IdIndexFixture fixture = createArchivedFixture(IdPattern.RANDOM, 1000);
+        IdIndexFixture fixture = createArchivedFixture(IdPattern.COUNTER, 1000);
         fixture.areRecordsAvailable = false;
         List<Long> results = new ArrayList<>();
         for (int count = 0; count < 5000; count++) {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.engine.plan;
 
+import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
@@ -7,6 +8,7 @@ import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,16 @@ public final class HistoryIdRecords implements IdRecords {
         @Override
         public @Nullable Original matchRecord(long position, IdKey key, byte[] payload) {
             return matcher.matchRecord(scanner.readRecord(position), key, payload);
+        }
+
+        @Override
+        public long hashContent(SipHash hasher, byte[] payload) {
+            return matcher.hashContent(hasher, payload);
+        }
+
+        @Override
+        public long visitClaims(long afterPosition, long endPosition, int maxCount, Consumer<Claim> visitor) {
+            return new ClaimCursor(scanner).visitClaims(afterPosition, endPosition, maxCount, visitor);
         }
 
         @Override
@@ -40,6 +52,16 @@ public final class HistoryIdRecords implements IdRecords {
     @Override
     public long getDeletionPosition() {
         return history.getDeletionPosition();
+    }
+
+    @Override
+    public long getArchivedPosition() {
+        return history.getArchivedPosition();
+    }
+
+    @Override
+    public void setArchivedOutcomes(LongToIntFunction findOutcome) {
+        history.setArchivedOutcomes(findOutcome);
     }
 
     @Override

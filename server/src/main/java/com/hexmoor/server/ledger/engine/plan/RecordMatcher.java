@@ -3,6 +3,8 @@ package com.hexmoor.server.ledger.engine.plan;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.RecordPayload;
+import com.hexmoor.protocol.codec.Varints;
+import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.ledger.ids.IdRecords;
@@ -30,6 +32,18 @@ final class RecordMatcher {
     boolean hasSameContent(HistoryRecord record, byte[] payload, int offset, int length) {
         return RecordPayload.hasSameContent(
                 record.wrapPayload(reader), otherReader.wrap(payload, offset, length), decoded);
+    }
+
+    /** Returns a hash that is equal for the payloads that {@link #hasSameContent} accepts. */
+    long hashContent(SipHash hasher, byte[] payload) {
+        RecordPayload.decodeOperation(reader.wrap(payload, 0, payload.length), decoded);
+        return hashOperation(hasher, payload, 0, reader.getOffset());
+    }
+
+    /** Hashes the operation of the payload at payloadOffset, which ends at endOffset. */
+    static long hashOperation(SipHash hasher, byte[] bytes, int payloadOffset, int endOffset) {
+        int startOffset = Varints.findShortEnd(bytes, payloadOffset);
+        return hasher.hashBytes(bytes, startOffset, endOffset - startOffset);
     }
 
     /** Returns the space of the decoded operation. */
