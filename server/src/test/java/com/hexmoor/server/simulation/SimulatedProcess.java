@@ -42,6 +42,8 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     private final Map<String, DoubleSupplier> metrics = new TreeMap<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
     private Consumer<ByteReader> messageInterceptor = _ -> {};
+    private String delayedQueuePrefix = "";
+    private long queueDelayNanos;
     private @Nullable Membership membership;
     private boolean alive = true;
     private boolean paused;
@@ -166,7 +168,13 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public BackgroundQueue createBackgroundQueue(String name) {
-        return new DelayedQueue();
+        return new DelayedQueue(name);
+    }
+
+    /** Delays each later task of the queues whose names start with namePrefix, as a slow disk does. */
+    public void delayTasks(String namePrefix, long delayNanos) {
+        delayedQueuePrefix = namePrefix;
+        queueDelayNanos = delayNanos;
     }
 
     @Override
@@ -355,15 +363,21 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     /** A task runs after a random delay, and its completion after another; both keep their order. */
     private final class DelayedQueue implements BackgroundQueue {
+        private final String name;
         private final ArrayDeque<Runnable> dueSteps = new ArrayDeque<>();
         private boolean isBlocked;
         private long lastTaskNanos;
         private long lastCompletionNanos;
 
+        DelayedQueue(String name) {
+            this.name = name;
+        }
+
         @Override
         public void execute(Runnable task, Runnable onCompleted) {
             long nowNanos = scheduler.getNowNanos();
-            lastTaskNanos = Math.max(lastTaskNanos, nowNanos + scheduler.drawDelay(machine.getTaskDelayNanos()));
+            long startNanos = nowNanos + (name.startsWith(delayedQueuePrefix) ? queueDelayNanos : 0);
+            lastTaskNanos = Math.max(lastTaskNanos, startNanos + scheduler.drawDelay(machine.getTaskDelayNanos()));
             lastCompletionNanos =
                     Math.max(lastCompletionNanos, lastTaskNanos + scheduler.drawDelay(machine.getTaskDelayNanos() / 4));
             scheduler.schedule(lastTaskNanos - nowNanos, () -> dispatch(() -> runStep(task)));

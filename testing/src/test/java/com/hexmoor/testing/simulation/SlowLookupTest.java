@@ -14,9 +14,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Id lookups take longer than twice gateway_overload_grace_millis. */
+/** Id lookups that wait for a slow disk or archive. */
 class SlowLookupTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"ledger-usd-0", "ledger-usd-1", "ledger-usd-2"})
+    void slowDiskOfOneReplicaDelaysALookupBriefly(String slowNodeId) {
+        var cluster = new StartedCluster(Map.of("gateway_lookup_retries", "0", "checkpoint_interval_millis", "500"));
+        Scheduler scheduler = cluster.context.getScheduler();
+        SimulatedClient client = cluster.workload.getAdmin();
+        List<LedgerOperation> original = List.of(
+                cluster.workload.getGenerator().createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS));
+        cluster.workload.submitOperations(client, original);
+        scheduler.runFor(3 * SECOND);
+        cluster.getMachine(slowNodeId).getRunningProcess().delayTasks("id-lookup", 5 * SECOND);
+
+        Call retry = cluster.workload.submitOperations(client, original).getFirst();
+
+        assertThat(scheduler.runUntil(retry::isFinished, 250 * MILLISECOND)).isTrue();
+        assertThat(retry.getLastResult().duplicate()).isTrue();
+    }
+
+    /** The lookups take longer than twice gateway_overload_grace_millis. */
     @Test
     void longQueueOfRetriesFinishesOnAnIdleGateway() {
         var cluster = new StartedCluster(Map.of(

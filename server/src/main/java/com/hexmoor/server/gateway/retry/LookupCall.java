@@ -28,8 +28,8 @@ final class LookupCall extends ReplicaCall {
     /** During an archive outage fresh transfers wait for lookups, and one slow replica must not delay them. */
     private static final long OUTAGE_HEDGE_DELAY_NANOS = 8_000_000;
 
-    /** A sibling has read the original, so a longer delay may be in this replica's own path to the archive. */
-    private static final long CONFIRMATION_HEDGE_DELAY_NANOS = 100_000_000;
+    /** A replica whose disk is slow still sends empty replies. In a confirmation, its own path to the archive may be slow too. */
+    private static final long HEDGE_DELAY_NANOS = 100_000_000;
 
     /** How long a lookup that may otherwise be refused waits for a silent replica, after its last route. */
     private static final long LATE_REPLY_TIMEOUT_NANOS = 500_000_000;
@@ -57,6 +57,9 @@ final class LookupCall extends ReplicaCall {
 
     /** Whether a replica was too busy for some of the lookups. */
     private boolean wasRejected;
+
+    /** Whether a replica has needed the archive, which its siblings would read no faster. */
+    private boolean hasNeededArchive;
 
     private long lateReplyDeadlineNanos = Long.MAX_VALUE;
 
@@ -99,7 +102,7 @@ final class LookupCall extends ReplicaCall {
         if (attempt.getIndex() == 0 && owner.isArchiveStalled(ledger)) {
             return OUTAGE_HEDGE_DELAY_NANOS;
         }
-        return isConfirmation() ? CONFIRMATION_HEDGE_DELAY_NANOS : Long.MAX_VALUE;
+        return isConfirmation() || !hasNeededArchive ? HEDGE_DELAY_NANOS : Long.MAX_VALUE;
     }
 
     @Override
@@ -171,6 +174,7 @@ final class LookupCall extends ReplicaCall {
     }
 
     private void applyStatus(RetryLookup lookup, int status, List<RetryLookup> unconfirmed, long nowNanos) {
+        hasNeededArchive |= status == RetryProtocol.ARCHIVED_ID || status == RetryProtocol.ARCHIVED_RECORD;
         long ledgerBit = lookup.getLedgerBit(ledger);
         switch (status) {
             case RetryProtocol.ADMIT -> {
