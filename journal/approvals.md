@@ -37,3 +37,8 @@ as `forbidden`, it could have answered the retry of a committed transfer.
 
 The approvers' names do not say which debits they covered. Showing an approved transfer to every token of its submitter would leak between that principal's scopes, and requiring
 a leg in scope would hide it from an agent that submits for two others. The record therefore has a bit for each approved debit and condition, which takes 2 bytes for an exchange.
+
+## Cost
+
+`ApprovalVerifier` alone, on a four-leg exchange with one approval, took 723, 669, 691 and 673 ns of thread CPU time in four rounds of 1,000,000 after a warm-up, on a busy machine.
+A transfer without approvals skips it. The effect on the end-to-end rate is not measured.
