@@ -40,6 +40,11 @@ A random seed damaged a restored cluster's first trees before any replica had lo
 restore's copy read only the head's entries, found nothing to copy, and released the old store, so the inherited history was lost. The copy now follows
 the lost roots, and reports one that it cannot read. `PendingRestoreCopyTest.copyIncludesTheObjectsOfATreeThatWasLost` scripts it.
 
+## A replica and its shadow outvoted the correct copies
+
+`CopiedSegmentArchivingTest` alters a record in one process, which also reaches that process's shadow. After a change of timing, the two outvoted each correct replica as it
+returned, and both deleted their files. In the vote on state hashes, one node now counts once.
+
 ## Paths that held on reading
 
 | Path | Why |

@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay.health;
 
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
@@ -84,7 +85,7 @@ public final class DivergenceDetector {
         nextComparisonNanos = nowNanos + voteTimeoutNanos;
     }
 
-    /** If more replicas share one value at hash's position than any other value, the others rebuild. */
+    /** If more nodes share one value at hash's position than any other value, the others rebuild. */
     private void countVotes(ReplicaReport.Hash hash) {
         var holdersByValue = new LinkedHashMap<Long, List<ReplicaPeer>>();
         for (ReplicaPeer replica : replicas) {
@@ -97,9 +98,9 @@ public final class DivergenceDetector {
             }
         }
         var groups = new ArrayList<>(holdersByValue.values());
-        groups.sort(Comparator.comparingInt(List::size));
+        groups.sort(Comparator.comparingLong(DivergenceDetector::countNodes));
         List<ReplicaPeer> largest = groups.removeLast();
-        if (!groups.isEmpty() && groups.getLast().size() < largest.size()) {
+        if (!groups.isEmpty() && countNodes(groups.getLast()) < countNodes(largest)) {
             groups.stream().flatMap(List::stream).forEach(outvoted -> {
                 outvoted.recentHashes.clear();
                 outvoted.addSection(
@@ -107,5 +108,13 @@ public final class DivergenceDetector {
                         Diverged.newBuilder().setPosition(hash.position()).build());
             });
         }
+    }
+
+    /** A replica and its shadow count once, because one faulty machine must not make the other copies delete their files. */
+    private static long countNodes(List<ReplicaPeer> group) {
+        return group.stream()
+                .mapToInt(replica -> NodeConfig.toNodeIndex(replica.node.config.index()))
+                .distinct()
+                .count();
     }
 }
