@@ -8,6 +8,7 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,26 @@ class SlowLookupTest {
 
         assertThat(scheduler.runUntil(retry::isFinished, 250 * MILLISECOND)).isTrue();
         assertThat(retry.getLastResult().duplicate()).isTrue();
+    }
+
+    @Test
+    void replicaWhoseReadsHangTakesItsSiblingsResults() {
+        var cluster = new StartedCluster(Map.of("checkpoint_interval_millis", "500"));
+        Scheduler scheduler = cluster.context.getScheduler();
+        SimulatedClient client = cluster.workload.getAdmin();
+        List<LedgerOperation> original = List.of(
+                cluster.workload.getGenerator().createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS));
+        cluster.workload.submitOperations(client, original);
+        scheduler.runFor(3 * SECOND);
+        SimulatedMachine replica = cluster.getMachine("ledger-usd-1");
+        replica.getRunningProcess().delayTasks("id-check", 600 * SECOND);
+
+        cluster.workload.submitOperations(client, original);
+
+        scheduler.runFor(300 * MILLISECOND);
+        assertThat(replica.getStatus().replicas().getFirst().waitingCount()).isEqualTo(1);
+        scheduler.runFor(SECOND);
+        assertThat(replica.getStatus().replicas().getFirst().waitingCount()).isZero();
     }
 
     /** The lookups take longer than twice gateway_overload_grace_millis. */

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * that proves fresh is claimed by its first use.
  */
 final class ColdChecks {
+    /** A check that has taken this long may be behind a hung read, so the siblings' results are requested. */
+    static final long OVERDUE_NANOS = 500_000_000;
+
     private final ColdCheckRunner runner;
     private final IdRecords records;
     private final ObjLongConsumer<IdKey> claimId;
@@ -121,14 +124,15 @@ final class ColdChecks {
         return deliveredCount;
     }
 
-    /** Returns the ascending positions of the operations that wait for the archive or for a retry. */
-    LongStream streamSlowPositions() {
-        return streamSlowChecks().mapToLong(check -> check.position);
+    /** Returns the ascending positions of the operations that are overdue, or wait for the archive or for a retry. */
+    LongStream streamSlowPositions(long nowNanos) {
+        return streamSlowChecks(nowNanos).mapToLong(check -> check.position);
     }
 
     /** Reports the slow checks whose results are in originalsByPosition; an empty one means that the id is fresh. */
-    void completeChecks(Map<Long, Optional<IdRecords.Original>> originalsByPosition, IdCheckListener listener) {
-        for (ColdCheck check : streamSlowChecks().toList()) {
+    void completeChecks(
+            Map<Long, Optional<IdRecords.Original>> originalsByPosition, IdCheckListener listener, long nowNanos) {
+        for (ColdCheck check : streamSlowChecks(nowNanos).toList()) {
             Optional<IdRecords.Original> original = originalsByPosition.get(check.position);
             if (original != null) {
                 deliverResult(check, original.orElse(null), listener);
@@ -150,10 +154,11 @@ final class ColdChecks {
         return oldest == null ? 0 : nowNanos - oldest.startNanos;
     }
 
-    private Stream<ColdCheck> streamSlowChecks() {
+    private Stream<ColdCheck> streamSlowChecks(long nowNanos) {
         Stream.Builder<ColdCheck> slowChecks = Stream.builder();
         for (ColdCheck check = oldest; check != null; check = check.newer) {
-            if (check.isSlow) {
+
+            if (check.isSlow || nowNanos - check.startNanos > OVERDUE_NANOS) {
                 slowChecks.add(check);
             }
         }

@@ -281,9 +281,14 @@ public final class IdIndex {
         return checks.hasChecks() && runner.getSlowCount() > 0;
     }
 
+    /** Returns whether a check is slow, or has waited so long for the local disk that siblings should be asked. */
+    public boolean hasOverdueChecks(long nowNanos) {
+        return hasSlowChecks() || checks.getDelayNanos(nowNanos) > ColdChecks.OVERDUE_NANOS;
+    }
+
     /** Returns the first maxCount positions of such operations after afterPosition. */
     public long[] listSlowChecks(long afterPosition, int maxCount) {
-        return checks.streamSlowPositions()
+        return checks.streamSlowPositions(runtime.getNanoTime())
                 .filter(position -> position > afterPosition)
                 .limit(maxCount)
                 .toArray();
@@ -292,7 +297,7 @@ public final class IdIndex {
     /** Reports such operations by results from another replica, in which an empty original means a fresh id. */
     public void completeChecks(Map<Long, Optional<IdRecords.Original>> originalsByPosition, IdCheckListener listener) {
         checks.startAdded(runtime.getNanoTime());
-        checks.completeChecks(originalsByPosition, listener);
+        checks.completeChecks(originalsByPosition, listener, runtime.getNanoTime());
     }
 
     /** Reports each finished cold check once, also those that a restored manifest held, and returns their number. */

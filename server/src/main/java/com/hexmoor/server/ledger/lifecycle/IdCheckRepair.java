@@ -27,7 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Finishes cold checks that wait for the archive with the results in two siblings' histories. Those siblings have the
+ * Finishes cold checks that wait for the archive or for a hung disk with the results in two siblings' histories. Those siblings have the
  * files locally, or have answered the gateway's lookup.
  */
 final class IdCheckRepair {
@@ -76,7 +76,7 @@ final class IdCheckRepair {
     }
 
     long doWork(long nowNanos) {
-        if (!idIndex.hasSlowChecks()) {
+        if (!idIndex.hasOverdueChecks(nowNanos)) {
             votesByPosition.clear();
             return Long.MAX_VALUE;
         }
