@@ -54,7 +54,36 @@ first serial check, without the round's credits in the bound, without the scans'
 
 ## Results
 
-The workers' gain is not yet measured on an idle machine. On the busy one, every barrier waits for a descheduled thread.
+`ReplicaBenchmark DIRECTORY WORKERS WORKLOAD 40 30000000 4000 24 account_partitions=on`, on tmpfs, in millions of transfers/s. Four runs at a time each had eight pinned cores of an otherwise
+idle 32-core virtual machine, and the two builds alternated. Up to three workers use no partitions. All runs of a workload have the same state hash.
+
+| Workload | Workers | Two phases, `a370ddbf` | One phase, as in `9a7099f9` |
+|---|---|---|---|
+| `clearing` | 1 | 1.93, 2.15, 2.20 | 2.23, 2.13, 2.01 |
+| | 3 | 3.19, 3.14, 3.10 | 3.10, 3.00, 2.95 |
+| | 4 | 2.65, 2.83, 2.62 | 3.27, 3.14, 3.16 |
+| | 8 | 2.53, 3.27, 2.97 | 3.33, 3.13, 3.18 |
+| | 8, slices of 16,000 | 2.96, 2.84, 2.74 | 3.95, 3.49, 3.58 |
+| `domestic` | 1 | 1.59, 1.83, 1.73 | 1.51, 1.57, 1.53 |
+| | 3 | 2.07, 1.65, 2.06 | 2.17, 1.97, 1.94 |
+| | 8 | 1.56, 2.13, 1.89 | 1.86, 2.04, 1.92 |
+| `tight-makers` | 1 | 1.50, 1.31, 1.42 | 1.51, 1.37, 1.42 |
+| | 3 | 1.91, 1.82, 1.83 | 1.85, 1.80, 1.84 |
+| | 8 | 1.54, 1.50, 1.47 | 1.74, 1.74, 1.61 |
+
+**Both aims are missed, and partitions are off by default.** Against three workers without them, eight gain 6% on `clearing`, and lose 3% on `domestic` and 5% on
+`tight-makers`, for more CPU time. Slices of 16,000 were not run without partitions. One worker was slower on `domestic` in the later build, for no known reason.
+
+We had predicted 7 to 8 million/s. In a profile of `clearing` with eight workers, the running thread spent 129 of its 257 ns in the round, where we had expected 30:
+
+| Part of the round | ns | Expected |
+|---|---|---|
+| Decoding plans, or waiting for them | 55 | 0, hidden behind the results |
+| Its own partitions | 46 | 20 |
+| Waiting for the others | 25 | 10 |
+
+The likely cause is that the workers park between slices, and wake late through a tree of three levels. That was not measured. The rest of the running thread's work was also
+slower than half of the busy machine's figures, so the estimates of the roofline are optimistic for this machine.
 
 ## Conditions, many legs and many ledgers
 
@@ -86,6 +115,7 @@ Whole runs with the vectorized hash took 408, 445 and 468 ns of CPU time a trans
 
 ## What remains
 
+- Keep the workers polling between the slices of a saturated ledger, and measure when each one starts.
 - Id claims run on one worker, and the running thread verifies and parses a slice before any worker starts.
 - A transfer that leaves the fast path fetches its early legs' accounts from other cores, to remove them. That took 62 ns a transfer of `domestic`, on the busy machine.
 - On `domestic`, the id filter's false positives cause most of the general path. A pending check widens a settlement account's bounds, and the transfers behind it queue.

@@ -1,7 +1,7 @@
 # Worker threads in a replica
 
 Accounts were first sharded over the workers. [Stages instead of shards](#stages-instead-of-shards) describes the current design,
-and [node-thread](node-thread.md) has its later changes. [Partitions](account-partitions.md) now add most legs of a large input.
+and [node-thread](node-thread.md) has its later changes. [Partitions](account-partitions.md) are an option on top of it.
 
 ## Problem
 

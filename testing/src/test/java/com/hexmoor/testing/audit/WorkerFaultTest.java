@@ -21,8 +21,10 @@ class WorkerFaultTest {
     void workersAgreeWithSerialExecutionAcrossRestarts(
             String workerCount, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         var topology = new Topology(List.of("USD", "EUR"), 1, 2, 0);
-        try (var cluster =
-                new FaultCluster(directory, topology, Map.of("workers", workerCount, "parallel_threshold", "1"))) {
+        try (var cluster = new FaultCluster(
+                directory,
+                topology,
+                Map.of("account_partitions", "on", "workers", workerCount, "parallel_threshold", "1"))) {
             cluster.startAllNodes();
             try (Audit audit = cluster.startAuditAtRate(CUSTOMER_BALANCE, RATE)) {
                 List<String> ledgerNodes = cluster.listNodes(node -> node.role() == Role.LEDGER);

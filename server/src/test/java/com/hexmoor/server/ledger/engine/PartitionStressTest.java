@@ -44,8 +44,9 @@ class PartitionStressTest {
     @ParameterizedTest
     @CsvSource({"1, 512", "4, 4", "5, 16", "8, 2", "8, 64"})
     void outcomesAndBalancesEqualSerialExecution(int workerCount, String parallelThreshold) {
-        var harness =
-                new EngineHarness(Map.of("parallel_threshold", parallelThreshold), new ThreadedWorkerPool(workerCount));
+        var harness = new EngineHarness(
+                Map.of("account_partitions", "on", "parallel_threshold", parallelThreshold),
+                new ThreadedWorkerPool(workerCount));
         LedgerEngine engine = harness.engine;
         harness.executeSlice(
                 Stream.generate(this::openAccount).limit(INITIAL_ACCOUNT_COUNT).toList());

@@ -58,6 +58,7 @@ public final class PlanPipeline {
     private final WorkerPool workers;
     private final Supplier<Plan> createPlan;
     private final int parallelThreshold;
+    private final boolean allowsPartitions;
     private final @Nullable Plan[] ring = new Plan[RING_PLANS];
 
     private final List<AccountPartition> partitions = new ArrayList<>();
@@ -72,8 +73,9 @@ public final class PlanPipeline {
             History history,
             WorkerPool workers,
             Supplier<Plan> createPlan,
-            int parallelThreshold) {
-
+            int parallelThreshold,
+            boolean allowsPartitions) {
+        this.allowsPartitions = allowsPartitions;
         this.runner = runner;
         this.history = history;
         this.workers = workers;
@@ -100,7 +102,8 @@ public final class PlanPipeline {
 
     /** Like {@link #runInline}, for steps with distinct inputs and about operationCount operations. */
     public void runOnWorkers(List<? extends Step> steps, int operationCount) {
-        boolean usesPartitions = workers.getWorkerCount() >= MIN_PARTITIONING_WORKERS
+        boolean usesPartitions = allowsPartitions
+                && workers.getWorkerCount() >= MIN_PARTITIONING_WORKERS
                 && operationCount / parallelThreshold >= MIN_PARTITIONING_THRESHOLDS;
         int taskCount = usesPartitions
                 ? 2 + operationCount / parallelThreshold
