@@ -244,6 +244,64 @@ class ApprovalTest {
                 .isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5000})
+    void retryAfterTheApproversExpiryIsNotForbiddenWhileTheOriginalCanCommit(long clockOffsetMillis) {
+        long expiresAtMillis = fixture.getGateway(0).getEpochMillis() + 1000;
+        Reply.CreatedToken expiring = fixture.admin.callGateway(
+                new Request.CreateToken("maker", TokenRole.TRANSFER, List.of(), expiresAtMillis),
+                Reply.CreatedToken.class);
+        String approval = createApproval(fixture.connectClient(0, expiring.secret()), createTerms(1, -92, 100));
+        FrameClient retrying = fixture.connectClient(0, createToken("payer", 1).secret());
+        retrying.waitUntil(() -> retrying.welcome != null);
+        fixture.findMachines(Role.GATEWAY).get(0).setClockOffsetMillis(clockOffsetMillis);
+        payer.waitUntil(() -> payer.welcome != null);
+        fixture.runForMillis(Math.max(20, expiresAtMillis - 20 - fixture.getGateway(0).getEpochMillis()));
+        int gateway = fixture.getGateway(1).getSelf().index();
+        fixture.findMachines(Role.SEQUENCER)
+                .forEach(sequencer ->
+                        fixture.cluster.getNetwork().block(gateway, sequencer.getConfig().index()));
+        long first = payer.sendOperations(FrameClient.TIMEOUT_MILLIS, createExchange(1, 92, 100, approval));
+        fixture.runForMillis(Math.max(
+                20, expiresAtMillis - fixture.getGateway(0).getEpochMillis()));
+        FrameClient.Result retry = retrying.submitOperation(createExchange(1, 92, 100, approval));
+        fixture.cluster.getNetwork().heal();
+        FrameClient.Result original = payer.waitForResult(first);
+
+        assertThat(original.outcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(retry.code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(retrying.submitOperation(createExchange(1, 92, 100, approval)).position())
+                .isEqualTo(original.position());
+        fixture.runForMillis(2500);
+        assertForbidden(createExchange(2, 92, 100, approval), "has ended");
+    }
+
+    @Test
+    void offsettingLegsOnAnApprovedAccountCountAsTheirNetAmount() {
+        String quote = createApproval(maker, createTerms(0, -92, 100));
+        assertCommitted(
+                createExchange(1, 92, 100, quote).addLeg(EUR, 2, -1_000_000).addLeg(EUR, 2, 1_000_000));
+        assertForbidden(
+                createExchange(2, 92, 100, quote)
+                        .addLeg(EUR, 2, -1_000_000)
+                        .addLeg(EUR, 2, 999_999)
+                        .addLeg(EUR, 1, 1),
+                "from 1 to 92");
+    }
+
+    @Test
+    void memberAdminCanRepeatARevocation() {
+        FrameClient member = fixture.connectWithNewToken("bank", TokenRole.MEMBER_ADMIN, new ScopeRange(USD, 1, 1));
+        var revoke = new Request.RevokeToken(member.callGateway(
+                        new Request.CreateToken("bank", TokenRole.READ, List.of(new ScopeRange(USD, 1, 1)), Reply.TokenInfo.NO_EXPIRY),
+                        Reply.CreatedToken.class)
+                .token()
+                .id());
+        member.callGateway(revoke, Reply.Tokens.class);
+        fixture.admin.callGateway(revoke, Reply.Tokens.class);
+        assertThat(member.callGateway(revoke, Reply.class)).isInstanceOf(Reply.Tokens.class);
+    }
+
     @Test
     void keyIsNotATokenThatAnAdminSees() {
         createApproval(maker, createTerms(1, -92, 100));

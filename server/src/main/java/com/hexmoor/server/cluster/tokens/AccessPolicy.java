@@ -58,10 +58,12 @@ public final class AccessPolicy {
 
     /** Returns whether caller, which may manage tokens, may list and revoke other. */
     public static boolean mayManage(Token caller, Token other) {
-        return !other.isApprovalKey()
-                && (caller.role() != TokenRole.MEMBER_ADMIN
-                        || findExcess(caller, other.principal(), other.role(), other.scope(), other.expiresAtMillis())
-                                == null);
+        if (other.isApprovalKey() || caller.role() != TokenRole.MEMBER_ADMIN) {
+            return !other.isApprovalKey();
+        }
+        // A revoked token keeps no scope or expiry, and a repeated revocation must still succeed.
+        Token limits = other.revoked() ? caller : other;
+        return findExcess(caller, other.principal(), other.role(), limits.scope(), limits.expiresAtMillis()) == null;
     }
 
     private static Reply.@Nullable Failure checkTokenCreation(Token token, Request.CreateToken request) {

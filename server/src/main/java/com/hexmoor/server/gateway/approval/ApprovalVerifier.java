@@ -45,6 +45,12 @@ public final class ApprovalVerifier {
 
     private static final String NOT_AUTHENTIC = "is not an approval of this cluster";
 
+    /** Retryable, because the leader can sequence an earlier submission of the transfer until it has revoked the token. */
+    private static final Denied EXPIRY_NOT_LOGGED = new Denied(
+            new Reply.Failure(
+                    ErrorCode.OVERLOADED, "an approver's token has expired, and its revocation is not logged yet"),
+            false);
+
     private final ApprovalCodec codec = new ApprovalCodec();
 
     /** Checks a valid operation. */
@@ -66,7 +72,7 @@ public final class ApprovalVerifier {
             if (key == null || key.revoked()) {
                 return createDenial(index, "has ended, because the approval key was rotated", false);
             }
-            if (approver == null || approver.revoked() || approver.isExpired(nowMillis)) {
+            if (approver == null || approver.revoked()) {
                 return createDenial(index, "has ended, because its approver's token was revoked or has expired", false);
             }
             // The scope is checked again, because a restore can narrow it.
@@ -88,7 +94,10 @@ public final class ApprovalVerifier {
             approved.keys.add(key);
         }
         Reply.Failure refusal = policy.checkOperation(submitter, operation, approved.approvedChecks);
-        return refusal == null ? approved : new Denied(refusal, false);
+        if (refusal != null) {
+            return new Denied(refusal, false);
+        }
+        return approved.tokens.stream().anyMatch(token -> token.isExpired(nowMillis)) ? EXPIRY_NOT_LOGGED : approved;
     }
 
     private static Denied createDenial(int index, String reason, boolean isTableSuspect) {
