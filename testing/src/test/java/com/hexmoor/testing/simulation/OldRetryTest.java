@@ -291,9 +291,9 @@ class OldRetryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void noRetryOfAFloodAtTheStartOfAnOutageStaysUndecided(boolean doCallsHang) {
-        fillArchive(false);
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void noRetryOfAFloodAtTheStartOfAnOutageStaysUndecided(boolean hasOrderedIds, boolean doCallsHang) {
+        fillArchive(hasOrderedIds);
         archive.setFailureProbability(1);
         archive.setCallNanos(doCallsHang ? 10 * SECOND : 0);
         for (int start = 1; start < 1500; start += 50) {
@@ -305,9 +305,10 @@ class OldRetryTest {
         requireCurrentReads();
     }
 
-    @Test
-    void retryDirectlyAfterTheFirstDeletionDoesNotStayUndecided() {
-        isOrdered = false;
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void retryDirectlyAfterTheFirstDeletionDoesNotStayUndecided(boolean hasOrderedIds) {
+        isOrdered = hasOrderedIds;
         List<SimulatedMachine> replicas =
                 cluster.context.findMachines(node -> node.ledgers().contains(0));
         BooleanSupplier hasSegment = () -> replicas.stream()
@@ -517,7 +518,8 @@ class OldRetryTest {
 
     /** Returns the first result of an archived id that is sent with amount. The original's amount is 1. */
     private Result submitArchivedIdOnce(long amount, boolean hasLaterTransfer) {
-        fillArchive(false);
+        // Only an ordered id has no digest, so that its lookup waits for the archive.
+        fillArchive(true);
         archive.setCallNanos(30 * MILLISECOND);
         var results = new ArrayList<Result>();
         var items = new ArrayList<Connection.Item>();
