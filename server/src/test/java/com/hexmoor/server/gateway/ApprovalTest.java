@@ -256,21 +256,24 @@ class ApprovalTest {
         retrying.waitUntil(() -> retrying.welcome != null);
         fixture.findMachines(Role.GATEWAY).get(0).setClockOffsetMillis(clockOffsetMillis);
         payer.waitUntil(() -> payer.welcome != null);
-        fixture.runForMillis(Math.max(20, expiresAtMillis - 20 - fixture.getGateway(0).getEpochMillis()));
+        fixture.runForMillis(
+                Math.max(20, expiresAtMillis - 20 - fixture.getGateway(0).getEpochMillis()));
         int gateway = fixture.getGateway(1).getSelf().index();
         fixture.findMachines(Role.SEQUENCER)
-                .forEach(sequencer ->
-                        fixture.cluster.getNetwork().block(gateway, sequencer.getConfig().index()));
+                .forEach(sequencer -> fixture.cluster
+                        .getNetwork()
+                        .block(gateway, sequencer.getConfig().index()));
         long first = payer.sendOperations(FrameClient.TIMEOUT_MILLIS, createExchange(1, 92, 100, approval));
-        fixture.runForMillis(Math.max(
-                20, expiresAtMillis - fixture.getGateway(0).getEpochMillis()));
+        fixture.runForMillis(
+                Math.max(20, expiresAtMillis - fixture.getGateway(0).getEpochMillis()));
         FrameClient.Result retry = retrying.submitOperation(createExchange(1, 92, 100, approval));
         fixture.cluster.getNetwork().heal();
         FrameClient.Result original = payer.waitForResult(first);
 
         assertThat(original.outcome()).isEqualTo(Outcome.COMMITTED);
         assertThat(retry.code()).isEqualTo(ErrorCode.OVERLOADED);
-        assertThat(retrying.submitOperation(createExchange(1, 92, 100, approval)).position())
+        assertThat(retrying.submitOperation(createExchange(1, 92, 100, approval))
+                        .position())
                 .isEqualTo(original.position());
         fixture.runForMillis(2500);
         assertForbidden(createExchange(2, 92, 100, approval), "has ended");
@@ -293,7 +296,8 @@ class ApprovalTest {
     void memberAdminCanRepeatARevocation() {
         FrameClient member = fixture.connectWithNewToken("bank", TokenRole.MEMBER_ADMIN, new ScopeRange(USD, 1, 1));
         var revoke = new Request.RevokeToken(member.callGateway(
-                        new Request.CreateToken("bank", TokenRole.READ, List.of(new ScopeRange(USD, 1, 1)), Reply.TokenInfo.NO_EXPIRY),
+                        new Request.CreateToken(
+                                "bank", TokenRole.READ, List.of(new ScopeRange(USD, 1, 1)), Reply.TokenInfo.NO_EXPIRY),
                         Reply.CreatedToken.class)
                 .token()
                 .id());
