@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.scheduling.rules.IdKeys;
+import com.hexmoor.server.files.BitMixer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -78,7 +78,8 @@ class ArchiveOutageTest {
     }
 
     private static LedgerOperation createPayment(long number, boolean hasOrderedId, List<Long> accounts) {
-        TransferId id = hasOrderedId ? TransferId.of(number) : new TransferId(IdKeys.mix(number), IdKeys.mix(-number));
+        TransferId id =
+                hasOrderedId ? TransferId.of(number) : new TransferId(BitMixer.mix(number), BitMixer.mix(-number));
         return Transfer.of(id, "USD", accounts.getFirst(), accounts.getLast(), 1);
     }
 

@@ -10,9 +10,9 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 import com.hexmoor.server.schema.ArchivedIdIntervals;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedNetwork;
@@ -78,7 +78,7 @@ class LookupBacklogTest {
                 cluster.workload.getAdmin(),
                 LongStream.rangeClosed(100 * frame + 1, 100 * frame + 100)
                         .<LedgerOperation>mapToObj(number -> Transfer.of(
-                                new TransferId(IdKeys.mix(number), IdKeys.mix(-number)),
+                                new TransferId(BitMixer.mix(number), BitMixer.mix(-number)),
                                 "USD",
                                 accounts.getFirst(),
                                 accounts.getLast(),

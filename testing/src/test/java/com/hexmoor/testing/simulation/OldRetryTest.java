@@ -17,9 +17,9 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 import com.hexmoor.server.schema.IdResults;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
@@ -623,6 +623,6 @@ class OldRetryTest {
     }
 
     private TransferId createId(long number) {
-        return isOrdered ? TransferId.of(number) : new TransferId(IdKeys.mix(number), IdKeys.mix(-number));
+        return isOrdered ? TransferId.of(number) : new TransferId(BitMixer.mix(number), BitMixer.mix(-number));
     }
 }

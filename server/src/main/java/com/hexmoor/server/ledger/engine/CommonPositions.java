@@ -1,7 +1,7 @@
 package com.hexmoor.server.ledger.engine;
 
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.scheduling.DependencyGraph;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 
 /**
  * Chooses the positions at which all replicas of a ledger hash their state: before its first record in each interval of batch
@@ -19,7 +19,7 @@ final class CommonPositions {
     private long nextIntervalMillis;
 
     CommonPositions(int ledger) {
-        offsetMillis = Math.floorMod(IdKeys.mix(ledger), INTERVAL_MILLIS);
+        offsetMillis = Math.floorMod(BitMixer.mix(ledger), INTERVAL_MILLIS);
     }
 
     /** Returns whether a common position precedes the next record, which has timeMillis. */

@@ -48,7 +48,12 @@ final class HistoryTasks {
         };
         queue.compute(guardedTask, callback -> {
             if (isUsable()) {
-                callback.run();
+                try {
+                    callback.run();
+                } catch (CorruptDataException exception) {
+                    // The replica's next cycle throws it and rebuilds. Here it would stop the node.
+                    corruption = exception;
+                }
             }
         });
     }

@@ -1,8 +1,8 @@
 package com.hexmoor.server.ledger.history;
 
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.messages.InputHash;
 import com.hexmoor.server.scheduling.rules.AccountTerms;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 
 /**
  * The <i>digest</i> of a set of records is the sum of these terms over every stored field. The engine sums the same terms as it
@@ -14,22 +14,22 @@ public final class RecordDigest {
     private RecordDigest() {}
 
     public static long hashOutcome(long position, int outcome) {
-        return IdKeys.mix(position * MULTIPLIER + outcome);
+        return BitMixer.mix(position * MULTIPLIER + outcome);
     }
 
     /** Returns the term of {@link HistoryRecord#previousTerms}. */
     public static long hashPreviousTerms(long position, AccountTerms previousTerms) {
         return previousTerms.equals(AccountTerms.DEFAULT)
                 ? 0
-                : IdKeys.mix(
-                        IdKeys.mix(position * MULTIPLIER + previousTerms.state()) + previousTerms.overdraftLimit());
+                : BitMixer.mix(
+                        BitMixer.mix(position * MULTIPLIER + previousTerms.state()) + previousTerms.overdraftLimit());
     }
 
     /** Returns the term of {@link HistoryRecord#originalPosition} and its time. */
     public static long hashOriginal(long position, long originalPosition, long originalTimeMillis) {
         return originalPosition == 0
                 ? 0
-                : IdKeys.mix(IdKeys.mix(~position) + originalPosition * MULTIPLIER + originalTimeMillis);
+                : BitMixer.mix(BitMixer.mix(~position) + originalPosition * MULTIPLIER + originalTimeMillis);
     }
 
     public static long hashDetails(HistoryRecord record) {

@@ -1,7 +1,7 @@
 package com.hexmoor.server.ledger.ids;
 
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.files.SipHash;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 
 /**
  * What a replica keeps of the first use of an unordered id, so that it needs no archive to answer a reuse.
@@ -20,6 +20,7 @@ record ClaimDigest(long position, long timeMillis, int outcome, long idHash, lon
 
     /** Returns a hash of all fields. A file's layout has the sum of these. */
     long hashEntry() {
-        return IdKeys.mix(IdKeys.mix(IdKeys.mix(IdKeys.mix(position + idHash) + timeMillis) + outcome) + contentHash);
+        return BitMixer.mix(
+                BitMixer.mix(BitMixer.mix(BitMixer.mix(position + idHash) + timeMillis) + outcome) + contentHash);
     }
 }

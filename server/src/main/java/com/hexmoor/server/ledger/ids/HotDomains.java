@@ -1,10 +1,10 @@
 package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.files.StorageQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -72,13 +72,13 @@ final class HotDomains {
     }
 
     void addColdTag(int tag) {
-        coldTagChecksum += coldTags.get(tag) ? 0 : IdKeys.mix(~tag);
+        coldTagChecksum += coldTags.get(tag) ? 0 : BitMixer.mix(~tag);
         coldTags.set(tag);
     }
 
     /** Throws {@link CorruptDataException} if the tags have changed in memory. */
     int[] listColdTags() {
-        if (coldTags.stream().mapToLong(tag -> IdKeys.mix(~tag)).sum() != coldTagChecksum) {
+        if (coldTags.stream().mapToLong(tag -> BitMixer.mix(~tag)).sum() != coldTagChecksum) {
             throw new CorruptDataException("the evicted id domains fail their checksum in memory");
         }
         return coldTags.stream().toArray();

@@ -1,6 +1,6 @@
 package com.hexmoor.server.ledger.ids;
 
-import com.hexmoor.server.scheduling.rules.IdKeys;
+import com.hexmoor.server.files.BitMixer;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 
@@ -57,7 +57,7 @@ final class IdEntries {
     }
 
     static long hashEntry(long key, long value) {
-        return IdKeys.mix(key + (value >>> IdSource.TAG_BITS) * 0x9E37_79B9_7F4A_7C15L);
+        return BitMixer.mix(key + (value >>> IdSource.TAG_BITS) * 0x9E37_79B9_7F4A_7C15L);
     }
 
     /** Returns scratch space of at least byteCount for encoded pages. */

@@ -1,7 +1,7 @@
 package com.hexmoor.server.ledger.ids;
 
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.messages.IdRanges;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 
 /**
  * What an operation claims: 128 bits within a space, such as a principal.
@@ -16,7 +16,7 @@ public record IdKey(long hash, long space, long high, long low) {
 
     /** Returns one term of {@link IdIndex#getStateHash}. It depends on no secret, and on no property of the files. */
     static long hashClaim(long space, long high, long low, long position) {
-        return IdKeys.mix(IdKeys.mix(position * 0x9E37_79B9_7F4A_7C15L + Long.rotateLeft(space, 32) + high) + low);
+        return BitMixer.mix(BitMixer.mix(position * 0x9E37_79B9_7F4A_7C15L + Long.rotateLeft(space, 32) + high) + low);
     }
 
     static int getTag(long domain) {

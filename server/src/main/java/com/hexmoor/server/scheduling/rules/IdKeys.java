@@ -1,7 +1,6 @@
 package com.hexmoor.server.scheduling.rules;
 
 import com.hexmoor.protocol.effect.Effects;
-import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.files.SipHash;
 
 /**
@@ -30,10 +29,5 @@ public record IdKeys(SipHash hasher) {
 
     public static long getLow(Effects operation) {
         return operation.opensAccount() ? operation.account : operation.idLow;
-    }
-
-    /** A bijective 64-bit finalizer. Stored hashes depend on it. */
-    public static long mix(long value) {
-        return BitMixer.mix(value);
     }
 }

@@ -9,6 +9,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.recovery.ConservationCheck;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
@@ -18,7 +19,6 @@ import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.messages.Slice;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.Rank;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 import com.hexmoor.testing.benchmark.BenchmarkRuntime;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -154,7 +154,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     }
 
     private ResultStream selectAnswers(long answeredPosition) {
-        return delayedAnswers.get(Math.floorMod(IdKeys.mix(answeredPosition), delayedAnswers.size()));
+        return delayedAnswers.get(Math.floorMod(BitMixer.mix(answeredPosition), delayedAnswers.size()));
     }
 
     private void openAccounts(Population population) {

@@ -2,11 +2,11 @@ package com.hexmoor.server.ledger.engine.state;
 
 import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.UndecidedLegs;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,7 +57,7 @@ public final class StateHashes {
         long hash = inputTerm
                 + decided.getHash()
                 + outcomes.getTotal()
-                + IdKeys.mix(accounts.getIssued().longValue());
+                + BitMixer.mix(accounts.getIssued().longValue());
         for (long position : decided.undecidedPositions) {
             hash += RecordDigest.hashOutcome(position, Outcome.UNDECIDED);
         }
