@@ -56,7 +56,6 @@ final class ScriptedRelay implements Node {
     final Map<Integer, ClusterHealth.Ledger> healthOverrides = new HashMap<>();
 
     final List<BalanceRead> balanceReads = new ArrayList<>();
-    /** The first ledger's capacity, of which every operation takes one account. */
 
     /** If it is the slower one, the second replica determines the lag. */
     long secondReplicaNanosPerOperation;
