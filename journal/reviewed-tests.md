@@ -40,3 +40,9 @@ The system was changed first: at a low rate a vote no longer waits for a tick. T
 
 A second review then found the model wrong by its own rule. It gives every hop 1.25 times the mean latency, because a round waits for its slowest message, and the
 vote's hop was added without that factor. The hop now has it, and no allowance for a tick. **That loosens the limit of a link by about 5%.**
+
+## A fence during a poll that a slow store has delayed
+
+A seed wrote a fence 1.6 s after the archive had healed, and the cluster still committed a transfer 3 s later. All three sequencers' polls had started while the store
+was slow and its manifests were damaged, and the simulator charges such calls after the task, so the polls ended 7 s after the healing. The check now
+waits for one new poll before it writes the fence. Its deadline is unchanged.

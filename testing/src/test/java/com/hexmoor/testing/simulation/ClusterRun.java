@@ -16,7 +16,7 @@ import java.util.stream.Gatherers;
 
 /** One cluster with an archive, and its current clients, as the subject of {@link RecoveryProcedures}. */
 final class ClusterRun {
-    private static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
+    static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
     private static final int RETRY_BATCH_SIZE = 50;
 
     final SimulationContext context;

@@ -102,6 +102,14 @@ final class RestoreCheck {
 
     /** Fences the old cluster, which then runs on or restarts. */
     private void requireFence() {
+        // A simulated task is charged for its slow calls afterwards, so a poll of the store can outlast the healing.
+        Map<String, byte[]> objects = old.stores.getCurrentStore().getObjects();
+        byte[] heartbeat = objects.get(ManifestStore.HEARTBEAT_KEY);
+        old.context.requireProgress(
+                "a sequencer polls the healed store",
+                ClusterRun.PROGRESS_TIMEOUT_NANOS,
+                () -> !Arrays.equals(heartbeat, objects.get(ManifestStore.HEARTBEAT_KEY)),
+                () -> "the heartbeat is unchanged");
         old.recordFault("FENCE");
         ManifestStore.writeFence(old.stores.getCurrentStore(), new UUID(1, 1));
         if (random.drawChance(0.5)) {
