@@ -68,3 +68,13 @@ Each is one verified run of `bin/scenario` with 1 million accounts. `tight-maker
 - `IdAllocator.allocateId` and `ByteWriter.ensureSpace` seemed to take 3% each. Without `-XX:+DebugNonSafepoints`, the profiler gave them the samples of the loops around them.
 - Asking two replicas for a balance instead of three gave 977,000/s against 925,000 in one pair of runs. It was not kept: a tie then has no majority, and a paused replica delays reads until the gateway repeats them.
 - Longer turns for verifiers alone let a second proposal overtake the first, which `ArchiveLagTest` found.
+
+## After the first speed changes
+
+Three alternating closed loops on tmpfs, by the method above and unverified, compared `905586be` with `0010851b`. That build has the ready list, the chunk stamps, the
+incremental checkpoints and the id digests. They did not close the gap.
+
+| Build | Transfers/s | CPU for a transfer, us |
+|---|---|---|
+| `905586be` | 1,004,000; 1,153,000; 1,164,000 | 21.4; 19.2; 19.0 |
+| `0010851b` | 889,000; 949,000; 941,000 | 27.2; 25.5; 25.6 |

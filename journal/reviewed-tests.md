@@ -46,3 +46,12 @@ vote's hop was added without that factor. The hop now has it, and no allowance f
 A seed wrote a fence 1.6 s after the archive had healed, and the cluster still committed a transfer 3 s later. All three sequencers' polls had started while the store
 was slow and its manifests were damaged, and the simulator charges such calls after the task, so the polls ended 7 s after the healing. The check now
 waits for one new poll before it writes the fence. Its deadline is unchanged.
+
+## Two setups that depended on the schedule
+
+| Test | Cause | Change |
+|---|---|---|
+| `LeafRelayTest.pausedRootMovesNoNodeToAnotherLeaf` | One leaf still had a fourth link from the cluster's start, which closed 1.5 s later without any fault. | It waits for three links before the pause. |
+| `AccountScrubTest` | It found the damage at the first checkpoint, which was probably a full one after the openings. | It takes one more checkpoint before the damage. |
+
+Their assertions are unchanged. Neither change has had a second review.

@@ -29,6 +29,8 @@ class AccountScrubTest {
             cluster.started.requireFinished(5 * SECOND);
         }
         cluster.runFor(5);
+        // The increments of the openings can make the next checkpoint a full one.
+        cluster.commitTransfers("USD", 5);
     }
 
     @Test

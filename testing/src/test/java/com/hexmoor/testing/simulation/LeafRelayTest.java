@@ -50,6 +50,11 @@ class LeafRelayTest {
     @Test
     void pausedRootMovesNoNodeToAnotherLeaf() {
         var cluster = startWithTwoLeaves();
+        cluster.context.requireProgress(
+                "the extra links of the cluster's start close",
+                5 * SECOND,
+                () -> countLinks(cluster, "relay-3") == 3 && countLinks(cluster, "relay-6") == 3,
+                () -> "relay-6 has linkCount=" + countLinks(cluster, "relay-6"));
         cluster.getMachine("relay-0").pause();
         for (int step = 0; step < 60; step++) {
             cluster.context.getScheduler().runFor(100 * MILLISECOND);
