@@ -38,8 +38,18 @@ Seed 5008617 misses its deadline on some commits, by 205 ms on the one that was 
 The model gives the other hops 1.25 times the mean latency and half a tick, but the roots' vote only the mean latency, although votes have a tick of 0.5 ms.
 The system was changed first: at a low rate a vote no longer waits for a tick. The seed still missed its deadline, by 55 ms for the first late call.
 
-A second review then found the model wrong by its own rule. It gives every hop 1.25 times the mean latency, because a round waits for its slowest message, and the
-vote's hop was added without that factor. The hop now has it, and no allowance for a tick. **That loosens the limit of a link by about 5%.**
+The vote's hop then got the latency factor of the other hops, which loosened a link's limit by about 5%. The seed passed on that commit and failed on a later one, so
+that was reverted. With the looser limit, the least margins of two to four schedules were:
+
+| Change | Margin, ms |
+|---|---|
+| None | -370 to -208 |
+| Transfers without `data` | -603 to 341 |
+| `relay_message_interval_micros=0`; a window of 262,144 positions | -196 to -60; -350 to -136 |
+| `gateway_min_operations_in_flight=100000`, so that nothing is refused | 368 to 414 |
+| No minimum tick for the relay's results | -393 and 115; two runs printed no margin |
+
+Refusals and the client's backoff thus cost about 0.7 s, and no tick explains the rest. The seed is an expected failure with the original limit.
 
 ## A fence during a poll that a slow store has delayed
 

@@ -64,8 +64,7 @@ final class DeadlineCheck {
         new LockModel(
                         config.ledgers().stream()
                                 .collect(Collectors.toMap(code -> code, this::estimateRelayDelayNanos)),
-                        (long) (LATENCY_FACTOR
-                                * context.getCluster().getNetwork().getMeanLatencyNanos()))
+                        context.getCluster().getNetwork().getMeanLatencyNanos())
                 .computeEndNanosByCall(workload.getCalls())
                 .forEach((call, modelEndNanos) -> require(
                         call.getFinishNanos() <= Math.max(fixedDeadlineNanos, modelEndNanos + MODEL_SLACK_NANOS),
