@@ -2,11 +2,13 @@ package com.hexmoor.server.bootstrap;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.process.NodeLoop;
 import com.hexmoor.server.runtime.Link;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -64,8 +66,8 @@ final class LinkBenchmark {
     }
 
     private static void measureEchoes(EchoNode node, int messageBytes, int window) throws Exception {
-        Link link = node.connectAndSend(
-                1, Collections.nCopies(window, new byte[messageBytes]).toArray(byte[][]::new));
+        byte[] message = Arrays.copyOf(MessageType.BATCHES.startMessage().toByteArray(), messageBytes);
+        Link link = node.connectAndSend(1, Collections.nCopies(window, message).toArray(byte[][]::new));
         Thread.sleep(MEASURED_MILLIS);
         long startCount = node.callOnNodeThread(() -> node.messageCount);
         long startCpuNanos = node.callOnNodeThread(LinkBenchmark::getThreadCpuNanos);
