@@ -17,6 +17,7 @@ import com.hexmoor.protocol.frame.Terms;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.Role;
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,23 @@ class ApprovalTest {
             assertForbidden(createExchange(1, 92, 100, altered.toString()), "approvals[0]");
             assertForbidden(createExchange(1, 92, 100, approval.substring(0, index)), "approvals[0]");
         }
+    }
+
+    /** An approval starts with the id of its key, and then that of its approver's token. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void editedIdDoesNotRevealWhetherThatTokenIsRevoked(int idOffset) {
+        byte[] bytes = Base64.getUrlDecoder().decode(createApproval(maker, createTerms(1, -92, 100)));
+        String otherId = createToken("other", 3).token().id();
+        bytes[idOffset] = Byte.parseByte(otherId);
+        Operation transfer = createExchange(
+                1, 92, 100, Base64.getUrlEncoder().withoutPadding().encodeToString(bytes));
+        FrameClient.Result whileValid = payer.submitOperation(transfer);
+        fixture.admin.callGateway(new Request.RevokeToken(otherId), Reply.Tokens.class);
+        fixture.runForMillis(100);
+
+        assertThat(whileValid.code()).isEqualTo(ErrorCode.FORBIDDEN);
+        assertThat(payer.submitOperation(transfer).message()).isEqualTo(whileValid.message());
     }
 
     @Test

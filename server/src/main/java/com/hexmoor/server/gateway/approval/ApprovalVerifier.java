@@ -43,7 +43,8 @@ public final class ApprovalVerifier {
     /** The operation must not be sequenced. If isTableSuspect, a later version of the token table may approve it. */
     public record Denied(Reply.Failure failure, boolean isTableSuspect) implements Verdict {}
 
-    private static final String NOT_AUTHENTIC = "is not an approval of this cluster";
+    /** The table evicts old revocations, after which an ended approval cannot be told from a forged one. */
+    private static final String NOT_AUTHENTIC = "is not an approval of this cluster, or ended long ago";
 
     /** Retryable, because the leader can sequence an earlier submission of the transfer until it has revoked the token. */
     private static final Denied EXPIRY_NOT_LOGGED = new Denied(
@@ -69,16 +70,18 @@ public final class ApprovalVerifier {
             }
             Token key = table.findById(approval.keyId());
             Token approver = table.findById(approval.tokenId());
-            if (key == null || key.revoked()) {
+            // The tag comes first: an edited id must not reveal the state of another token.
+            if (key == null || approver == null || !codec.isAuthentic(approval, key, approver, ledgerCodes)) {
+                return createDenial(index, NOT_AUTHENTIC, false);
+            }
+            if (key.revoked()) {
                 return createDenial(index, "has ended, because the approval key was rotated", false);
             }
-            if (approver == null || approver.revoked()) {
+            if (approver.revoked()) {
                 return createDenial(index, "has ended, because its approver's token was revoked or has expired", false);
             }
             // The scope is checked again, because a restore can narrow it.
-            if (!key.isApprovalKey()
-                    || !codec.isAuthentic(approval, key, approver, ledgerCodes)
-                    || policy.checkTerms(approver, approval.terms()) != null) {
+            if (!key.isApprovalKey() || policy.checkTerms(approver, approval.terms()) != null) {
                 return createDenial(index, NOT_AUTHENTIC, false);
             }
             String mismatch = ApprovalRules.findMismatch(
