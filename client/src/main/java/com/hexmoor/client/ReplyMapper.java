@@ -129,6 +129,7 @@ public final class ReplyMapper {
                 account.number(),
                 account.balance(),
                 account.overdraftLimit(),
-                AccountState.fromNumber(account.state()));
+                AccountState.fromNumber(account.state()),
+                account.held());
     }
 }

@@ -43,11 +43,7 @@ public record ArchivedCheckpoints(Archive archive, UUID clusterId) implements Ch
 
     @Override
     public BigInteger readAccounts(String ledgerCode, long position, AccountConsumer consumer) {
-        return openLedger(ledgerCode)
-                .readAccounts(
-                        position,
-                        account -> consumer.addAccount(
-                                account.number(), account.balance(), account.overdraftLimit(), account.state()));
+        return openLedger(ledgerCode).readAccounts(position, consumer::addAccount);
     }
 
     /** Returns the checkpoints that the newest manifest has for a ledger. */

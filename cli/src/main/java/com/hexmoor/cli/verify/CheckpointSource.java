@@ -1,11 +1,12 @@
 package com.hexmoor.cli.verify;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import java.math.BigInteger;
 
 /** The stored account states from which a verification may start. Position 0 is the empty ledger. */
 public interface CheckpointSource {
     interface AccountConsumer {
-        void addAccount(long number, long balance, long overdraftLimit, int state);
+        void addAccount(AccountRecord account);
     }
 
     /** Returns the position of the ledger's last checkpoint at or before position. */

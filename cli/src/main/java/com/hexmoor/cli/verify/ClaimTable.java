@@ -35,11 +35,14 @@ final class ClaimTable {
                     appendValue(appendValue(mixBits(owner), idHigh), idLow));
         }
 
-        /** An account number is claimed like an id, under an owner that is no principal. */
+        /** An account number or the position of a hold is claimed like an id, under an owner that is no principal. */
         static HashedId hashOperation(Operation operation, long principal) {
-            return operation.type == Operation.OPEN_ACCOUNT
-                    ? hashId(-1, 0, operation.account)
-                    : hashId(principal, operation.idHigh, operation.idLow);
+            return switch (operation.type) {
+                case OPEN_ACCOUNT -> hashId(-1, 0, operation.account);
+                case POST_HOLD, VOID_HOLD, EXPIRE_HOLD -> hashId(-2, 0, operation.holdPosition);
+                case TRANSFER, HOLD, UPDATE_ACCOUNT, CREATE_LEDGER ->
+                    hashId(principal, operation.idHigh, operation.idLow);
+            };
         }
 
         private long hashKey(int ledger) {

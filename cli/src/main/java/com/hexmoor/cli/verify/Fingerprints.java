@@ -25,11 +25,33 @@ public final class Fingerprints {
         long idHash = appendValue(appendValue(kindHash, operation.idHigh), operation.idLow);
         return switch (operation.type) {
             case TRANSFER -> hashTransfer(idHash, operation);
+            case HOLD -> hashHold(idHash, operation);
+            case POST_HOLD, VOID_HOLD, EXPIRE_HOLD ->
+                appendValue(appendValue(hashHold(idHash, operation), operation.holdPosition), operation.partialAmount);
             // An open has no id, so whatever the id fields hold is ignored.
             case OPEN_ACCOUNT -> hashAccountValues(appendValue(kindHash, operation.openingBalance), operation);
             case UPDATE_ACCOUNT -> hashAccountValues(idHash, operation);
             case CREATE_LEDGER -> appendValue(kindHash, operation.ledger);
         };
+    }
+
+    /** Returns the fingerprint of the id, the deadline and the legs, which a resolution must repeat from its hold. */
+    static long hashReservation(Operation hold) {
+        return hashLegs(appendValue(appendValue(mixBits(hold.idHigh), hold.idLow), hold.holdUntilMicros), hold);
+    }
+
+    private static long hashHold(long idHash, Operation hold) {
+        long hash = appendValue(hashTransfer(idHash, hold), hold.holdUntilMicros);
+        return hold.resolver.chars().asLongStream().reduce(hash, Fingerprints::appendValue);
+    }
+
+    private static long hashLegs(long prefixHash, Operation transfer) {
+        long hash = prefixHash;
+        for (int leg = 0; leg < transfer.legCount; leg++) {
+            hash = appendValue(hash, transfer.legLedgers[leg]);
+            hash = appendValue(appendValue(hash, transfer.legAccounts[leg]), transfer.legAmounts[leg]);
+        }
+        return hash;
     }
 
     private static long hashAccountValues(long prefixHash, Operation operation) {
@@ -40,10 +62,7 @@ public final class Fingerprints {
     private static long hashTransfer(long idHash, Operation transfer) {
         long hash = appendValue(
                 idHash, (long) transfer.textLength << 16 | transfer.conditionCount << 8 | transfer.legCount);
-        for (int leg = 0; leg < transfer.legCount; leg++) {
-            hash = appendValue(hash, transfer.legLedgers[leg]);
-            hash = appendValue(appendValue(hash, transfer.legAccounts[leg]), transfer.legAmounts[leg]);
-        }
+        hash = hashLegs(hash, transfer);
         for (int index = 0; index < transfer.conditionCount; index++) {
             hash = appendValue(appendValue(hash, transfer.conditionLedgers[index]), transfer.conditionAccounts[index]);
             hash = appendValue(appendValue(hash, transfer.conditionMinimums[index]), transfer.conditionMaximums[index]);

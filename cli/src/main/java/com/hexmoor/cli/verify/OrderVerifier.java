@@ -179,7 +179,7 @@ public final class OrderVerifier {
     private void replayRecord(SerialExecutor serial, LogRecord record) {
         Operation operation = record.operation;
         boolean hasId = switch (operation.type) {
-            case TRANSFER, UPDATE_ACCOUNT -> true;
+            case TRANSFER, UPDATE_ACCOUNT, HOLD, POST_HOLD, VOID_HOLD, EXPIRE_HOLD -> true;
             case OPEN_ACCOUNT, CREATE_LEDGER -> false;
         };
         if (hasId && (Outcome.isDuplicate(record.outcome) || record.outcome == Outcome.ID_CONFLICT)) {

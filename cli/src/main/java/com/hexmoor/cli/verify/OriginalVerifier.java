@@ -48,9 +48,11 @@ final class OriginalVerifier {
         uncheckedRepeats.clear();
     }
 
-    /** Any admin may repeat an opening. */
+    /** Another principal may repeat an opening or a resolution. */
     private static long hashIdentity(LogRecord record) {
-        long owner = record.operation.type == OperationKind.OPEN_ACCOUNT ? -1 : record.principal;
+        long owner = record.operation.type == OperationKind.OPEN_ACCOUNT || record.operation.resolvesHold()
+                ? -1
+                : record.principal;
         return Fingerprints.appendValue(Fingerprints.hashContent(record.operation), owner);
     }
 

@@ -55,8 +55,7 @@ public final class ReceivedBalances {
                     && samples.get(comparedCount).position() <= executor.getLastPosition()) {
                 Sample sample = samples.get(comparedCount++);
                 AccountRecord read = sample.account();
-                SerialLedger.Account actual =
-                        new SerialLedger.Account(read.balance(), read.overdraftLimit(), read.state());
+                SerialLedger.Account actual = SerialLedger.Account.fromRecord(read);
                 SerialLedger.Account expected = executor.getLedger(sample.key().ledger())
                         .findAccount(sample.key().account());
                 if (expected == null ? read.state() != AccountRecord.STATE_NOT_FOUND : !expected.equals(actual)) {

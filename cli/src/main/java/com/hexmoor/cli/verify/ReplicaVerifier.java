@@ -133,10 +133,11 @@ public final class ReplicaVerifier {
         SerialLedger.Account expected = expectedLedgers.get(ledger).findAccount(actual.number());
         if (expected == null) {
             addMismatch(nodeId, ledger, "has account " + actual.number() + ", which serial replay never opened");
-        } else if (!expected.equals(
-                new SerialLedger.Account(actual.balance(), actual.overdraftLimit(), actual.state()))) {
+        } else if (!expected.equals(SerialLedger.Account.fromRecord(actual))) {
             String account = "account " + actual.number() + " ";
             compareValue(nodeId, ledger, account + "balance", actual.balance(), expected.balance());
+            compareValue(nodeId, ledger, account + "held", actual.held(), expected.held());
+            compareValue(nodeId, ledger, account + "incoming", actual.incoming(), expected.incoming());
             compareValue(
                     nodeId, ledger, account + "overdraft_limit", actual.overdraftLimit(), expected.overdraftLimit());
             compareValue(

@@ -4,10 +4,12 @@ import com.hexmoor.cli.verify.ClaimTable.HashedId;
 import com.hexmoor.cli.verify.ClaimTable.Resolution;
 import com.hexmoor.cli.verify.SerialLedger.Account;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -23,6 +25,7 @@ public final class SerialExecutor {
     private final Prefetcher prefetcher = new Prefetcher();
     private final NavigableMap<Long, Long> timeByFirstPosition = new TreeMap<>();
     private final ClaimTable claims = new ClaimTable();
+    private final SerialHolds holds = new SerialHolds(this::getLedger);
     private boolean keepsTimes = true;
     private long lastPosition;
     private long lastTimeMillis = Long.MIN_VALUE;
@@ -54,6 +57,16 @@ public final class SerialExecutor {
     /** Returns the position of the operation that the last one repeated, or NO_POSITION. */
     public long getOriginalPosition() {
         return originalPosition;
+    }
+
+    /** Returns the positions of the holds that this executor has committed and not resolved. */
+    public Set<Long> getOpenHoldPositions() {
+        return holds.getOpenPositions();
+    }
+
+    /** Declares that the ledgers were loaded at position, so that the holds through it are unknown. */
+    void setStartPosition(long position) {
+        holds.setStartPosition(position);
     }
 
     public long getLastPosition() {
@@ -130,7 +143,8 @@ public final class SerialExecutor {
         return switch (operation.type) {
             case CREATE_LEDGER -> Outcome.COMMITTED;
             case OPEN_ACCOUNT -> openAccount(operation);
-            case TRANSFER -> executeTransfer(operation);
+            case TRANSFER, HOLD -> executeTransfer(operation);
+            case POST_HOLD, VOID_HOLD, EXPIRE_HOLD -> holds.resolveHold(operation, lastTimeMillis);
             case UPDATE_ACCOUNT -> updateAccount(operation);
         };
     }
@@ -144,7 +158,9 @@ public final class SerialExecutor {
     }
 
     private int executeTransfer(Operation transfer) {
-        if (lastTimeMillis * 1000 >= transfer.expiresAtMicros) {
+        boolean isHold = transfer.type == OperationKind.HOLD;
+        if (lastTimeMillis * 1000 >= transfer.expiresAtMicros
+                || (isHold && lastTimeMillis * 1000 >= transfer.holdUntilMicros)) {
             return Outcome.EXPIRED;
         }
         for (int leg = 0; leg < transfer.legCount; leg++) {
@@ -159,6 +175,10 @@ public final class SerialExecutor {
             if (code != Outcome.COMMITTED) {
                 return Outcome.encodeConditionFailure(code, condition);
             }
+        }
+        if (isHold) {
+            holds.openHold(transfer, lastPosition);
+            return Outcome.COMMITTED;
         }
         for (int leg = 0; leg < transfer.legCount; leg++) {
             getLedger(transfer.legLedgers[leg]).addToBalance(transfer.legAccounts[leg], transfer.legAmounts[leg]);
@@ -178,17 +198,21 @@ public final class SerialExecutor {
         if (netAmount < 0 && account.state() == Operation.STATE_FROZEN) {
             return Outcome.ACCOUNT_FROZEN;
         }
+        if (transfer.type == OperationKind.HOLD
+                && account.held() + account.incoming() + Math.abs(netAmount) > Operation.MAX_RESERVED_AMOUNT) {
+            return Outcome.BALANCE_OVERFLOW;
+        }
         // Both comparisons are arranged so that no intermediate value overflows.
-        if (netAmount < 0 && account.balance() < -netAmount - account.overdraftLimit()) {
+        if (netAmount < 0 && account.getAvailable() < -netAmount - account.overdraftLimit()) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
-        if (netAmount > 0 && account.balance() > Long.MAX_VALUE - netAmount) {
+        if (netAmount > 0 && account.getHighestBalance() > Long.MAX_VALUE - netAmount) {
             return Outcome.BALANCE_OVERFLOW;
         }
         return Outcome.COMMITTED;
     }
 
-    private static long sumLegs(Operation transfer, int ledger, long account) {
+    static long sumLegs(Operation transfer, int ledger, long account) {
         long sum = 0;
         for (int leg = 0; leg < transfer.legCount; leg++) {
             if (transfer.legLedgers[leg] == ledger && transfer.legAccounts[leg] == account) {
@@ -204,8 +228,8 @@ public final class SerialExecutor {
         if (account == null) {
             return Outcome.ACCOUNT_NOT_FOUND;
         }
-        boolean isMet = account.balance() >= transfer.conditionMinimums[condition]
-                && account.balance() <= transfer.conditionMaximums[condition];
+        boolean isMet = account.getAvailable() >= transfer.conditionMinimums[condition]
+                && account.getHighestBalance() <= transfer.conditionMaximums[condition];
         return isMet ? Outcome.COMMITTED : Outcome.CONDITION_FAILED;
     }
 
@@ -218,7 +242,8 @@ public final class SerialExecutor {
         if (account.state() == Operation.STATE_CLOSED) {
             return Outcome.ACCOUNT_CLOSED;
         }
-        if (update.state == Operation.STATE_CLOSED && account.balance() != 0) {
+        if (update.state == Operation.STATE_CLOSED
+                && (account.balance() != 0 || account.held() != 0 || account.incoming() != 0)) {
             return Outcome.BALANCE_NOT_ZERO;
         }
         ledger.setTerms(

@@ -1,12 +1,37 @@
 package com.hexmoor.cli.verify;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts of one ledger in a {@link SerialExecutor}. */
 public final class SerialLedger {
     /** An account's current values; state is one of Operation's STATE constants. */
-    public record Account(long balance, long overdraftLimit, int state) {}
+    public record Account(long balance, long overdraftLimit, int state, long held, long incoming) {
+        public Account(long balance, long overdraftLimit, int state) {
+            this(balance, overdraftLimit, state, 0, 0);
+        }
+
+        public static Account fromRecord(AccountRecord account) {
+            return new Account(
+                    account.balance(), account.overdraftLimit(), account.state(), account.held(), account.incoming());
+        }
+
+        long getAvailable() {
+            return balance - held;
+        }
+
+        /** Returns the balance if the open holds post all credits and no debit. */
+        long getHighestBalance() {
+            return balance + incoming;
+        }
+    }
+
+    private record Reserved(long held, long incoming) {
+        static final Reserved ZERO = new Reserved(0, 0);
+    }
 
     // Field 0 of a record is its key.
     private static final int BALANCE = 1;
@@ -14,6 +39,7 @@ public final class SerialLedger {
     private static final int STATE = 3;
 
     private final RecordTable accounts = new RecordTable(4);
+    private final Map<Long, Reserved> reservedByAccount = new HashMap<>();
     private BigInteger issued = BigInteger.ZERO;
 
     public @Nullable Account findAccount(long number) {
@@ -21,8 +47,14 @@ public final class SerialLedger {
         if (record == RecordTable.NOT_FOUND) {
             return null;
         }
-        return new Account(accounts.getField(record, BALANCE), accounts.getField(record, OVERDRAFT_LIMIT), (int)
-                accounts.getField(record, STATE));
+        Reserved reserved =
+                reservedByAccount.isEmpty() ? Reserved.ZERO : reservedByAccount.getOrDefault(number, Reserved.ZERO);
+        return new Account(
+                accounts.getField(record, BALANCE),
+                accounts.getField(record, OVERDRAFT_LIMIT),
+                (int) accounts.getField(record, STATE),
+                reserved.held,
+                reserved.incoming);
     }
 
     public int getAccountCount() {
@@ -44,7 +76,10 @@ public final class SerialLedger {
 
     /** Fills an empty ledger. */
     void loadCheckpoint(CheckpointSource checkpoints, String ledgerCode, long position) {
-        issued = checkpoints.readAccounts(ledgerCode, position, this::addAccount);
+        issued = checkpoints.readAccounts(ledgerCode, position, account -> {
+            addAccount(account.number(), account.balance(), account.overdraftLimit(), account.state());
+            addToReserved(account.number(), account.held(), account.incoming());
+        });
     }
 
     void openAccount(long number, long openingBalance, long overdraftLimit, int state) {
@@ -62,6 +97,16 @@ public final class SerialLedger {
     void addToBalance(long number, long amount) {
         int record = accounts.findRecord(toKey(number));
         accounts.setField(record, BALANCE, accounts.getField(record, BALANCE) + amount);
+    }
+
+    void addToReserved(long number, long held, long incoming) {
+        Reserved previous = reservedByAccount.getOrDefault(number, Reserved.ZERO);
+        var sums = new Reserved(previous.held + held, previous.incoming + incoming);
+        if (sums.equals(Reserved.ZERO)) {
+            reservedByAccount.remove(number);
+        } else {
+            reservedByAccount.put(number, sums);
+        }
     }
 
     void prefetchAccount(long number, Prefetcher prefetcher) {

@@ -46,6 +46,7 @@ public record Verification(
         }
         SerialExecutor executor = SerialExecutor.createWithoutTimes();
         long startPosition = loadCheckpoints(client, checkpoints, fromPosition, executor);
+        executor.setStartPosition(startPosition);
         return verifyRange(client, executor, startPosition, position, diagnostics);
     }
 

@@ -110,8 +110,8 @@ class VerifyFromTest implements CheckpointSource {
     @Override
     public BigInteger readAccounts(String ledgerCode, long position, AccountConsumer consumer) {
         assertThat(position).isEqualTo(CHECKPOINT_POSITION);
-        consumer.addAccount(1, 100 - checkpointedPayment, 0, Operation.STATE_OPEN);
-        consumer.addAccount(2, checkpointedPayment, 0, Operation.STATE_OPEN);
+        consumer.addAccount(new AccountRecord(1, 100 - checkpointedPayment, 0, Operation.STATE_OPEN));
+        consumer.addAccount(new AccountRecord(2, checkpointedPayment, 0, Operation.STATE_OPEN));
         return BigInteger.valueOf(100);
     }
 

@@ -54,6 +54,16 @@ public record AccountRecord(long number, long available, long overdraftLimit, in
         return new AccountRecord(number, newAvailable, overdraftLimit, state, held, incoming);
     }
 
+    public AccountRecord addAmounts(long availableChange, long heldChange, long incomingChange) {
+        return new AccountRecord(
+                number,
+                available + availableChange,
+                overdraftLimit,
+                state,
+                held + heldChange,
+                incoming + incomingChange);
+    }
+
     public AccountRecord withTerms(long newOverdraftLimit, int newState) {
         return new AccountRecord(number, available, newOverdraftLimit, newState, held, incoming);
     }

@@ -2,6 +2,7 @@ package com.hexmoor.protocol.codec;
 
 import com.hexmoor.protocol.effect.ClaimedKey;
 import com.hexmoor.protocol.effect.Effects;
+import com.hexmoor.protocol.effect.HoldEffect;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class Operation extends Effects {
 
     public static final int NO_REFERENCE = -1;
     public static final int MAX_REFERENCE_BYTES = 140;
+    public static final int MAX_RESOLVER_BYTES = 64;
 
     public OperationKind type = TRANSFER;
 
@@ -29,6 +31,11 @@ public final class Operation extends Effects {
     public final byte[][] approvals = new byte[RecordPayload.MAX_APPROVERS][];
 
     public int approvalCount;
+
+    /** The principal that may resolve the hold. In a HOLD, an empty name stands for the submitter. */
+    public String resolver = "";
+
+    private boolean isOverdue;
 
     /** Starts a transfer with no legs, conditions, reference or expiry. */
     public Operation resetTransfer(long newIdHigh, long newIdLow) {
@@ -90,6 +97,48 @@ public final class Operation extends Effects {
         System.arraycopy(bytes, 0, text, 0, bytes.length);
         textLength = bytes.length;
         return this;
+    }
+
+    /** Makes this transfer a hold of its legs. */
+    public Operation convertToHold(long untilMicros, String newResolver) {
+        type = OperationKind.HOLD;
+        holdUntilMicros = untilMicros;
+        resolver = newResolver;
+        return this;
+    }
+
+    /**
+     * Makes this hold, which committed at position, its resolution of the given kind.
+     *
+     * @param postedAmount 0 or the held amount to post all legs; equal effects must give equal content
+     */
+    public Operation convertToResolution(OperationKind kind, long position, long postedAmount) {
+        type = kind;
+        holdPosition = position;
+        boolean isWholeAmount =
+                kind == OperationKind.POST_HOLD && legCount == 2 && postedAmount == Math.abs(legAmounts[0]);
+        partialAmount = isWholeAmount ? 0 : postedAmount;
+        conditionCount = 0;
+        expiresAtMicros = NO_EXPIRY;
+        approvalCount = 0;
+        isOverdue = false;
+        return this;
+    }
+
+    /** Must follow the decoding of a sequenced operation, because a resolution's effects depend on its batch's time. */
+    public void applyBatchTime(long timeMillis) {
+        isOverdue = timeMillis * 1000 >= holdUntilMicros;
+    }
+
+    /** Returns whether this is a resolution that was sequenced at or after the hold's deadline, and so executes as the expiry. */
+    public boolean isOverdue() {
+        return isOverdue && resolvesHold();
+    }
+
+    @Override
+    public HoldEffect getHoldEffect() {
+        // Transfers are nearly all operations, and need no virtual call.
+        return type == TRANSFER ? HoldEffect.NONE : type.definition.getHoldEffect(this);
     }
 
     /** Decodes text, which must be present. */

@@ -1,6 +1,7 @@
 package com.hexmoor.protocol.codec;
 
 import com.hexmoor.protocol.effect.ClaimedKey;
+import com.hexmoor.protocol.effect.HoldEffect;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that is particular to one kind of operation. A subclass has no mutable state. */
@@ -27,6 +28,10 @@ abstract class OperationDefinition {
     abstract int decodeParticipants(int encodedTag, ByteReader in, int[] participants);
 
     abstract boolean updatesAccount();
+
+    HoldEffect getHoldEffect(Operation operation) {
+        return HoldEffect.NONE;
+    }
 
     /** Describes the first invalid value, or returns null. The gateway checks the legs and conditions of every kind. */
     abstract @Nullable String findInvalidValue(Operation operation);

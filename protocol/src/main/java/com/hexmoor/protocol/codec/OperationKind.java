@@ -1,5 +1,6 @@
 package com.hexmoor.protocol.codec;
 
+import com.hexmoor.protocol.effect.HoldEffect;
 import org.jspecify.annotations.Nullable;
 
 /** The registry of the kinds of operation; see docs/internals/adding-an-operation.md. */
@@ -8,7 +9,11 @@ public enum OperationKind {
     TRANSFER(new TransferDefinition()),
     OPEN_ACCOUNT(new AccountOpeningDefinition()),
     UPDATE_ACCOUNT(new AccountUpdateDefinition()),
-    CREATE_LEDGER(new LedgerCreationDefinition());
+    CREATE_LEDGER(new LedgerCreationDefinition()),
+    HOLD(new HoldDefinition()),
+    POST_HOLD(new ResolutionDefinition(7, HoldEffect.POST)),
+    VOID_HOLD(new ResolutionDefinition(8, HoldEffect.RELEASE)),
+    EXPIRE_HOLD(new ResolutionDefinition(9, HoldEffect.RELEASE));
 
     private static final @Nullable OperationKind[] KINDS_BY_TAG = new OperationKind[256];
 

@@ -26,17 +26,24 @@ public final class TransferDefinition extends OperationDefinition {
     @Override
     void encode(Operation operation, ByteWriter out) {
         long[] amounts = operation.legAmounts;
-        int flags = operation.conditionCount
-                | (operation.expiresAtMicros == Operation.NO_EXPIRY ? 0 : HAS_EXPIRY)
-                | (operation.textLength == Operation.NO_REFERENCE ? 0 : HAS_REFERENCE);
-        if (flags == 0 && operation.legCount == 2 && operation.participantCount == 1 && amounts[0] == -amounts[1]) {
+        if (computeFlags(operation) == 0
+                && operation.legCount == 2
+                && operation.participantCount == 1
+                && amounts[0] == -amounts[1]) {
             out.writeByte(PAIR_TAG).writeVarint(operation.legLedgers[0]);
             out.writeLong(operation.idHigh).writeLong(operation.idLow);
             out.writeVarint(operation.legAccounts[0]).writeVarint(operation.legAccounts[1]);
             out.writeSignedVarint(amounts[0]);
             return;
         }
-        out.writeByte(TAG).writeByte(operation.participantCount);
+        encodeGeneralForm(operation, out.writeByte(TAG));
+    }
+
+    /** Writes what follows the tag. */
+    static void encodeGeneralForm(Operation operation, ByteWriter out) {
+        long[] amounts = operation.legAmounts;
+        int flags = computeFlags(operation);
+        out.writeByte(operation.participantCount);
         for (int index = 0; index < operation.participantCount; index++) {
             out.writeVarint(operation.participants[index]);
         }
@@ -83,7 +90,12 @@ public final class TransferDefinition extends OperationDefinition {
 
     @Override
     int decodeParticipants(int encodedTag, ByteReader in, int[] participants) {
-        int count = encodedTag == TAG ? OperationFields.checkCount(in.readByte(), participants.length) : 1;
+        return readParticipants(encodedTag, in, participants);
+    }
+
+    /** Every tag but PAIR_TAG precedes the general form. */
+    static int readParticipants(int encodedTag, ByteReader in, int[] participants) {
+        int count = encodedTag == PAIR_TAG ? 1 : OperationFields.checkCount(in.readByte(), participants.length);
         for (int index = 0; index < count; index++) {
             participants[index] = in.readVarintAsInt();
         }
@@ -101,7 +113,13 @@ public final class TransferDefinition extends OperationDefinition {
         return operation.legCount < 2 ? "legs has " + operation.legCount + " elements; the minimum is 2" : null;
     }
 
-    private static void decodeGeneralForm(ByteReader in, Operation operation) {
+    private static int computeFlags(Operation operation) {
+        return operation.conditionCount
+                | (operation.expiresAtMicros == Operation.NO_EXPIRY ? 0 : HAS_EXPIRY)
+                | (operation.textLength == Operation.NO_REFERENCE ? 0 : HAS_REFERENCE);
+    }
+
+    static void decodeGeneralForm(ByteReader in, Operation operation) {
         operation.participantCount = OperationFields.checkCount(in.readByte(), operation.participants.length);
         for (int index = 0; index < operation.participantCount; index++) {
             operation.participants[index] = in.readVarintAsInt();

@@ -7,5 +7,7 @@ public enum ClaimedKey {
     /** The account's number, whoever the principal is. */
     ACCOUNT,
     /** The one key of the ledger itself. */
-    LEDGER
+    LEDGER,
+    /** The position of the hold that the operation resolves, whoever the principal is. */
+    HOLD
 }

@@ -5,7 +5,7 @@ package com.hexmoor.protocol.effect;
  * statements, admission and scopes read this, and never the operation's kind. Ledgers are named by their index.
  *
  * <p>An operation does exactly one of these: it has legs, conditions or both, on any ledgers; it opens an account; it updates
- * an account; it creates a ledger.
+ * an account; it creates a ledger. Legs may belong to a hold, so only {@link #getBalanceChange} says what they add to a balance.
  */
 public abstract class Effects {
     public static final int STATE_OPEN = 0;
@@ -24,13 +24,17 @@ public abstract class Effects {
     public static final int MAX_LEG_LEDGERS = 16;
     public static final int MAX_CONDITIONS = 16;
     public static final int MAX_PARTICIPANTS = MAX_LEG_LEDGERS + MAX_CONDITIONS;
+    public static final int MAX_HOLD_LEGS = 16;
+
+    /** The limit on an account's held plus incoming. Sums of it and a few ordinary amounts cannot overflow. */
+    public static final long MAX_RESERVED_AMOUNT = 1L << 61;
 
     /** The distinct ledgers named, in order of first appearance. Decoding and encoding both set them. */
     public int participantCount;
 
     public final int[] participants = new int[MAX_LEGS + MAX_CONDITIONS];
 
-    /** With idLow, the id if the claimed key is {@link ClaimedKey#ID}. Otherwise both are 0. */
+    /** With idLow, the id if the claimed key is {@link ClaimedKey#ID}. A resolution has its hold's. Otherwise both are 0. */
     public long idHigh;
 
     public long idLow;
@@ -59,7 +63,81 @@ public abstract class Effects {
     public long overdraftLimit;
     public int state;
 
+    /** The deadline of the hold that is reserved or resolved, in microseconds since the epoch. */
+    public long holdUntilMicros;
+    /** The position of the hold that is resolved. */
+    public long holdPosition;
+    /** The amount that a partial post of a two-leg hold moves. It is 0 in every other resolution. */
+    public long partialAmount;
+
     public abstract ClaimedKey getClaimedKey();
+
+    public abstract HoldEffect getHoldEffect();
+
+    public final boolean resolvesHold() {
+        return getClaimedKey() == ClaimedKey.HOLD;
+    }
+
+    /** Returns the batch time, in microseconds, from which the operation is rejected as expired. */
+    public final long getDeadlineMicros() {
+        return getHoldEffect() == HoldEffect.RESERVE ? Math.min(expiresAtMicros, holdUntilMicros) : expiresAtMicros;
+    }
+
+    /** Returns whether a commit adds the legs to the balances, so that they appear in statements. */
+    public final boolean changesBalances() {
+        return legCount > 0 && (getHoldEffect() == HoldEffect.NONE || getHoldEffect() == HoldEffect.POST);
+    }
+
+    /** Returns what a commit of leg adds to its account's balance. */
+    public final long getBalanceChange(int leg) {
+        return switch (getHoldEffect()) {
+            case NONE -> legAmounts[leg];
+            case POST -> partialAmount == 0 ? legAmounts[leg] : Long.signum(legAmounts[leg]) * partialAmount;
+            case RESERVE, RELEASE -> 0;
+        };
+    }
+
+    /** Returns what a commit of leg adds to its account's available amount. */
+    public final long getAvailableChange(int leg) {
+        return getBalanceChange(leg) - getHeldChange(leg);
+    }
+
+    /** Returns what a commit of leg adds to its account's held amount. */
+    public final long getHeldChange(int leg) {
+        return getHoldEffect() != HoldEffect.NONE && sumAccountLegs(leg) < 0 ? -getHoldSign() * legAmounts[leg] : 0;
+    }
+
+    /** Returns what a commit of leg adds to its account's incoming amount. */
+    public final long getIncomingChange(int leg) {
+        return getHoldEffect() != HoldEffect.NONE && sumAccountLegs(leg) > 0 ? getHoldSign() * legAmounts[leg] : 0;
+    }
+
+    /** Returns the net amount of all legs on the account of leg. */
+    public final long sumAccountLegs(int leg) {
+        long sum = 0;
+        for (int other = 0; other < legCount; other++) {
+            sum += isSameAccount(leg, other) ? legAmounts[other] : 0;
+        }
+        return sum;
+    }
+
+    /** Returns whether no earlier leg is on the account of leg. */
+    public final boolean isFirstLegOfAccount(int leg) {
+        for (int earlier = 0; earlier < leg; earlier++) {
+            if (isSameAccount(leg, earlier)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isSameAccount(int leg, int other) {
+        return legLedgers[leg] == legLedgers[other] && legAccounts[leg] == legAccounts[other];
+    }
+
+    private long getHoldSign() {
+        return getHoldEffect() == HoldEffect.RESERVE ? 1 : -1;
+    }
 
     public final boolean checksBalances() {
         return legCount + conditionCount > 0;

@@ -164,16 +164,21 @@ public final class RecordPage {
 
         public void decodeOperation(Operation into) {
             RecordPayload.decodeOperation(wrapPayload(), into);
+            into.applyBatchTime(timeMillis);
         }
 
         /** Decodes the operation too. */
         public long[] decodeApprovers(Operation into) {
-            return RecordPayload.decodeApprovers(wrapPayload(), into);
+            long[] approvers = RecordPayload.decodeApprovers(wrapPayload(), into);
+            into.applyBatchTime(timeMillis);
+            return approvers;
         }
 
         /** Decodes the operation too. */
         public BitSet decodeApprovedChecks(Operation into) {
-            return RecordPayload.decodeApprovedChecks(wrapPayload(), into);
+            BitSet approvedChecks = RecordPayload.decodeApprovedChecks(wrapPayload(), into);
+            into.applyBatchTime(timeMillis);
+            return approvedChecks;
         }
 
         private ByteReader wrapPayload() {

@@ -8,6 +8,9 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.Condition;
 import com.hexmoor.protocol.model.Duplicate;
+import com.hexmoor.protocol.model.Hold;
+import com.hexmoor.protocol.model.HoldResolution;
+import com.hexmoor.protocol.model.HoldState;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LedgerTotals;
@@ -103,7 +106,7 @@ public final class JsonOutput implements Closeable, Flushable {
     /** Writes a transfer in the form that {@link OperationJson} parses. */
     public void writeTransfer(Transfer transfer) throws IOException {
         out.writeStartObject();
-        writeTransferFields(transfer);
+        writeTransferFields(transfer, "legs");
         writeStringsField("approvals", transfer.approvals());
         out.writeEndObject();
     }
@@ -140,6 +143,8 @@ public final class JsonOutput implements Closeable, Flushable {
     public void writeAccountFields(Account account) throws IOException {
         writeKeyFields(account.ledger(), account.account());
         writeLongField("balance", account.balance());
+        writeLongField("held", account.held());
+        writeLongField("available", account.available());
         writeLongField("overdraft_limit", account.overdraftLimit());
         writeOptionalField("state", account.state());
     }
@@ -227,7 +232,15 @@ public final class JsonOutput implements Closeable, Flushable {
     private void writeOperationFields(LedgerOperation operation) throws IOException {
         if (operation instanceof Transfer transfer) {
             out.writeStringField("type", "transfer");
-            writeTransferFields(transfer);
+            writeTransferFields(transfer, "legs");
+        } else if (operation instanceof Hold hold) {
+            out.writeStringField("type", "hold");
+            writeTransferFields(hold.transfer(), "held_legs");
+            out.writeObjectFieldStart("hold");
+            writeHoldTerms(hold);
+            out.writeEndObject();
+        } else if (operation instanceof HoldResolution resolution) {
+            writeResolutionFields(resolution);
         } else if (operation instanceof AccountOpening opening) {
             out.writeStringField("type", "open_account");
             writeKeyFields(opening.ledger(), opening.account());
@@ -246,16 +259,42 @@ public final class JsonOutput implements Closeable, Flushable {
         }
     }
 
-    private void writeTransferFields(Transfer transfer) throws IOException {
-        writeOptionalField("id", transfer.id());
-        out.writeArrayFieldStart("legs");
-        for (Leg leg : transfer.legs()) {
-            out.writeStartObject();
-            writeKeyFields(leg.ledger(), leg.account());
-            writeLongField("amount", leg.amount());
-            out.writeEndObject();
+    /** Only a post has legs, so that the committed legs of a log add up to the balances. */
+    private void writeResolutionFields(HoldResolution resolution) throws IOException {
+        out.writeStringField("type", getResolutionType(resolution.getResultingState()));
+        writeLongField("hold", resolution.holdPosition());
+        writeTransferFields(resolution.hold().transfer(), "held_legs");
+        if (resolution.getResultingState() == HoldState.POSTED) {
+            writeArrayField("legs", resolution.listPostedLegs(), JsonOutput::writeLeg);
         }
-        out.writeEndArray();
+        writeHoldTerms(resolution.hold());
+        if (resolution.getResultingState() != resolution.requestedState()) {
+            out.writeStringField("requested_type", getResolutionType(resolution.requestedState()));
+        }
+        if (resolution.partialAmount() != 0) {
+            writeLongField("amount", resolution.partialAmount());
+        }
+    }
+
+    private static String getResolutionType(HoldState state) {
+        return state == HoldState.POSTED ? "post_hold" : state == HoldState.VOIDED ? "void_hold" : "expire_hold";
+    }
+
+    private void writeHoldTerms(Hold hold) throws IOException {
+        out.writeStringField("until", formatExpiry(hold.until()));
+        writeOptionalField("resolver", hold.resolver());
+    }
+
+    private void writeLeg(Leg leg) throws IOException {
+        out.writeStartObject();
+        writeKeyFields(leg.ledger(), leg.account());
+        writeLongField("amount", leg.amount());
+        out.writeEndObject();
+    }
+
+    private void writeTransferFields(Transfer transfer, String legsField) throws IOException {
+        writeOptionalField("id", transfer.id());
+        writeArrayField(legsField, transfer.legs(), JsonOutput::writeLeg);
         if (!transfer.conditions().isEmpty()) {
             writeArrayField("conditions", transfer.conditions(), JsonOutput::writeCondition);
         }

@@ -13,6 +13,10 @@ import java.util.List;
 public record LogEntry(
         String principal, LedgerOperation operation, Result result, long originalPosition, List<String> approvedBy) {
     public LogEntry {
+        if (operation instanceof HoldResolution && result.code() == ResultCode.ID_CONFLICT) {
+            result = new Result(
+                    result.id(), ResultCode.HOLD_RESOLVED, result.position(), result.time(), -1, -1, false, null);
+        }
         if (result.duplicate() && !(operation instanceof Duplicate)) {
             operation = new Duplicate(operation);
         }

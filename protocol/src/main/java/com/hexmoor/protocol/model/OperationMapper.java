@@ -21,6 +21,8 @@ public final class OperationMapper {
     public static void fillOperation(LedgerOperation source, LedgerCodes ledgers, Operation target) {
         if (source instanceof Transfer transfer) {
             fillTransfer(transfer, ledgers, target);
+        } else if (source instanceof Hold hold) {
+            HoldMapper.fillHold(hold, ledgers, target);
         } else if (source instanceof AccountOpening opening) {
             target.resetOpening(
                     ledgers.getIndex(opening.ledger()),
@@ -43,6 +45,9 @@ public final class OperationMapper {
             transfer.legs().forEach(leg -> codes.add(leg.ledger()));
             transfer.conditions().forEach(condition -> codes.add(condition.ledger()));
             return codes;
+        }
+        if (source instanceof Hold hold) {
+            return listLedgerCodes(hold.transfer());
         }
         if (source instanceof AccountOpening opening) {
             return List.of(opening.ledger());
@@ -68,6 +73,10 @@ public final class OperationMapper {
                         source.overdraftLimit == Operation.UNCHANGED ? null : source.overdraftLimit,
                         source.state == Operation.UNCHANGED ? null : AccountState.fromNumber(source.state));
             case CREATE_LEDGER -> new LedgerCreation(source.getText());
+            case HOLD -> HoldMapper.createHold(source, createTransfer(source, ledgers));
+            case POST_HOLD -> HoldMapper.createResolution(source, createTransfer(source, ledgers), HoldState.POSTED);
+            case VOID_HOLD -> HoldMapper.createResolution(source, createTransfer(source, ledgers), HoldState.VOIDED);
+            case EXPIRE_HOLD -> HoldMapper.createResolution(source, createTransfer(source, ledgers), HoldState.EXPIRED);
         };
     }
 
@@ -137,11 +146,15 @@ public final class OperationMapper {
 
     /** Rounds up, so that the comparison with a batch's time has the same answer as for the exact time. */
     static long convertToMicros(Instant time) {
+        return convertToMicros("expires_at", time);
+    }
+
+    static long convertToMicros(String field, Instant time) {
         try {
             return Math.addExact(
                     Math.multiplyExact(time.getEpochSecond(), MICROS_PER_SECOND), (time.getNano() + 999) / 1000);
         } catch (ArithmeticException e) {
-            throw createInvalid("expires_at=" + time + " is out of range");
+            throw createInvalid(field + "=" + time + " is out of range");
         }
     }
 

@@ -18,6 +18,8 @@ public enum ResultCode {
     CONDITION_FAILED(Status.REJECTED),
     ACCOUNT_EXISTS(Status.REJECTED),
     BALANCE_NOT_ZERO(Status.REJECTED),
+    /** Another resolution of the hold took effect first. */
+    HOLD_RESOLVED(Status.REJECTED),
     /** A rejection whose code is newer than this library. */
     UNRECOGNIZED(Status.REJECTED),
     INVALID_TRANSFER(Status.REFUSED),

@@ -61,4 +61,9 @@ public record Transfer(
     public Transfer withApprovals(String... newApprovals) {
         return new Transfer(id, legs, conditions, reference, expiresAt, List.of(newApprovals));
     }
+
+    /** Returns a hold of this transfer. A null resolver stands for the submitter. */
+    public Hold withHold(Instant until, @Nullable String resolver) {
+        return new Hold(this, until, resolver);
+    }
 }

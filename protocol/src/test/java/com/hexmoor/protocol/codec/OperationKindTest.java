@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class OperationKindTest {
     private static final LedgerCodes LEDGERS = new LedgerCodes(List.of("USD", "EUR", "GBP"));
     private static final String ID_HEX = "01000000000000000200000000000000";
+    private static final String HOLD_HEX = "0101" + ID_HEX + "0200" + "0007098008" + "0900000000000000" + "0162";
 
     /** Stored records and released clients depend on encodedHex. */
     private record Sample(Operation operation, String encodedHex) {}
@@ -44,7 +45,19 @@ class OperationKindTest {
             case UPDATE_ACCOUNT ->
                 new Sample(operation.resetUpdate(1, 2, 2, 8, 3, Operation.UNCHANGED), "0302" + ID_HEX + "080601");
             case CREATE_LEDGER -> new Sample(operation.resetLedgerCreation(0, "USD"), "040003555344");
+            case HOLD -> new Sample(createHold(), "06" + HOLD_HEX);
+            case POST_HOLD -> new Sample(createHold().convertToResolution(kind, 12, 3), "07" + HOLD_HEX + "0c03");
+            case VOID_HOLD -> new Sample(createHold().convertToResolution(kind, 12, 0), "08" + HOLD_HEX + "0c00");
+            case EXPIRE_HOLD -> new Sample(createHold().convertToResolution(kind, 12, 0), "09" + HOLD_HEX + "0c00");
         };
+    }
+
+    private static Operation createHold() {
+        return new Operation()
+                .resetTransfer(1, 2)
+                .addLeg(1, 7, -5)
+                .addLeg(1, 8, 5)
+                .convertToHold(9, "b");
     }
 
     @ParameterizedTest

@@ -69,7 +69,8 @@ record RebuiltIdFiles(LedgerSource source) implements ObjectSource {
             // An operation whose id is in use only on another ledger claims it on this one.
             if (record.isMark() ? record.getIdResult().isEmpty() : Outcome.isFirstUse(record.outcome)) {
                 builder.addClaim(
-                        new IdKey(0, space.getPlain(), operation.idHigh, IdKeys.getLow(operation)), record.position);
+                        new IdKey(0, space.getPlain(), IdKeys.getHigh(operation), IdKeys.getLow(operation)),
+                        record.position);
             }
         });
     }

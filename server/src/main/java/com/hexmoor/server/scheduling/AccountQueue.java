@@ -41,6 +41,10 @@ public final class AccountQueue extends Bounds {
     @Nullable
     QueueTracker tracker;
 
+    /** Null until an entry changes or depends on a hold. */
+    @Nullable
+    QueuedHolds holds;
+
     AccountQueue(QueuePool pool, int id) {
         this.pool = pool;
         this.id = id;
@@ -48,6 +52,9 @@ public final class AccountQueue extends Bounds {
 
     void reset(long newAccount, long balance) {
         account = newAccount;
+        if (holds != null) {
+            holds = null;
+        }
         unorderedCount = 0;
         sentinel.delta = balance;
         reset(balance);
@@ -158,8 +165,25 @@ public final class AccountQueue extends Bounds {
         return linkEntry(entry);
     }
 
-    /** Reports the account to observer once every present entry is decided; overdraftLimit and state are current. Returns the read's handle. */
-    public int observe(BalanceObserver observer, long itemId, long overdraftLimit, int state) {
+    /** Gives the entry that was appended last the change that its commit makes. */
+    public void addHoldChange(HoldChange change) {
+        getOrCreateHolds().addChange(sentinel.previous, change);
+    }
+
+    /** Makes the unsettled check that was appended last depend on bounds, which must precede {@link #addHoldChange}. */
+    public void addReservedBounds(ReservedBounds bounds) {
+        sentinel.previous.setReservedBounds(bounds);
+    }
+
+    QueuedHolds getOrCreateHolds() {
+        if (holds == null) {
+            holds = new QueuedHolds(this);
+        }
+        return holds;
+    }
+
+    /** Reports the account to observer once every present entry is decided. stored has its current terms and holds. Returns the read's handle. */
+    public int observe(BalanceObserver observer, long itemId, AccountRecord stored) {
         Entry tail = sentinel.previous;
         long position = isEmpty() ? 0 : tail.position + (tail.isBalanceRead ? 0 : 1);
         Entry entry = createEntry(position, 0, Rank.ACCOUNT, Entry.SETTLED, 0, 0);
@@ -167,8 +191,10 @@ public final class AccountQueue extends Bounds {
         Entry.Detail detail = entry.getDetail();
         detail.observer = observer;
         detail.itemId = itemId;
-        detail.overdraftLimit = overdraftLimit;
-        detail.state = state;
+        detail.overdraftLimit = stored.overdraftLimit();
+        detail.state = stored.state();
+        detail.held = stored.held();
+        detail.incoming = stored.incoming();
         changeObserverCount(observer, 1);
         linkEntry(entry);
         pool.markDirty(this);
@@ -215,6 +241,12 @@ public final class AccountQueue extends Bounds {
     void resolve(Entry entry, boolean committed) {
         long applied = committed ? entry.amount : 0;
         decide(entry.amount, committed);
+        if (holds != null) {
+            entry.clearReservedBounds();
+            if (entry.holdChange != null) {
+                holds.decideChange(entry, committed);
+            }
+        }
         if (tracker != null) {
             tracker.onAmountDecided(entry.position, entry.amount, committed);
             tracker.onResolve(entry, applied);
@@ -245,6 +277,9 @@ public final class AccountQueue extends Bounds {
         decide(entry.amount, false);
         requireNonNull(tracker).onAmountDecided(entry.position, entry.amount, false);
         entry.amount = 0;
+        if (entry.holdChange != null) {
+            getOrCreateHolds().decideChange(entry, false);
+        }
     }
 
     /** Returns whether {@link #advance} could do anything. */
@@ -260,7 +295,13 @@ public final class AccountQueue extends Bounds {
             requireNonNull(detail.observer)
                     .onBalance(
                             detail.itemId,
-                            new AccountRecord(account, entry.delta, detail.overdraftLimit, detail.state));
+                            new AccountRecord(
+                                    account,
+                                    entry.delta,
+                                    detail.overdraftLimit,
+                                    detail.state,
+                                    detail.held,
+                                    detail.incoming));
             removeRead(entry);
         }
         if (tracker != null) {
@@ -302,9 +343,11 @@ public final class AccountQueue extends Bounds {
                 entry.getDetail().state = terms.getState(account);
             } else if (entry.isUpdate) {
                 terms.bindUpdate(account, entry.getDetail().state, entry);
+                entry.bindReservedAmount();
                 return;
             } else if (entry.getCode() == Entry.UNBOUND) {
                 terms.bindLeg(account, entry.minimum, entry);
+                entry.bindReservedAmount();
             }
         }
     }

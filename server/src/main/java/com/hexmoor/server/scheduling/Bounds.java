@@ -6,7 +6,7 @@ package com.hexmoor.server.scheduling;
  * <p>Both are kept modulo 2^64. The true balance always fits in 64 bits, so the pair is a true interval whenever it
  * is narrower than 2^64 and does not span the wrap-around; otherwise it says nothing.
  */
-public class Bounds {
+public class Bounds implements AvailableBounds {
     static final long WIDTH_UNIT = 1L << 40;
 
     private static final long MAX_WIDTH = 1L << (Long.SIZE - Long.numberOfTrailingZeros(WIDTH_UNIT));
@@ -56,6 +56,7 @@ public class Bounds {
         width -= getWidth(amount);
     }
 
+    @Override
     public long evaluate(long minimum, long maximum, int code, boolean exactOnly) {
         if (width == 0 || (!exactOnly && isInterval())) {
             return LegRead.evaluate(low, high, minimum, maximum, code);

@@ -92,7 +92,7 @@ public final class ChainPublisher {
         }
         while (!tracker.firstUnpublished.isSentinel()) {
             Entry entry = tracker.firstUnpublished;
-            if (entry.isUpdate) {
+            if (entry.isUpdate || entry.reservedBounds != null) {
                 return;
             }
             tracker.linkCorrection += entry.delta;

@@ -4,7 +4,7 @@ package com.hexmoor.server.scheduling;
  * The lowest and highest balance during one forward pass over a queue's entries. Unlike {@link Bounds}, it cannot undo an amount,
  * and so may clamp both to what a check and 64 bits allow.
  */
-final class ClampedBounds {
+final class ClampedBounds implements AvailableBounds {
     private long low;
     private long high;
 
@@ -36,7 +36,8 @@ final class ClampedBounds {
         }
     }
 
-    long evaluate(long minimum, long maximum, int code, boolean exactOnly) {
+    @Override
+    public long evaluate(long minimum, long maximum, int code, boolean exactOnly) {
         return exactOnly && low != high ? LegRead.UNSETTLED : LegRead.evaluate(low, high, minimum, maximum, code);
     }
 }

@@ -20,6 +20,11 @@ public final class Entry {
 
         int state;
 
+        /** What a balance read reports. */
+        long held;
+
+        long incoming;
+
         @Nullable
         BalanceObserver observer;
 
@@ -62,6 +67,14 @@ public final class Entry {
 
     boolean isBalanceRead;
 
+    /** What a commit does to the account's holds. */
+    @Nullable
+    HoldChange holdChange;
+
+    /** Present while an unsettled check lacks the exact reserved amount before it. Its minimum and maximum then ignore that amount. */
+    @Nullable
+    ReservedBounds reservedBounds;
+
     private @Nullable Detail detail;
 
     Entry(int id, AccountQueue queue) {
@@ -86,6 +99,40 @@ public final class Entry {
 
     void markSettled() {
         code = SETTLED;
+        clearReservedBounds();
+    }
+
+    void setReservedBounds(ReservedBounds bounds) {
+        reservedBounds = bounds;
+        queue.getOrCreateHolds().dependentCheckCount++;
+        bindReservedAmount();
+    }
+
+    /** Makes the check a plain interval, if its terms are bound and no undecided hold can change it. */
+    void bindReservedAmount() {
+        ReservedBounds bounds = reservedBounds;
+        if (bounds != null && getCode() != UNBOUND && bounds.narrowCheck(minimum, maximum, getCode())) {
+            setCheck(bounds.code, bounds.minimum, bounds.maximum);
+            clearReservedBounds();
+        }
+    }
+
+    void clearReservedBounds() {
+        if (reservedBounds != null) {
+            reservedBounds = null;
+            queue.getOrCreateHolds().dependentCheckCount--;
+        }
+    }
+
+    /** Evaluates the unsettled check, given the bounds of the available amount before it. */
+    long evaluateCheck(AvailableBounds bounds) {
+        ReservedBounds reserved = reservedBounds;
+        if (reserved == null) {
+            return bounds.evaluate(minimum, maximum, getCode(), queue.pool.exactOnly);
+        }
+        reserved.narrowCheck(minimum, maximum, getCode());
+        long read = bounds.evaluate(reserved.minimum, reserved.maximum, reserved.code, queue.pool.exactOnly);
+        return read < 0 ? LegRead.UNSETTLED : read;
     }
 
     long getMinimum() {

@@ -13,6 +13,11 @@ import org.agrona.collections.LongHashSet;
 /** Stores a replica's undecided operations in a checkpoint. An unordered leg is stored as a settled entry at the head of
  * its account's queue, but takes no entry or queue in memory, neither during encoding nor after decoding. */
 public final class GraphCodec {
+    // The flags of an entry.
+    private static final int IS_UPDATE = 1;
+    private static final int HAS_RESERVED_BOUNDS = 2;
+    private static final int HAS_HOLD_CHANGE = 4;
+
     private GraphCodec() {}
 
     /** Encodes a drained graph. */
@@ -118,9 +123,17 @@ public final class GraphCodec {
                 out.writeVarint(entry.position).writeSignedVarint(delta);
                 out.writeSignedVarint(entry.amount).writeByte(entry.rank).writeByte(entry.getCode());
                 out.writeSignedVarint(entry.getMinimum()).writeSignedVarint(entry.getMaximum());
-                out.writeBoolean(entry.isUpdate);
+                out.writeByte((entry.isUpdate ? IS_UPDATE : 0)
+                        | (entry.reservedBounds != null ? HAS_RESERVED_BOUNDS : 0)
+                        | (entry.holdChange != null ? HAS_HOLD_CHANGE : 0));
                 if (entry.isUpdate) {
                     out.writeSignedVarint(entry.getDetail().overdraftLimit).writeSignedVarint(entry.getDetail().state);
+                }
+                if (entry.reservedBounds != null) {
+                    out.writeSignedVarint(entry.reservedBounds.getLow()).writeVarint(entry.reservedBounds.addedAmount);
+                }
+                if (entry.holdChange != null) {
+                    entry.holdChange.encode(out);
                 }
                 delta = 0;
             }
@@ -145,17 +158,30 @@ public final class GraphCodec {
             int code = in.readByte();
             long minimum = in.readSignedVarint();
             long maximum = in.readSignedVarint();
-            boolean isUpdate = in.readBoolean();
+            int flags = in.readByte();
             int handle;
-            if (isUpdate) {
+            if ((flags & IS_UPDATE) != 0) {
                 handle = queue.appendUpdate(
                         position, code, minimum, maximum, in.readSignedVarint(), (int) in.readSignedVarint());
-            } else if (code == Entry.SETTLED) {
+            } else if (code == Entry.SETTLED && flags == 0) {
                 handle = requireNonNull(queue.pool.sums).addPassedLeg(queue.tag, 0, position, rank, amount);
             } else {
                 handle = queue.append(position, amount, rank, code, minimum, maximum);
             }
+            decodeHolds(in, flags, queue);
             checksByOperation.addLeg(Arrays.binarySearch(positions, position), handle, rank, amount);
+        }
+    }
+
+    private static void decodeHolds(ByteReader in, int flags, AccountQueue queue) {
+        if ((flags & HAS_RESERVED_BOUNDS) != 0) {
+            long low = in.readSignedVarint();
+            var bounds = new ReservedBounds(queue, 0, in.readVarint());
+            bounds.addCommitted(low - bounds.getLow());
+            queue.addReservedBounds(bounds);
+        }
+        if ((flags & HAS_HOLD_CHANGE) != 0) {
+            queue.addHoldChange(HoldChange.decode(in));
         }
     }
 }

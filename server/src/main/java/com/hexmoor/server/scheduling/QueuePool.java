@@ -38,8 +38,11 @@ public final class QueuePool extends Padded {
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
-    /** The sum of {@link AccountQueue#unstoredAmount} over the queues in use. */
+    /** The sum of {@link AccountQueue#unstoredAmount} over the queues in use, and of their undecided changes to held. */
     long unstoredSum;
+
+    /** The entries that have a {@link HoldChange}. */
+    int holdChangeCount;
 
     /** Null if every leg gets an entry. */
     @Nullable
@@ -70,6 +73,10 @@ public final class QueuePool extends Padded {
         terms = store;
     }
 
+    public boolean hasHoldChanges() {
+        return holdChangeCount > 0;
+    }
+
     public int getReadQueueCount() {
         return readQueueCount;
     }
@@ -77,7 +84,7 @@ public final class QueuePool extends Padded {
     /** Returns the heap of the queues and entries in use, with the spare records that their arrays may hold. */
     long estimateBytes() {
         return (long) QUEUE_BYTES * queueIds.getUsedCount()
-                + (long) ENTRY_BYTES * (entryIds.getUsedCount() - captureReadCount);
+                + (long) ENTRY_BYTES * (entryIds.getUsedCount() - captureReadCount + holdChangeCount);
     }
 
     void trimSpare(long maxSpareBytes) {

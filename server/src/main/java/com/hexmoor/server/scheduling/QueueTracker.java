@@ -133,10 +133,7 @@ final class QueueTracker {
         int visitedCount = 0;
         for (Entry entry = cursor; !entry.isSentinel(); visitedCount++) {
             if (entry.getCode() != Entry.SETTLED) {
-                applyRead(
-                        entry,
-                        bounds.evaluate(entry.minimum, entry.maximum, entry.getCode(), queue.pool.exactOnly),
-                        graph);
+                applyRead(entry, entry.evaluateCheck(bounds), graph);
             }
             bounds.addConditional(entry.amount, entry.getMinimum());
             bounds.addCommitted(entry.next.delta);
@@ -173,11 +170,7 @@ final class QueueTracker {
     }
 
     private boolean settleCheck(Entry entry, Bounds bounds, DependencyGraph graph) {
-        return entry.getCode() == Entry.SETTLED
-                || applyRead(
-                        entry,
-                        bounds.evaluate(entry.minimum, entry.maximum, entry.getCode(), queue.pool.exactOnly),
-                        graph);
+        return entry.getCode() == Entry.SETTLED || applyRead(entry, entry.evaluateCheck(bounds), graph);
     }
 
     /** Returns whether read settles the check of entry. */

@@ -12,6 +12,9 @@ public interface TermsStore {
     /** Applies a committed update, whose values may each be UNCHANGED. */
     void applyUpdate(long account, long overdraftLimit, int state);
 
+    /** Applies a committed change. Unlike updates, these commute, and so come in any order. */
+    void applyHoldChange(long account, HoldChange change);
+
     /** Gives entry the check of a leg of amount. */
     void bindLeg(long account, long amount, Entry entry);
 

@@ -50,6 +50,7 @@ public final class UndecidedHash {
     private void addEffects(Decision decision) {
         for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
             addAmount(decision, entry.queue.account, entry.amount);
+            addHoldChange(decision, entry);
             if (entry.isUpdate) {
                 addTerm(
                         decision.position,
@@ -71,6 +72,9 @@ public final class UndecidedHash {
                         : graph.pool.getEntry(handle).queue.account;
                 addAmount(decision, account, log.getAmount(check));
             }
+            if (handle > 0) {
+                addHoldChange(decision, graph.pool.getEntry(handle));
+            }
         }
     }
 
@@ -81,6 +85,14 @@ public final class UndecidedHash {
             if (isWaitingCheck(entry) && entry.position <= lastPosition) {
                 addTerm(entry.position, queue.account, entry.rank, entry.getCode());
                 addTerm(mix(entry.position) + entry.rank, decidedBalance, entry.getMinimum(), entry.getMaximum());
+                ReservedBounds reserved = entry.reservedBounds;
+                if (reserved != null) {
+                    addTerm(
+                            mix(entry.position) - entry.rank,
+                            reserved.getLow(),
+                            reserved.getHigh(),
+                            reserved.addedAmount);
+                }
             }
         }
     }
@@ -99,5 +111,11 @@ public final class UndecidedHash {
 
     private void addTerm(long first, long second, long third, long fourth) {
         hash += mix(mix(mix(mix(first) + second) + third) + fourth);
+    }
+
+    private void addHoldChange(Decision decision, Entry entry) {
+        if (entry.holdChange != null) {
+            hash += mix(mix(decision.position) + entry.holdChange.computeHash(entry.queue.account));
+        }
     }
 }

@@ -1,12 +1,13 @@
 package com.hexmoor.server.scheduling;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the amounts that a replica's undecided operations add to accounts if they commit. */
 public final class UndecidedLegs {
     @FunctionalInterface
     public interface Visitor {
-        void visitLeg(long position, long account, long amount);
+        void visitLeg(long position, long account, long amount, @Nullable HoldChange holdChange);
     }
 
     private UndecidedLegs() {}
@@ -19,7 +20,7 @@ public final class UndecidedLegs {
             for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
                 if (log.getHandle(check) < 0) {
                     visitor.visitLeg(
-                            log.getPosition(index), sums.getAccount(~log.getHandle(check)), log.getAmount(check));
+                            log.getPosition(index), sums.getAccount(~log.getHandle(check)), log.getAmount(check), null);
                 }
             }
         }
@@ -27,7 +28,7 @@ public final class UndecidedLegs {
             AccountQueue queue = Objects.requireNonNull(sums.findQueue(tag));
             for (Entry entry = queue.sentinel.next; !entry.isSentinel(); entry = entry.next) {
                 if (!entry.isBalanceRead) {
-                    visitor.visitLeg(entry.position, queue.account, entry.amount);
+                    visitor.visitLeg(entry.position, queue.account, entry.amount, entry.holdChange);
                 }
             }
         });

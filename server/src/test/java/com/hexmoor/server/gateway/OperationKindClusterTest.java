@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,8 +51,13 @@ class OperationKindClusterTest {
                                 .addCondition(GBP, 5, 1, 1000));
             case OPEN_ACCOUNT -> Stream.of(new Operation().resetOpening(EUR, 10, 5, 3, Operation.STATE_FROZEN));
             case UPDATE_ACCOUNT -> Stream.of(new Operation().resetUpdate(0, 1, EUR, 2, 3, Operation.STATE_FROZEN));
-            // No token may submit it.
-            case CREATE_LEDGER -> Stream.of();
+            case HOLD ->
+                Stream.of(Operations.createTransfer(1, USD, 1, 2, 10)
+                        .addLeg(EUR, 3, -7)
+                        .addLeg(EUR, 4, 7)
+                        .convertToHold(Long.MAX_VALUE, "other"));
+            // No token may submit these.
+            case CREATE_LEDGER, POST_HOLD, VOID_HOLD, EXPIRE_HOLD -> Stream.of();
         };
     }
 
@@ -134,10 +140,10 @@ class OperationKindClusterTest {
         return new ScopeRange(ledger, account, account);
     }
 
-    private static long sumLegs(Operation operation, int ledger, long account) {
+    private static long sumLegs(Operation operation, int ledger, long account, IntToLongFunction getChange) {
         return IntStream.range(0, operation.legCount)
                 .filter(leg -> operation.legLedgers[leg] == ledger && operation.legAccounts[leg] == account)
-                .mapToLong(leg -> operation.legAmounts[leg])
+                .mapToLong(getChange)
                 .sum();
     }
 
@@ -145,7 +151,10 @@ class OperationKindClusterTest {
         var accounts = new TreeMap<Long, AccountRecord>();
         before.forEach(account -> accounts.put(
                 account.number(),
-                account.withAvailable(account.available() + sumLegs(operation, ledger, account.number()))));
+                account.addAmounts(
+                        sumLegs(operation, ledger, account.number(), operation::getAvailableChange),
+                        sumLegs(operation, ledger, account.number(), operation::getHeldChange),
+                        sumLegs(operation, ledger, account.number(), operation::getIncomingChange))));
         if (operation.opensAccount() && operation.ledger == ledger) {
             accounts.put(
                     operation.account,
@@ -175,7 +184,7 @@ class OperationKindClusterTest {
     }
 
     private void checkStatement(Operation operation, int ledger, AccountRecord account) {
-        long amount = sumLegs(operation, ledger, account.number());
+        long amount = sumLegs(operation, ledger, account.number(), operation::getBalanceChange);
         var request = new Request.ReadStatement(Request.LATEST, ledger, account.number(), 0, Long.MAX_VALUE, "", 10);
         assertThat(fixture.admin.callGateway(request, Reply.Statement.class).entries())
                 .map(entry -> List.of(entry.idLow(), entry.amount(), entry.balanceAfter()))

@@ -3,6 +3,7 @@ package com.hexmoor.server.scheduling;
 import static com.hexmoor.server.scheduling.PublishedLink.publishLinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
@@ -120,7 +121,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     void balanceReadWaitsForEarlierLegsAndExcludesLaterOnes() {
         var observed = new ArrayList<Long>();
         addPassedTransfer(1, 0, -60);
-        getQueue(0).observe((_, account) -> observed.add(account.balance()), 0, 0, 0);
+        getQueue(0).observe((_, account) -> observed.add(account.balance()), 0, new AccountRecord(0, 0, 0, 0));
         addPassedTransfer(2, 0, 7);
         decideTransfer(2, true);
         assertThat(observed).isEmpty();

@@ -40,8 +40,7 @@ final class AccountPageChecker {
             long number = numbers.hasNext() ? numbers.next() : -1;
             SerialLedger.Account expected = executor.getLedger(request.ledger()).findAccount(actual.number());
             if (actual.number() != number
-                    || !new SerialLedger.Account(actual.balance(), actual.overdraftLimit(), actual.state())
-                            .equals(expected)) {
+                    || !SerialLedger.Account.fromRecord(actual).equals(expected)) {
                 report.addViolation(
                         Promise.ACCOUNT_PAGES,
                         subject + " has " + actual + ", expected account " + number + " and " + expected);

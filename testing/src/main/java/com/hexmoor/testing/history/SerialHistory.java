@@ -13,6 +13,10 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.AccountState;
 import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.Duplicate;
+import com.hexmoor.protocol.model.Hold;
+import com.hexmoor.protocol.model.HoldMapper;
+import com.hexmoor.protocol.model.HoldResolution;
+import com.hexmoor.protocol.model.HoldState;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LedgerOperation;
@@ -117,6 +121,13 @@ final class SerialHistory {
         if (entry.operation() instanceof LedgerCreation creation) {
             operation.type = Operation.CREATE_LEDGER;
             operation.ledger = ledgers.getIndex(creation.ledger());
+        } else if (entry.submittedOperation() instanceof HoldResolution resolution) {
+            HoldMapper.fillResolution(resolution, ledgers, operation);
+            requireEqual(
+                    !time.isBefore(resolution.hold().until()),
+                    resolution.isOverdue(),
+                    "nothing posts from the deadline on",
+                    entry::toString);
         } else {
             OperationMapper.fillOperation(entry.submittedOperation(), ledgers, operation);
         }
@@ -130,7 +141,7 @@ final class SerialHistory {
                 executor.getOriginalPosition(),
                 entry.approvedBy());
         requireEqual(expected, entry, "serial equivalence", () -> "outcome at position=" + entry.position());
-        for (int index = 0; id != null && index < operation.participantCount; index++) {
+        for (int index = 0; id != null && !operation.resolvesHold() && index < operation.participantCount; index++) {
             claims.putIfAbsent(
                     new ClaimKey(entry.principal(), ledgers.getCode(operation.participants[index]), id), entry);
         }
@@ -146,6 +157,8 @@ final class SerialHistory {
                         .map(leg -> new AccountKey(leg.ledger(), leg.account()))
                         .distinct()
                         .toList();
+            case Hold hold -> listWrittenAccounts(hold.transfer());
+            case HoldResolution resolution -> listWrittenAccounts(resolution.hold());
             case AccountOpening opening -> List.of(new AccountKey(opening.ledger(), opening.account()));
             case AccountUpdate update -> List.of(new AccountKey(update.ledger(), update.account()));
             case LedgerCreation _, Duplicate _ -> List.of();
@@ -161,11 +174,19 @@ final class SerialHistory {
                 key.account(),
                 current.balance(),
                 current.overdraftLimit(),
-                AccountState.fromNumber(current.state()));
+                AccountState.fromNumber(current.state()),
+                current.held());
         getVersions(key.ledger())
                 .computeIfAbsent(key.account(), number -> new TreeMap<>())
                 .put(entry.position(), account);
-        if (previous != null && entry.operation() instanceof Transfer transfer) {
+        Transfer transfer = switch (entry.operation()) {
+            case Transfer plain -> plain;
+            case HoldResolution resolution
+            when resolution.getResultingState() == HoldState.POSTED ->
+                resolution.hold().transfer();
+            default -> null;
+        };
+        if (previous != null && transfer != null) {
             long amount = account.balance() - previous.balance();
             statements
                     .computeIfAbsent(key, _ -> new ArrayList<>())

@@ -37,7 +37,8 @@ final class CommonCheckpointReader {
                                     account.number(),
                                     account.balance(),
                                     account.overdraftLimit(),
-                                    AccountState.fromNumber(account.state()))));
+                                    AccountState.fromNumber(account.state()),
+                                    account.held())));
                 } catch (ArchiveException damaged) {
                     context.getStatistics().addCount("common_checkpoints.damaged", 1);
                     continue;

@@ -121,7 +121,8 @@ public final class RetryLookups {
         lookupCount++;
         for (int index = 0; index < ledgerCount; index++) {
             ArchivedIds archivedIds = ledgers.get(selectedLedgers[index]).archivedIds;
-            if (archivedIds.coversId(getDomain(principal, operation), operation.idHigh, IdKeys.getLow(operation))) {
+            if (archivedIds.coversId(
+                    getDomain(principal, operation), IdKeys.getHigh(operation), IdKeys.getLow(operation))) {
                 lookup.coveredBits |= 1L << index;
             }
             queueLookup(selectedLedgers[index], lookup);
@@ -161,7 +162,8 @@ public final class RetryLookups {
     }
 
     private static long getDomain(long principal, Operation operation) {
-        return IdRanges.getDomain(IdKeys.getSpace(principal, operation), operation.idHigh, IdKeys.getLow(operation));
+        return IdRanges.getDomain(
+                IdKeys.getSpace(principal, operation), IdKeys.getHigh(operation), IdKeys.getLow(operation));
     }
 
     private int selectLedgers(long principal, Operation operation) {
@@ -169,7 +171,9 @@ public final class RetryLookups {
         long domain = getDomain(principal, operation);
         int ledgerCount = 0;
         for (int index = 0; index < operation.participantCount; index++) {
-            if (ledgers.get(operation.participants[index]).archivedIds.mayNeedArchive(domain, operation.idHigh, low)) {
+            if (ledgers.get(operation.participants[index])
+                    .archivedIds
+                    .mayNeedArchive(domain, IdKeys.getHigh(operation), low)) {
                 selectedLedgers[ledgerCount++] = operation.participants[index];
             }
         }

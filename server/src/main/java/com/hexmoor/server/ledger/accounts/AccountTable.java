@@ -363,6 +363,18 @@ public final class AccountTable extends Padded {
         stateHash += hashRecord(records, offset) - previousHash;
     }
 
+    /** Returns the held plus the incoming amount of the account with number. */
+    public long getReservedAmount(long number) {
+        Holds holds = findHolds(number);
+        return holds == null ? 0 : holds.held + holds.incoming;
+    }
+
+    /** Leaves the available amount as it is. */
+    public void addToHolds(long slot, long heldChange, long incomingChange) {
+        AccountRecord previous = readAccount(slot);
+        setHolds(slot, previous.held() + heldChange, previous.incoming() + incomingChange);
+    }
+
     /** Leaves the available amount as it is. */
     private void setHolds(long slot, long held, long incoming) {
         prepareWrite(slot);

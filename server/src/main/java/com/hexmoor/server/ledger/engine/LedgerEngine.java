@@ -17,6 +17,7 @@ import com.hexmoor.server.ledger.engine.state.AccountCaptures;
 import com.hexmoor.server.ledger.engine.state.AccountHash;
 import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.engine.state.DecidedAccounts;
+import com.hexmoor.server.ledger.engine.state.OpenHolds;
 import com.hexmoor.server.ledger.engine.state.OutcomeHash;
 import com.hexmoor.server.ledger.engine.state.StateHashes;
 import com.hexmoor.server.ledger.history.History;
@@ -200,12 +201,17 @@ public final class LedgerEngine {
         return hashes;
     }
 
+    /** Returns the holds that are open after the decided operations. */
+    public OpenHolds getOpenHolds() {
+        return accounts.openHolds;
+    }
+
     public WaitProbes getWaitProbes() {
         return probes;
     }
 
     public long getStateHash() {
-        return accounts.getHash() + recorder.outcomeHash.getTotal() + getInputTerm();
+        return accounts.getHash() + accounts.openHolds.getHash() + recorder.outcomeHash.getTotal() + getInputTerm();
     }
 
     /** Returns the {@link RecordDigest} that the history must have through the cursor. It covers only the input of undecided operations. */
@@ -417,6 +423,7 @@ public final class LedgerEngine {
         GraphCodec.encode(graph, out);
         inputs.unhashed.encode(getCursor(), out);
         out.writeLong(computeCheckpointHash());
+        accounts.openHolds.encode(out);
     }
 
     /** Returns the positions of the undecided operations in the output of {@link #encodeState}. Any thread may call it. */
@@ -442,7 +449,9 @@ public final class LedgerEngine {
         recorder.outcomeHash.decode(in);
         GraphCodec.decode(in, graph, account -> accounts.restoreQueue(account));
         inputs.unhashed.decode(getCursor(), in);
-        if (in.readLong() != computeCheckpointHash()) {
+        long certifiedHash = in.readLong();
+        accounts.openHolds.decode(in);
+        if (certifiedHash != computeCheckpointHash()) {
             throw new CorruptDataException(
                     "the checkpoint at position=" + getCursor().position() + " does not have its certified state hash");
         }

@@ -80,7 +80,14 @@ public final class HistoryRecord {
 
     /** Decodes the payload of a record into operation, and returns its submitter. */
     public long decodeOperation(Operation operation) {
-        return RecordPayload.decodeOperation(wrapPayload(new ByteReader()), operation);
+        return decodeOperation(new ByteReader(), operation);
+    }
+
+    /** Like {@link #decodeOperation(Operation)}, with in as a buffer. */
+    public long decodeOperation(ByteReader in, Operation operation) {
+        long principal = RecordPayload.decodeOperation(wrapPayload(in), operation);
+        operation.applyBatchTime(timeMillis);
+        return principal;
     }
 
     /** Returns reader, which then spans the payload. */

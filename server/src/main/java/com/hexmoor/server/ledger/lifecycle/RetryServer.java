@@ -58,7 +58,7 @@ final class RetryServer {
                 item.onResult(null);
             } else {
                 IdKey key = engine.createIdKey(
-                        IdKeys.getSpace(principal, operation), operation.idHigh, IdKeys.getLow(operation));
+                        IdKeys.getSpace(principal, operation), IdKeys.getHigh(operation), IdKeys.getLow(operation));
                 idIndex.findOriginal(key, payload, item);
             }
         }

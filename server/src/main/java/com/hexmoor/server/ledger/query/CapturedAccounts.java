@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.query;
 
 import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.server.ledger.history.HistoryScanner;
@@ -202,8 +203,23 @@ final class CapturedAccounts {
         for (int leg = 0; leg < operation.legCount; leg++) {
             int row = operation.legLedgers[leg] == ledger ? findCollectedRow(operation.legAccounts[leg]) : -1;
             if (row >= 0) {
-                balances[row] += sign * operation.legAmounts[leg];
+                balances[row] += sign * operation.getAvailableChange(leg);
+                if (operation.getHoldEffect() != HoldEffect.NONE) {
+                    addHolds(
+                            numbers[row], sign * operation.getHeldChange(leg), sign * operation.getIncomingChange(leg));
+                }
             }
+        }
+    }
+
+    private void addHolds(long account, long heldChange, long incomingChange) {
+        AccountRecord sums = accountsWithHolds
+                .getOrDefault(account, new AccountRecord(account, 0, 0, 0))
+                .addAmounts(0, heldChange, incomingChange);
+        if (sums.hasHolds()) {
+            accountsWithHolds.put(account, sums);
+        } else {
+            accountsWithHolds.remove(account);
         }
     }
 

@@ -3,7 +3,6 @@ package com.hexmoor.server.ledger.query;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -32,7 +31,7 @@ final class RecordDecoder {
 
     /** Decodes record into operation, whatever its outcome. */
     Operation decodeOperation(HistoryRecord record) {
-        RecordPayload.decodeOperation(record.wrapPayload(in), operation);
+        record.decodeOperation(in, operation);
         return operation;
     }
 

@@ -158,8 +158,8 @@ public final class SegmentSummary {
                     visitor.visitRow(OPENINGS, block, 0);
                 }
                 for (int leg = 0; leg < operation.legCount; leg++) {
-                    if (operation.legLedgers[leg] == ledger) {
-                        visitor.visitRow(operation.legAccounts[leg], block, operation.legAmounts[leg]);
+                    if (operation.legLedgers[leg] == ledger && operation.changesBalances()) {
+                        visitor.visitRow(operation.legAccounts[leg], block, operation.getBalanceChange(leg));
                     }
                 }
             }

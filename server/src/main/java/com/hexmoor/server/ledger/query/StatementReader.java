@@ -222,6 +222,7 @@ final class StatementReader {
             return !isOpened && operation.account == query.account();
         }
         return timeMillis < query.toTimeMillis()
+                && operation.changesBalances()
                 && IntStream.range(0, operation.legCount).anyMatch(leg -> isOnAccount(operation, leg));
     }
 
@@ -243,9 +244,9 @@ final class StatementReader {
         boolean hasLeg = false;
         long amount = 0;
         for (int leg = 0; leg < operation.legCount; leg++) {
-            if (isOnAccount(operation, leg)) {
+            if (isOnAccount(operation, leg) && operation.changesBalances()) {
                 hasLeg = true;
-                amount += operation.legAmounts[leg];
+                amount += operation.getBalanceChange(leg);
             }
         }
         if (hasLeg && record.timeMillis >= query.fromTimeMillis() && !isPastTimeRange) {

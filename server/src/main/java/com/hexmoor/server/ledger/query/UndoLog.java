@@ -83,7 +83,7 @@ public final class UndoLog {
         if (openedAccounts.contains(number)) {
             return AccountRecord.createNotFound(number);
         }
-        AccountRecord earlier = account.withAvailable(account.available() - netAmounts.getAmount(number));
+        AccountRecord earlier = netAmounts.subtractFrom(account);
         AccountTerms terms = earlierTerms.get(number);
         return terms == null ? earlier : earlier.withTerms(terms.overdraftLimit(), terms.state());
     }

@@ -5,8 +5,8 @@ import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.files.SipHash;
 
 /**
- * The keys that operations claim. Transfers and updates claim (principal, id). An open claims the account number, and
- * the creation of the ledger a key of its own, whoever the principal is.
+ * The keys that operations claim. Transfers and updates claim (principal, id). An open claims the account number, a
+ * resolution the position of its hold, and the creation of the ledger a key of its own, whoever the principal is.
  *
  * @param hasher has a secret key, which keeps a client from choosing ids that collide in the index
  */
@@ -14,6 +14,7 @@ public record IdKeys(SipHash hasher) {
     // Stored id files depend on these values.
     private static final long ACCOUNT_SPACE = -2;
     private static final long LEDGER_SPACE = -4;
+    private static final long HOLD_SPACE = -6;
 
     public long hashKey(long space, long high, long low) {
         return hasher.hashLongs(space, high, low);
@@ -25,11 +26,20 @@ public record IdKeys(SipHash hasher) {
             case ID -> principal;
             case ACCOUNT -> ACCOUNT_SPACE;
             case LEDGER -> LEDGER_SPACE;
+            case HOLD -> HOLD_SPACE;
         };
     }
 
+    public static long getHigh(Effects operation) {
+        return operation.resolvesHold() ? 0 : operation.idHigh;
+    }
+
     public static long getLow(Effects operation) {
-        return operation.opensAccount() ? operation.account : operation.idLow;
+        return switch (operation.getClaimedKey()) {
+            case ID, LEDGER -> operation.idLow;
+            case ACCOUNT -> operation.account;
+            case HOLD -> operation.holdPosition;
+        };
     }
 
     /** A bijective 64-bit finalizer. Stored hashes depend on it. */

@@ -86,6 +86,10 @@ public final class Plan extends Padded {
         return input.positions[firstIndex + operation];
     }
 
+    long getTimeMillis(int operation) {
+        return input.timesMillis[firstIndex + operation];
+    }
+
     long getHistorySlot(int operation) {
         return input.historySlots[firstIndex + operation];
     }
@@ -195,7 +199,7 @@ public final class Plan extends Padded {
     }
 
     int getExpiryFlag(int operation, long expiresAtMicros) {
-        return input.timesMillis[firstIndex + operation] * 1000 >= expiresAtMicros ? EXPIRED_FLAG : 0;
+        return getTimeMillis(operation) * 1000 >= expiresAtMicros ? EXPIRED_FLAG : 0;
     }
 
     void setId(int operation, long space, long high, long low) {

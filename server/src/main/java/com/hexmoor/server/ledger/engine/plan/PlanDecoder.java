@@ -4,8 +4,10 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.RecordPayload;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.scheduling.Decision;
+import com.hexmoor.server.scheduling.HoldChange;
 import com.hexmoor.server.scheduling.Rank;
 import com.hexmoor.server.scheduling.rules.IdKeys;
 
@@ -32,10 +34,14 @@ final class PlanDecoder {
     void decodeOperation(int operation) {
         ByteReader reader = plan.wrapPayload(operation, new ByteReader(plan.input.bytes));
         long principal = RecordPayload.decodeOperation(reader, decoded);
-        plan.setId(operation, IdKeys.getSpace(principal, decoded), decoded.idHigh, IdKeys.getLow(decoded));
+        decoded.applyBatchTime(plan.getTimeMillis(operation));
+        plan.setId(operation, IdKeys.getSpace(principal, decoded), IdKeys.getHigh(decoded), IdKeys.getLow(decoded));
         int firstCheck = plan.getCheckStart(operation);
         plan.reserveChecks(firstCheck + Math.max(1, decoded.legCount + decoded.conditionCount));
         int checkLimit = planBalanceChecks(firstCheck);
+        if (decoded.getHoldEffect() != HoldEffect.NONE) {
+            convertToHoldLegs(firstCheck, checkLimit, plan.getPosition(operation), principal);
+        }
         if (decoded.opensAccount()) {
             checkLimit = planAccountCheck(checkLimit, PlanChecks.OPEN, decoded.openingBalance);
         } else if (decoded.updatesAccount()) {
@@ -51,8 +57,8 @@ final class PlanDecoder {
             route = Plan.REMOTE;
             idRank = decoded.findParticipant(plan.ledger);
         }
-        int flags =
-                plan.getExpiryFlag(operation, decoded.expiresAtMicros) | (decoded.opensAccount() ? Plan.OPEN_FLAG : 0);
+        int flags = plan.getExpiryFlag(operation, decoded.getDeadlineMicros())
+                | (decoded.opensAccount() ? Plan.OPEN_FLAG : 0);
         plan.describeOperation(operation, OperationCodec.getShape(decoded), idRank, flags, route, checkLimit);
     }
 
@@ -81,9 +87,20 @@ final class PlanDecoder {
         long account = decoded.legAccounts[leg];
         int earlier = checks.findAccount(account, firstLegIndex, checkIndex);
         if (earlier < 0) {
-            checks.setCheck(checkIndex, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
+            checks.setCheck(checkIndex, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, decoded.getAvailableChange(leg));
         } else {
-            checks.netLeg(checkIndex, Rank.FIRST_LEG + leg, earlier, decoded.legAmounts[leg]);
+            checks.netLeg(checkIndex, Rank.FIRST_LEG + leg, earlier, decoded.getAvailableChange(leg));
+        }
+    }
+
+    private void convertToHoldLegs(int firstCheck, int checkLimit, long position, long principal) {
+        PlanChecks checks = plan.checks;
+        for (int check = firstCheck; check < checkLimit; check++) {
+            if (checks.getKind(check) == PlanChecks.LEG) {
+                int rank = checks.getRank(check);
+                HoldChange change = HoldChange.createForLeg(decoded, rank - Rank.FIRST_LEG, position, principal);
+                checks.setHoldLeg(check, rank, checks.accounts[check], checks.amounts[check], change);
+            }
         }
     }
 

@@ -18,7 +18,7 @@ final class RecordMatcher {
     /** Returns record as the original of payload, or null if it claims another key. */
     IdRecords.@Nullable Original matchRecord(HistoryRecord record, IdKey key, byte[] payload) {
         if (decodeRecord(record) != key.space()
-                || decoded.idHigh != key.high()
+                || IdKeys.getHigh(decoded) != key.high()
                 || IdKeys.getLow(decoded) != key.low()) {
             return null;
         }

@@ -10,14 +10,17 @@ import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.scheduling.AccountQueue;
 import com.hexmoor.server.scheduling.BalanceObserver;
 import com.hexmoor.server.scheduling.Entry;
+import com.hexmoor.server.scheduling.HoldChange;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.PendingSums;
 import com.hexmoor.server.scheduling.QueuePool;
+import com.hexmoor.server.scheduling.ReservedBounds;
 import com.hexmoor.server.scheduling.Scheduling;
 import com.hexmoor.server.scheduling.TermsStore;
 import com.hexmoor.server.scheduling.rules.AccountTerms;
 import com.hexmoor.server.scheduling.rules.BalanceCheck;
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ledger's accounts. It evaluates checks on them, and applies the effects.
@@ -28,6 +31,7 @@ import java.math.BigInteger;
 public final class Accounts extends Padded implements QueuePool.Owner, PendingSums.Store, TermsStore {
     public final AccountTable table;
     public final QueuePool queues;
+    public final OpenHolds openHolds = new OpenHolds();
     final PendingSums sums;
     public final Scheduling scheduling;
 
@@ -99,7 +103,7 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         long read;
         if (kind == PlanChecks.LEG && slot >= 0 && table.getState(slot) == Operation.STATE_OPEN) {
             rule.setForLegOnOpenAccount(table.getOverdraftLimit(slot), checks.amounts[check]);
-            read = evaluateRule(checks.accounts[check], slot);
+            read = evaluateRule(checks, check);
         } else {
             read = evaluateUncommon(checks, check);
         }
@@ -109,7 +113,9 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
 
     /** Applies the effect of an evaluated check whose operation is committed. */
     public void apply(PlanChecks checks, int check) {
-        if (checks.getKind(check) != PlanChecks.LEG) {
+        if (checks.hasHoldChange(check)) {
+            applyHoldChange(checks.accounts[check], checks.getHoldChange(check));
+        } else if (checks.getKind(check) != PlanChecks.LEG) {
             applyAdministration(checks, check);
             return;
         }
@@ -128,6 +134,12 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     public void addPassedCheck(PlanChecks checks, int check, long position) {
         long slot = checks.slots[check];
         long amount = checks.amounts[check];
+        if (checks.hasHoldChange(check)) {
+            AccountQueue queue = getOrCreateQueue(checks.accounts[check], slot);
+            checks.handles[check] = queue.append(position, amount, checks.getRank(check), Entry.SETTLED, 0, 0);
+            queue.addHoldChange(checks.getHoldChange(check));
+            return;
+        }
         if (amount == 0) {
             checks.handles[check] = PlanChecks.NO_HANDLE;
             return;
@@ -148,7 +160,7 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
      */
     public void enqueue(PlanChecks checks, int check, long position, boolean rejected) {
         if (checks.reads[check] == LegRead.UNSETTLED) {
-            appendUnsettled(checks, check, position, rejected ? 0 : checks.amounts[check]);
+            appendUnsettled(checks, check, position, rejected);
         } else if (rejected || LegRead.isFailure(checks.reads[check])) {
             checks.handles[check] = PlanChecks.NO_HANDLE;
         } else if (checks.getKind(check) == PlanChecks.UPDATE) {
@@ -172,8 +184,7 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         } else if (getTag(account, slot) == 0) {
             observer.onBalance(itemId, table.readAccount(slot));
         } else {
-            return getOrCreateQueue(account, slot)
-                    .observe(observer, itemId, table.getOverdraftLimit(slot), table.getState(slot));
+            return getOrCreateQueue(account, slot).observe(observer, itemId, table.readAccount(slot));
         }
         return 0;
     }
@@ -229,6 +240,12 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     }
 
     @Override
+    public void applyHoldChange(long account, HoldChange change) {
+        table.addToHolds(table.find(account), change.getHeldChange(), change.getIncomingChange());
+        openHolds.applyChange(account, change);
+    }
+
+    @Override
     public void bindLeg(long account, long amount, Entry entry) {
         rule.setForLeg(getOverdraftLimit(account), getState(account), amount);
         entry.setCheck(rule.code, rule.minimum, rule.maximum);
@@ -250,24 +267,55 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         if (slot < 0) {
             return LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
         }
+        if (kind == PlanChecks.RESOLUTION_LEG) {
+            return LegRead.PASSED;
+        }
         loadRule(checks, check);
-        return evaluateRule(checks.accounts[check], slot);
+        return evaluateRule(checks, check);
     }
 
-    private long evaluateRule(long account, long slot) {
-        return sums.evaluate(getTag(account, slot), table.getBalance(slot), rule.minimum, rule.maximum, rule.code);
+    private long evaluateRule(PlanChecks checks, int check) {
+        long slot = checks.slots[check];
+        int tag = getTag(checks.accounts[check], slot);
+        ReservedBounds reserved = findReservedBounds(checks, check, sums.findQueue(tag));
+        if (reserved == null) {
+            return sums.evaluate(tag, table.getBalance(slot), rule.minimum, rule.maximum, rule.code);
+        }
+        boolean isFinal = reserved.narrowCheck(rule.minimum, rule.maximum, rule.code);
+        long read = sums.evaluate(tag, table.getBalance(slot), reserved.minimum, reserved.maximum, reserved.code);
+        return isFinal || read >= 0 ? read : LegRead.UNSETTLED;
     }
 
-    private void appendUnsettled(PlanChecks checks, int check, long position, long amount) {
+    /** Returns the bounds at the end of the account's queue, or null if holds cannot affect check. */
+    private @Nullable ReservedBounds findReservedBounds(PlanChecks checks, int check, @Nullable AccountQueue queue) {
+        long addedAmount =
+                checks.hasHoldChange(check) ? checks.getHoldChange(check).getReservedChange() : 0;
+        long decidedAmount = table.getReservedAmount(checks.accounts[check]);
+        if ((addedAmount | decidedAmount) == 0 && (queue == null || !queues.hasHoldChanges())) {
+            return null;
+        }
+        var bounds = new ReservedBounds(queue, decidedAmount, addedAmount);
+        return bounds.isZero() ? null : bounds;
+    }
+
+    private void appendUnsettled(PlanChecks checks, int check, long position, boolean rejected) {
+        long amount = rejected ? 0 : checks.amounts[check];
         AccountQueue queue = getOrCreateQueue(checks.accounts[check], checks.slots[check]);
         loadRule(checks, check);
         int rank = checks.getRank(check);
         if (checks.getKind(check) == PlanChecks.UPDATE) {
             appendUpdate(checks, check, position, queue.hasUndecidedUpdate() ? Entry.UNBOUND : rule.code);
-        } else if (checks.getKind(check) == PlanChecks.LEG && queue.hasUndecidedUpdate()) {
-            checks.handles[check] = queue.appendUnboundLeg(position, amount, rank, checks.amounts[check]);
+        } else if (checks.getKind(check) != PlanChecks.CONDITION && queue.hasUndecidedUpdate()) {
+            checks.handles[check] = queue.appendUnboundLeg(position, amount, rank, checks.getCheckedAmount(check));
         } else {
             checks.handles[check] = queue.append(position, amount, rank, rule.code, rule.minimum, rule.maximum);
+        }
+        ReservedBounds reserved = findReservedBounds(checks, check, queue);
+        if (reserved != null) {
+            queue.addReservedBounds(reserved);
+        }
+        if (checks.hasHoldChange(check) && !rejected) {
+            queue.addHoldChange(checks.getHoldChange(check));
         }
     }
 
@@ -324,8 +372,8 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     private void loadRule(PlanChecks checks, int check) {
         long slot = checks.slots[check];
         switch (checks.getKind(check)) {
-            case PlanChecks.LEG ->
-                rule.setForLeg(table.getOverdraftLimit(slot), table.getState(slot), checks.amounts[check]);
+            case PlanChecks.LEG, PlanChecks.HOLD_LEG ->
+                rule.setForLeg(table.getOverdraftLimit(slot), table.getState(slot), checks.getCheckedAmount(check));
             case PlanChecks.CONDITION -> rule.setForCondition(checks.getMinimum(check), checks.getMaximum(check));
             case PlanChecks.UPDATE -> rule.setForUpdate(table.getState(slot), checks.getState(check));
             default -> throw new IllegalStateException("check kind=" + checks.getKind(check) + " reads no account");

@@ -4,11 +4,12 @@ import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.protocol.codec.RecordPayload;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.HoldChange;
 import com.hexmoor.server.scheduling.rules.AccountTerms;
 import java.util.Arrays;
 
@@ -24,7 +25,7 @@ public final class DecidedAccounts {
     public DecidedAccounts(long position, Accounts accounts, DependencyGraph graph) {
         this.position = position;
         graph.resolveDecidedChecks();
-        long sum = accounts.getHash();
+        long sum = accounts.getHash() + accounts.openHolds.getHash();
         for (long account : accounts.sums.listAllAccounts()) {
             sum += StateHashes.hashAmount(
                     account, accounts.computeDecidedBalance(account) - accounts.getBalance(account));
@@ -70,7 +71,7 @@ public final class DecidedAccounts {
         if (record.outcome != Outcome.COMMITTED) {
             return 0;
         }
-        RecordPayload.decodeOperation(record.wrapPayload(in), operation);
+        long principal = record.decodeOperation(in, operation);
         if (operation.opensAccount()) {
             return AccountTable.hashValues(new AccountRecord(
                     operation.account, operation.openingBalance, operation.overdraftLimit, operation.state));
@@ -82,7 +83,12 @@ public final class DecidedAccounts {
         long sum = 0;
         for (int leg = 0; leg < operation.legCount; leg++) {
             if (operation.legLedgers[leg] == ledger) {
-                sum += StateHashes.hashAmount(operation.legAccounts[leg], operation.legAmounts[leg]);
+                sum += StateHashes.hashAmount(operation.legAccounts[leg], operation.getAvailableChange(leg));
+                if (operation.getHoldEffect() != HoldEffect.NONE && operation.isFirstLegOfAccount(leg)) {
+                    sum += StateHashes.hashHoldChange(
+                            operation.legAccounts[leg],
+                            HoldChange.createForLeg(operation, leg, record.position, principal));
+                }
             }
         }
         return sum;

@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.engine.state;
 
 import com.hexmoor.server.runtime.CacheLines;
+import com.hexmoor.server.scheduling.HoldChange;
 import java.util.Arrays;
 
 /** A plan's accesses to accounts of this ledger, in order. A check is named by its index in the arrays. */
@@ -11,6 +12,10 @@ public final class PlanChecks {
     public static final int UPDATE = 3;
     /** A leg whose amount was added to an earlier leg on the same account. It always passes. */
     public static final int NETTED_LEG = 4;
+    /** A hold's leg. It makes the check of a LEG of its hold change's net amount. */
+    public static final int HOLD_LEG = 5;
+    /** A resolution's leg. It always passes. */
+    public static final int RESOLUTION_LEG = 6;
 
     public static final int NO_HANDLE = 0;
 
@@ -22,7 +27,7 @@ public final class PlanChecks {
 
     // Written by decoding.
     public final long[] accounts;
-    /** A leg's net amount or an opening balance; otherwise 0. */
+    /** What a leg adds to the available amount, or an opening balance; otherwise 0. */
     public final long[] amounts;
 
     // Written by execution. All plans of a ledger share these arrays, which therefore stay in the running thread's
@@ -40,6 +45,9 @@ public final class PlanChecks {
     private final int[] descriptors;
     /** Two for each check: a condition's minimum and maximum, or an open's or update's overdraft limit and state. */
     private long[] parameters = {};
+
+    /** Valid for HOLD_LEG and RESOLUTION_LEG. */
+    private HoldChange[] holdChanges = {};
 
     public PlanChecks(int capacity) {
         accounts = new long[capacity];
@@ -64,6 +72,7 @@ public final class PlanChecks {
         System.arraycopy(amounts, 0, copy.amounts, 0, amounts.length);
         System.arraycopy(descriptors, 0, copy.descriptors, 0, descriptors.length);
         copy.parameters = Arrays.copyOf(parameters, parameters.length == 0 ? 0 : 2 * capacity);
+        copy.holdChanges = Arrays.copyOf(holdChanges, holdChanges.length == 0 ? 0 : capacity);
         return copy;
     }
 
@@ -173,5 +182,27 @@ public final class PlanChecks {
 
     int getState(int check) {
         return (int) parameters[2 * check + 1];
+    }
+
+    /** Like {@link #setCheck} for the first leg on an account of a hold or a resolution. */
+    public void setHoldLeg(int check, int rank, long account, long amount, HoldChange change) {
+        setCheck(check, change.opens() ? HOLD_LEG : RESOLUTION_LEG, rank, account, amount);
+        if (holdChanges.length == 0) {
+            holdChanges = new HoldChange[accounts.length];
+        }
+        holdChanges[check] = change;
+    }
+
+    boolean hasHoldChange(int check) {
+        return getKind(check) >= HOLD_LEG;
+    }
+
+    HoldChange getHoldChange(int check) {
+        return holdChanges[check];
+    }
+
+    /** Returns the amount whose rule the leg checks. */
+    long getCheckedAmount(int leg) {
+        return getKind(leg) == HOLD_LEG ? holdChanges[leg].netAmount() : amounts[leg];
     }
 }

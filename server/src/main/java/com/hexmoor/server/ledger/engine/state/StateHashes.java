@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.HoldChange;
 import com.hexmoor.server.scheduling.UndecidedLegs;
 import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.ArrayDeque;
@@ -153,8 +154,9 @@ public final class StateHashes {
         capture.commitTerms = new long[capture.positions.length];
         UndecidedLegs.visitLegs(
                 graph,
-                (position, account, amount) -> capture.commitTerms[Arrays.binarySearch(capture.positions, position)] +=
-                        hashAmount(account, amount));
+                (position, account, amount, holdChange) -> capture.commitTerms[
+                                Arrays.binarySearch(capture.positions, position)] +=
+                        hashAmount(account, amount) + (holdChange == null ? 0 : hashHoldChange(account, holdChange)));
         lastFollowedPosition = Math.max(lastFollowedPosition, capture.positions[capture.positions.length - 1]);
         followingCaptures.add(capture);
     }
@@ -169,5 +171,13 @@ public final class StateHashes {
     static long hashAmount(long account, long amount) {
         return AccountTable.hashValues(new AccountRecord(account, amount, 0, 0))
                 - AccountTable.hashValues(new AccountRecord(account, 0, 0, 0));
+    }
+
+    /** Returns what change adds to the hashes of the table and of the open holds. It leaves the available amount as it is. */
+    static long hashHoldChange(long account, HoldChange change) {
+        return AccountTable.hashValues(
+                        new AccountRecord(account, 0, 0, 0, change.getHeldChange(), change.getIncomingChange()))
+                - AccountTable.hashValues(new AccountRecord(account, 0, 0, 0))
+                + change.computeHash(account);
     }
 }

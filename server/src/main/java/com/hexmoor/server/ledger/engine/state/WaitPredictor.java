@@ -100,6 +100,9 @@ public final class WaitPredictor {
     /** Returns false if each check of a valid operation passes under every outcome, or has no stalled operation before it. */
     public boolean predictWait(Operation operation, long nowNanos) {
         expireReservations(nowNanos);
+        if (operation.resolvesHold()) {
+            return false;
+        }
         if (stalledAccounts == null && hasMissingAccount(operation)) {
             return true;
         }

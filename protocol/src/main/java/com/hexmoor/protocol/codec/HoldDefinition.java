@@ -1,0 +1,78 @@
+package com.hexmoor.protocol.codec;
+
+import com.hexmoor.protocol.effect.ClaimedKey;
+import com.hexmoor.protocol.effect.HoldEffect;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves the legs of a transfer until a resolution.
+ *
+ * <pre>
+ * hold: tag, a transfer's general form after its tag, until, resolver length byte, resolver
+ * </pre>
+ */
+class HoldDefinition extends OperationDefinition {
+
+    private static final Pattern RESOLVER_PATTERN = Pattern.compile("([A-Za-z0-9][A-Za-z0-9._@:/-]{0,63})?");
+
+    HoldDefinition() {
+        this(6, ClaimedKey.ID, Privilege.TRANSFER);
+    }
+
+    HoldDefinition(int tag, ClaimedKey claimedKey, Privilege requiredPrivilege) {
+        super(tag, claimedKey, requiredPrivilege);
+    }
+
+    @Override
+    void encode(Operation operation, ByteWriter out) {
+        TransferDefinition.encodeGeneralForm(operation, out.writeByte(tag));
+        out.writeLong(operation.holdUntilMicros).writeSizedBytes(operation.resolver.getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    void decode(int encodedTag, ByteReader in, Operation operation) {
+        TransferDefinition.decodeGeneralForm(in, operation);
+        long untilMicros = in.readLong();
+        int length = OperationFields.checkCount(in.readCount(), Operation.MAX_RESOLVER_BYTES);
+        operation.convertToHold(
+                untilMicros, new String(in.getArray(), in.skip(length), length, StandardCharsets.UTF_8));
+    }
+
+    @Override
+    final int decodeParticipants(int encodedTag, ByteReader in, int[] participants) {
+        return TransferDefinition.readParticipants(encodedTag, in, participants);
+    }
+
+    @Override
+    final boolean updatesAccount() {
+        return false;
+    }
+
+    @Override
+    HoldEffect getHoldEffect(Operation operation) {
+        return HoldEffect.RESERVE;
+    }
+
+    @Override
+    @Nullable
+    String findInvalidValue(Operation operation) {
+        if (operation.legCount < 2 || operation.legCount > Operation.MAX_HOLD_LEGS) {
+            return "legs has " + operation.legCount + " elements; a hold needs 2 to " + Operation.MAX_HOLD_LEGS;
+        }
+        if (!RESOLVER_PATTERN.matcher(operation.resolver).matches()) {
+            return "hold.resolver must have 1-64 letters, digits or ._@:/- and start with a letter or digit";
+        }
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            long netAmount = operation.sumAccountLegs(leg);
+            if (netAmount == 0
+                    || netAmount < -Operation.MAX_RESERVED_AMOUNT
+                    || netAmount > Operation.MAX_RESERVED_AMOUNT) {
+                return "the account of legs[" + leg + "] has the net amount " + netAmount
+                        + "; in a hold its magnitude must be from 1 to 2^61";
+            }
+        }
+        return null;
+    }
+}

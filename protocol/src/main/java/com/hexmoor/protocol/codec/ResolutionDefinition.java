@@ -1,0 +1,53 @@
+package com.hexmoor.protocol.codec;
+
+import com.hexmoor.protocol.effect.ClaimedKey;
+import com.hexmoor.protocol.effect.HoldEffect;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Posts, voids or expires a hold. It repeats the hold's id, legs, reference and terms, and execution trusts that copy, so only a
+ * gateway may create one.
+ *
+ * <pre>
+ * resolution: tag, a hold after its tag, varint hold position, varint partial amount
+ * </pre>
+ */
+final class ResolutionDefinition extends HoldDefinition {
+    private final HoldEffect timelyEffect;
+
+    /** timelyEffect applies if the resolution is sequenced before the hold's deadline. */
+    ResolutionDefinition(int tag, HoldEffect timelyEffect) {
+        super(tag, ClaimedKey.HOLD, Privilege.SYSTEM);
+        this.timelyEffect = timelyEffect;
+    }
+
+    @Override
+    void encode(Operation operation, ByteWriter out) {
+        super.encode(operation, out);
+        out.writeVarint(operation.holdPosition).writeVarint(operation.partialAmount);
+    }
+
+    @Override
+    void decode(int encodedTag, ByteReader in, Operation operation) {
+        super.decode(encodedTag, in, operation);
+        operation.convertToResolution(OperationKind.decode(encodedTag), in.readVarint(), in.readVarint());
+    }
+
+    @Override
+    HoldEffect getHoldEffect(Operation operation) {
+        return operation.isOverdue() ? HoldEffect.RELEASE : timelyEffect;
+    }
+
+    @Override
+    @Nullable
+    String findInvalidValue(Operation operation) {
+        long amount = operation.partialAmount;
+        if (amount != 0 && (timelyEffect != HoldEffect.POST || operation.legCount != 2)) {
+            return "amount=" + amount + " is allowed only in a post of a hold with two legs";
+        }
+        if (amount != 0 && (amount < 0 || amount >= Math.abs(operation.legAmounts[0]))) {
+            return "amount=" + amount + " is outside [1, " + Math.abs(operation.legAmounts[0]) + "]";
+        }
+        return super.findInvalidValue(operation);
+    }
+}

@@ -1,0 +1,404 @@
+package com.hexmoor.server.ledger.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.cli.verify.SerialExecutor;
+import com.hexmoor.cli.verify.SerialLedger;
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
+import com.hexmoor.server.ledger.engine.state.Accounts;
+import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.HoldChange;
+import com.hexmoor.server.scheduling.LegRead;
+import com.hexmoor.server.scheduling.Rank;
+import com.hexmoor.server.simulation.ComponentHarness;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares the engine of ledger 0 with the serial executor. The test plays ledger 1, whose reads arrive late and in any order, so that
+ * holds, resolutions, checks, balance reads and checkpoints meet while they are undecided.
+ */
+class HoldExecutionTest {
+    private static final int ACCOUNT_COUNT = 5;
+    private static final int SLICE_COUNT = 60;
+    private static final long MISSING_ACCOUNT = 99;
+
+    /** outcome is the serial executor's. accounts are those of ledger 0 after the operation. */
+    private record Step(byte[] payload, long timeMillis, int outcome, List<SerialLedger.Account> accounts) {}
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("holdSeeds", 300));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyOrderOfDecisionsGivesTheSerialResults(int seed) {
+        var log = new Log(seed);
+        Set<Long> stalledPositions = new HashSet<>();
+        for (long position = 2 * ACCOUNT_COUNT; seed % 2 == 0 && position < log.steps.size(); position += 37) {
+            stalledPositions.add(position);
+        }
+        var first = new Replica(log, new SplittableRandom(seed), stalledPositions, true);
+        var second = new Replica(log, new SplittableRandom(~seed), stalledPositions, false);
+
+        // Both have the same results now, although they got them at other times.
+        assertThat(first.engine.computeDecidedHash()).isEqualTo(second.engine.computeDecidedHash());
+        assertThat(first.engine.hashUndecided(Long.MAX_VALUE)).isEqualTo(second.engine.hashUndecided(Long.MAX_VALUE));
+        second.engine.announceRecord(log.steps.size() + 1, Long.MAX_VALUE / 2000);
+        first.decideAll();
+        second.decideAll();
+
+        assertThat(first.engine.getStateHash()).isEqualTo(second.engine.getStateHash());
+        first.checkFinalState();
+        second.checkFinalState();
+    }
+
+    @Test
+    void logsReachEveryOutcomeOfAHold() {
+        var outcomes = new HashSet<String>();
+        listSeeds()
+                .limit(100)
+                .mapToObj(Log::new)
+                .flatMap(log -> log.steps.stream())
+                .forEach(step -> {
+                    Operation operation = decodeStep(step);
+                    outcomes.add(operation.type
+                            + (operation.isOverdue() ? " overdue " : " ")
+                            + Outcome.getCode(step.outcome));
+                });
+
+        assertThat(outcomes)
+                .contains(
+                        "HOLD 1",
+                        "HOLD 3",
+                        "HOLD 4",
+                        "HOLD 5",
+                        "HOLD 6",
+                        "HOLD 7",
+                        "HOLD 8",
+                        "HOLD 9",
+                        "POST_HOLD 1",
+                        "POST_HOLD 2",
+                        "POST_HOLD overdue 1",
+                        "VOID_HOLD 1",
+                        "VOID_HOLD overdue 1",
+                        "EXPIRE_HOLD overdue 1",
+                        "UPDATE_ACCOUNT 11",
+                        "TRANSFER 8");
+    }
+
+    private static Operation decodeStep(Step step) {
+        var operation = new Operation();
+        RecordPayload.decodeOperation(new ByteReader(step.payload), operation);
+        operation.applyBatchTime(step.timeMillis);
+        return operation;
+    }
+
+    /** Random operations on a few accounts. A third of the logs have amounts near the limits of 64 bits. */
+    private static final class Log {
+        final List<Step> steps = new ArrayList<>();
+        final SerialExecutor serial = new SerialExecutor();
+
+        private final SplittableRandom random;
+        private final List<Integer> holdPositions = new ArrayList<>();
+        private final long unit;
+        private long timeMillis = 1000;
+
+        Log(int seed) {
+            random = new SplittableRandom(seed).split();
+            unit = seed % 3 == 0 ? 1L << 58 : 1;
+            for (int account = 0; account < ACCOUNT_COUNT; account++) {
+                addStep(new Operation()
+                        .resetOpening(0, account, unit * random.nextInt(32), unit * random.nextInt(4), 0));
+            }
+            // Ledger 1 has these accounts only in the serial executor.
+            serial.execute(
+                    new Operation().resetOpening(1, 1, Integer.MAX_VALUE, 0, 0), 1, ACCOUNT_COUNT + 1, timeMillis);
+            steps.add(steps.getLast());
+            serial.execute(new Operation().resetOpening(1, 2, 0, 0, 0), 1, ACCOUNT_COUNT + 2, timeMillis);
+            steps.add(steps.getLast());
+            while (steps.size() < 5 * SLICE_COUNT) {
+                timeMillis += random.nextInt(4) == 0 ? 1 : 0;
+                addStep(createOperation());
+            }
+        }
+
+        static boolean isOnLedgerZero(long position) {
+            return position <= ACCOUNT_COUNT || position > ACCOUNT_COUNT + 2;
+        }
+
+        private void addStep(Operation operation) {
+            var payload = new ByteWriter();
+            RecordPayload.encode(1, operation, payload);
+            int outcome = serial.execute(operation, 1, steps.size() + 1, timeMillis);
+            var accounts = new ArrayList<SerialLedger.Account>();
+            for (int account = 0; account < ACCOUNT_COUNT; account++) {
+                accounts.add(serial.getLedger(0).findAccount(account));
+            }
+            steps.add(new Step(payload.toByteArray(), timeMillis, outcome, accounts));
+            if (operation.type == OperationKind.HOLD && outcome == Outcome.COMMITTED) {
+                holdPositions.add(steps.size());
+            }
+        }
+
+        private Operation createOperation() {
+            int choice = random.nextInt(100);
+            if (choice < 30 && !holdPositions.isEmpty()) {
+                return createResolution();
+            }
+            if (choice < 36) {
+                int state = random.nextInt(3) == 0 ? Operation.STATE_CLOSED : random.nextInt(4) / 3;
+                return new Operation()
+                        .resetUpdate(
+                                0,
+                                steps.size(),
+                                0,
+                                drawAccount(),
+                                random.nextBoolean() ? Operation.UNCHANGED : unit * random.nextInt(4),
+                                state);
+            }
+            Operation transfer = createTransfer();
+            if (choice < 70
+                    && transfer.convertToHold(1000 * (timeMillis + random.nextInt(20)), "")
+                                    .findInvalidValue()
+                            != null) {
+                return createOperation();
+            }
+            return transfer;
+        }
+
+        private Operation createTransfer() {
+            Operation transfer = new Operation().resetTransfer(0, steps.size());
+            do {
+                long amount = unit * random.nextInt(1, 8);
+                transfer.addLeg(0, drawAccount(), -amount).addLeg(0, drawAccount(), amount);
+            } while (transfer.legCount < 6 && random.nextInt(5) == 0);
+            if (random.nextInt(3) > 0) {
+                transfer.addLeg(1, 1, -1).addLeg(1, random.nextInt(5) == 0 ? MISSING_ACCOUNT : 2, 1);
+            }
+            if (random.nextInt(4) == 0) {
+                transfer.addCondition(
+                        0,
+                        drawAccount(),
+                        random.nextBoolean() ? Long.MIN_VALUE : unit * random.nextInt(10),
+                        random.nextInt(4) == 0 ? Long.MAX_VALUE : unit * random.nextInt(32));
+            }
+            return transfer;
+        }
+
+        private Operation createResolution() {
+            int position =
+                    holdPositions.get(Math.max(0, holdPositions.size() - 1 - random.nextInt(random.nextInt(1, 9))));
+            Operation hold = decodeStep(steps.get(position - 1));
+            if (hold.holdUntilMicros <= 1000 * timeMillis && random.nextBoolean()) {
+                return hold.convertToResolution(OperationKind.EXPIRE_HOLD, position, 0);
+            }
+            if (random.nextInt(3) == 0) {
+                return hold.convertToResolution(OperationKind.VOID_HOLD, position, 0);
+            }
+            long amount = hold.legCount == 2 && random.nextBoolean()
+                    ? unit * random.nextLong(1, hold.legAmounts[1] / unit + 1)
+                    : 0;
+            return hold.convertToResolution(OperationKind.POST_HOLD, position, amount);
+        }
+
+        private long drawAccount() {
+            return random.nextInt(ACCOUNT_COUNT);
+        }
+    }
+
+    /** Executes a log, and delivers ledger 1's results except those of stalledPositions. */
+    private static final class Replica {
+        LedgerEngine engine;
+
+        private final Log log;
+        private final SplittableRandom random;
+        private final NodeRuntime runtime = new ComponentHarness(1, Map.of()).getRuntime();
+        private final EngineHarness harness = new EngineHarness(runtime);
+        private final List<Long> undeliveredPositions = new ArrayList<>();
+        private final List<Long> stalledPositions = new ArrayList<>();
+        private Accounts accounts = harness.accounts;
+        private int waitingReadCount;
+        private long nowNanos;
+
+        /** A replica that restarts takes no balance reads, which a restart would drop. */
+        Replica(Log log, SplittableRandom random, Set<Long> stalled, boolean restarts) {
+            this.log = log;
+            this.random = random;
+            engine = harness.engine;
+            while (engine.getCursor().position() < log.steps.size()) {
+                long start = engine.getCursor().position();
+                long end = Math.min(log.steps.size(), Math.max(ACCOUNT_COUNT, start + random.nextInt(1, 10)));
+                executeSlice(start, end);
+                LongStream.rangeClosed(start + 1, end)
+                        .filter(position -> decodeStep(getStep(position)).participantCount > 1)
+                        .forEach(position ->
+                                (stalled.contains(position) ? stalledPositions : undeliveredPositions).add(position));
+                deliverResults(
+                        undeliveredPositions,
+                        random.nextInt(4) == 0 ? undeliveredPositions.size() : random.nextInt(3),
+                        false);
+                if (!restarts) {
+                    readAccounts(end);
+                } else if (random.nextInt(4) == 0) {
+                    restartFromCheckpoint();
+                }
+            }
+            deliverResults(undeliveredPositions, undeliveredPositions.size(), false);
+            for (int round = 0; round < 50; round++) {
+                advanceTime();
+            }
+        }
+
+        void decideAll() {
+            executeSlice(log.steps.size(), log.steps.size());
+            deliverResults(stalledPositions, stalledPositions.size(), true);
+            for (int round = 0; round < 10; round++) {
+                advanceTime();
+            }
+        }
+
+        void checkFinalState() {
+            assertThat(engine.getUndecidedCount()).isZero();
+            assertThat(engine.estimateUndecidedBytes()).isZero();
+            readAccounts(log.steps.size());
+            assertThat(waitingReadCount).isZero();
+            engine.getCommonHashes()
+                    .streamHashesSince(0)
+                    .forEach(hash -> assertThat(hash).isEqualTo(engine.computeDecidedHash()));
+            var record = new HistoryRecord();
+            LongStream.rangeClosed(1, log.steps.size())
+                    .filter(Log::isOnLedgerZero)
+                    .forEach(position -> {
+                        harness.history.read(position, record);
+                        int expected = getStep(position).outcome;
+                        assertThat(record.outcome)
+                                .as("position %d", position)
+                                .isEqualTo(Outcome.isDuplicate(expected) ? Outcome.REPEAT : expected);
+                    });
+            assertThat(engine.getOpenHolds().listDueHolds(Long.MAX_VALUE, Long.MIN_VALUE, 0, Integer.MAX_VALUE))
+                    .map(HoldChange::holdPosition)
+                    .containsExactlyInAnyOrderElementsOf(log.serial.getOpenHoldPositions());
+            assertThat(engine.getOpenHolds().estimateBytes(1))
+                    .isEqualTo(engine.getOpenHolds().estimateBytes());
+        }
+
+        private Step getStep(long position) {
+            return log.steps.get((int) position - 1);
+        }
+
+        private void executeSlice(long start, long end) {
+            var items = new ByteWriter();
+            long previous = start;
+            for (long position = start + 1; position <= end; position++) {
+                if (Log.isOnLedgerZero(position)) {
+                    items.writeVarint(0).writeVarint(getStep(position).timeMillis);
+                    items.writeVarint(position - previous).writeSizedBytes(getStep(position).payload);
+                    previous = position;
+                }
+            }
+            engine.executeSlices(
+                    List.of(new SliceInput(
+                            new ByteReader(items.toByteArray()),
+                            new LogCursor(end, 0),
+                            new ByteReader(new byte[0]),
+                            0,
+                            () -> {})),
+                    true);
+        }
+
+        /** Only a known outcome can decide an operation before the ones that its checks depend on. */
+        private void deliverResults(List<Long> positions, int count, boolean mayBeOutcomes) {
+            var results = new ResultStream();
+            for (int remaining = Math.min(count, positions.size()); remaining > 0; remaining--) {
+                long position = positions.remove(random.nextInt(positions.size()));
+                if (mayBeOutcomes && Outcome.isFirstUse(getStep(position).outcome) && random.nextBoolean()) {
+                    results.addOutcome(position, getStep(position).outcome, 0, 0);
+                } else {
+                    ByteWriter reads = encodeRemoteReads(decodeStep(getStep(position)));
+                    results.addReads(position, 1, reads.getArray(), 0, reads.getLength());
+                }
+            }
+            var bytes = new ByteWriter();
+            results.drainTo(bytes);
+            engine.applyResults(new ByteReader(bytes.toByteArray()));
+            advanceTime();
+            assertThat(accounts.getImbalance()).isZero();
+        }
+
+        private static ByteWriter encodeRemoteReads(Operation operation) {
+            var reads = new ByteWriter().writeByte(1).writeSignedVarint(LegRead.PASSED);
+            for (int leg = 0; leg < operation.legCount; leg++) {
+                if (operation.legLedgers[leg] == 1) {
+                    reads.writeByte(Rank.FIRST_LEG + leg)
+                            .writeSignedVarint(
+                                    operation.legAccounts[leg] == MISSING_ACCOUNT
+                                            ? LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND)
+                                            : LegRead.PASSED);
+                }
+            }
+            return reads;
+        }
+
+        private void advanceTime() {
+            nowNanos += 10_000_000;
+            engine.doWork(nowNanos);
+            engine.collectPublication(true).clear();
+        }
+
+        private void readAccounts(long position) {
+            for (int number = 0; number < ACCOUNT_COUNT; number++) {
+                SerialLedger.Account expected = getStep(position).accounts.get(number);
+                waitingReadCount++;
+                engine.observeAccount(
+                        number,
+                        (_, account) -> {
+                            waitingReadCount--;
+                            assertThat(SerialLedger.Account.fromRecord(account))
+                                    .as("position %d", position)
+                                    .isEqualTo(expected);
+                        },
+                        0);
+            }
+            advanceTime();
+        }
+
+        private void restartFromCheckpoint() {
+            long undecidedHash = engine.hashUndecided(Long.MAX_VALUE);
+            var state = new ByteWriter();
+            engine.encodeState(state);
+            var restored = new Accounts(runtime);
+            engine.startCheckpointScan(true, restored::restoreAccount).advance(Integer.MAX_VALUE);
+            accounts = restored;
+            engine = new LedgerEngine(runtime, 0, accounts, harness.history, harness.idIndex);
+            engine.restoreState(new ByteReader(state.toByteArray()));
+            assertThat(engine.hashUndecided(Long.MAX_VALUE)).isEqualTo(undecidedHash);
+            // A checkpoint omits the other ledgers' passed checks, so a replica fetches them again.
+            for (long position = 1; position <= engine.getCursor().position(); position++) {
+                if (engine.findUndecided(position) != null
+                        && decodeStep(getStep(position)).participantCount > 1
+                        && !stalledPositions.contains(position)
+                        && !undeliveredPositions.contains(position)) {
+                    undeliveredPositions.add(position);
+                }
+            }
+        }
+    }
+}
