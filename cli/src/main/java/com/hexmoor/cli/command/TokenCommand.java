@@ -31,7 +31,7 @@ public final class TokenCommand {
                 names = "--role",
                 required = true,
                 paramLabel = "ROLE",
-                description = "monitor, read, transfer or admin.")
+                description = "monitor, read, transfer, member_admin or admin.")
         TokenRole role = TokenRole.READ;
 
         @Option(
@@ -39,9 +39,16 @@ public final class TokenCommand {
                 split = ",",
                 paramLabel = "RANGE",
                 description =
-                        "What the token may debit and read: USD, USD:1001 or USD:1000-1999 (default: everything).")
+                        "What the token may debit and read: USD, USD:1001, USD:1000-1999 or, on every ledger, *:1000-1999 (default: everything).")
         @Nullable
         List<String> scope;
+
+        @Option(
+                names = "--expires-at",
+                paramLabel = "TIME",
+                description = "When the token ends: an RFC 3339 time or a UTC date (default: never).")
+        @Nullable
+        String expiresAt;
 
         @Option(
                 names = "--secret-file",
@@ -55,8 +62,8 @@ public final class TokenCommand {
         }
 
         private AccessToken createToken(HexmoorClient client, @Nullable List<AccountRange> ranges) {
-            return HexmoorClient.await(
-                    ranges == null ? client.createToken(principal, role) : client.createToken(principal, role, ranges));
+            return HexmoorClient.await(client.createToken(
+                    principal, role, ranges, expiresAt == null ? null : Arguments.parseTime(expiresAt)));
         }
 
         @Override
@@ -124,6 +131,7 @@ public final class TokenCommand {
                     json.writeString(formatRange(range));
                 }
                 json.writeEndArray();
+                out.writeOptionalField("expires_at", token.expiresAt());
                 out.writeOptionalField("token", includesSecret ? token.secret() : null);
                 json.writeEndObject();
                 out.writeNewline();

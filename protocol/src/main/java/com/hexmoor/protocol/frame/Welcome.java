@@ -19,18 +19,21 @@ public record Welcome(
     public void encode(ByteWriter out) {
         out.writeByte(FrameType.WELCOME);
         Lists.encode(ledgers, out, out::writeString);
-        out.writeString(principal).writeByte(role.getWireValue());
-        ScopeRange.encodeList(scope, out);
+        out.writeString(principal).writeByte(role.toReleasedRole().getWireValue());
+        ScopeRange.encodeList(ScopeRange.expandLedgers(scope, ledgers.size()), out);
         Lists.encode(gateways, out, out::writeString);
+        ScopeRange.encodeList(scope, out);
+        out.writeByte(role.getWireValue());
     }
 
     /** Decodes the frame after its type byte. */
     public static Welcome decode(ByteReader in) {
-        return new Welcome(
-                Lists.decode(in, in::readString),
-                in.readString(),
-                TokenRole.decode(in),
-                ScopeRange.decodeList(in),
-                in.hasRemaining() ? Lists.decode(in, in::readString) : List.of());
+        List<String> ledgers = Lists.decode(in, in::readString);
+        String principal = in.readString();
+        TokenRole role = TokenRole.decode(in);
+        List<ScopeRange> expandedScope = ScopeRange.decodeList(in);
+        List<String> gateways = in.hasRemaining() ? Lists.decode(in, in::readString) : List.of();
+        List<ScopeRange> scope = in.hasRemaining() ? ScopeRange.decodeList(in) : expandedScope;
+        return new Welcome(ledgers, principal, in.hasRemaining() ? TokenRole.decode(in) : role, scope, gateways);
     }
 }

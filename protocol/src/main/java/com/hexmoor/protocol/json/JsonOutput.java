@@ -188,6 +188,9 @@ public final class JsonOutput implements Closeable, Flushable {
                 out.writeEndObject();
             });
         }
+        if (token.expiresAt() != null) {
+            out.writeStringField("expires_at", formatExpiry(token.expiresAt()));
+        }
         writeOptionalField("token", token.secret());
         out.writeEndObject();
     }
@@ -299,6 +302,7 @@ public final class JsonOutput implements Closeable, Flushable {
             writeArrayField("conditions", transfer.conditions(), JsonOutput::writeCondition);
         }
         writeOptionalField("reference", transfer.reference());
+        writeOptionalField("data", transfer.data());
         if (transfer.expiresAt() != null) {
             out.writeStringField("expires_at", formatExpiry(transfer.expiresAt()));
         }

@@ -75,13 +75,15 @@ final class SampleFrames {
                         List.of(new Terms.NetAmount(EUR, 1, -5)),
                         List.of(new Terms.BalanceCondition(USD, 2, -1, 7)))),
                 new Request.RotateApprovalKey(),
+                new Request.CreateToken("bank", TokenRole.READ, List.of(), 5000),
                 new Request.ListTokens(),
                 new Request.RevokeToken("22"));
     }
 
     static List<Reply> listReplies() {
         var account = new AccountRecord(1, Long.MIN_VALUE, 7, Operation.STATE_FROZEN);
-        var token = new Reply.TokenInfo("2", "bank", TokenRole.READ, List.of(new ScopeRange(EUR, 0, Long.MAX_VALUE)));
+        var token =
+                new Reply.TokenInfo("2", "bank", TokenRole.READ, List.of(new ScopeRange(EUR, 0, Long.MAX_VALUE)), 5000);
         var page = new RecordPage.Builder();
         for (Operation operation : listOperations()) {
             ByteWriter payload = new ByteWriter().writeVarint(1);
@@ -100,7 +102,15 @@ final class SampleFrames {
                 new Reply.Nodes(List.of(new Reply.NodeInfo("standby-0", "standby", 0, "localhost", 80, List.of(0, 1)))),
                 new Reply.CreatedToken(token, "secret"),
                 new Reply.Approval("opaque"),
-                new Reply.Tokens(List.of(token)));
+                new Reply.Tokens(
+                        List.of(
+                                token,
+                                new Reply.TokenInfo(
+                                        "3",
+                                        "bank",
+                                        TokenRole.MONITOR,
+                                        List.of(new ScopeRange(ScopeRange.EVERY_LEDGER, 1, 2)))),
+                        3));
     }
 
     static List<byte[]> listClientFrames() {

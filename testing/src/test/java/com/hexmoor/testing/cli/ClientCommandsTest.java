@@ -67,7 +67,7 @@ class ClientCommandsTest {
                 .get("approval")
                 .asText();
         String line =
-                ("{'id':'ID','approvals':['%s'],%s,{'ledger':'USD','account':%d,'amount':-10},{'ledger':'EUR','account':%d,'amount':9}]}")
+                "{'id':'ID','approvals':['%s'],%s,{'ledger':'USD','account':%d,'amount':-10},{'ledger':'EUR','account':%d,'amount':9}]}"
                         .formatted(approval, common, payer, payee)
                         .replace('\'', '"');
         UUID id = UUID.randomUUID();
@@ -80,6 +80,24 @@ class ClientCommandsTest {
                         .output())
                 .contains("key was rotated");
         runCommand("approval", "create", writeFile("{}")).assertFailure("missing field 'submitter'");
+    }
+
+    @Test
+    void tokenHasARangeOnEveryLedgerAndAnExpiry() {
+        assertThat(runCommand(
+                                "token",
+                                "create",
+                                "--principal",
+                                "bank-c",
+                                "--role",
+                                "read",
+                                "--scope",
+                                "*:5-9",
+                                "--expires-at",
+                                "2100-01-01")
+                        .assertSuccess()
+                        .output())
+                .contains("[\"*:5-9\"]", "\"expires_at\":\"2100-01-01T00:00:00Z\"");
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.hexmoor.server.cluster.tokens;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,12 +86,22 @@ public final class TokenTable {
         return id > creationCount;
     }
 
-    /** Returns whether a valid token may administer tokens. */
+    /** Returns whether a valid token without an expiry may administer tokens. */
     public boolean hasAdministrator() {
         return tokensById.values().stream()
                 .anyMatch(token -> !token.revoked()
+                        && token.expiresAtMillis() == Token.NO_EXPIRY
                         && token.role() == TokenRole.ADMIN
                         && token.scope().isUnrestricted());
+    }
+
+    /** Returns the encoded size of the valid tokens of one principal. */
+    public int countBytes(long principalNumber) {
+        var out = new ByteWriter();
+        tokensById.values().stream()
+                .filter(token -> !token.revoked() && token.principalNumber() == principalNumber)
+                .forEach(token -> token.encode(out));
+        return out.getLength();
     }
 
     /** Returns the name of principalNumber, or null if this version of the table does not have it. */
@@ -114,8 +125,10 @@ public final class TokenTable {
         return revocationCount;
     }
 
-    /** Returns the table with the new token, or this table if it already has hash. */
-    TokenTable addToken(String hash, String principal, TokenRole role, Scope scope) {
+    /** Returns the table with the new token, or this table if it already has that hash. */
+    TokenTable addToken(TokenCommand.Create creation) {
+        String hash = creation.hash();
+        String principal = creation.principal();
         if (tokensByHash.containsKey(hash)) {
             return this;
         }
@@ -124,7 +137,15 @@ public final class TokenTable {
             names.add(principal);
         }
         var tokens = new ArrayList<>(tokensById.values());
-        tokens.add(new Token(creationCount + 1, hash, principal, names.indexOf(principal), role, scope, false));
+        tokens.add(new Token(
+                creationCount + 1,
+                hash,
+                principal,
+                names.indexOf(principal),
+                creation.role(),
+                creation.scope(),
+                false,
+                creation.expiresAtMillis()));
         return new TokenTable(tokens, names, creationCount + 1, revocationCount);
     }
 
@@ -171,7 +192,7 @@ public final class TokenTable {
         long newRevocationCount = revocationCount;
         for (Token token : tokensById.values()) {
             var scope = new Scope(token.scope().ranges().stream()
-                    .filter(range -> range.ledger() < ledgerCount)
+                    .filter(range -> range.ledger() < ledgerCount || range.ledger() == ScopeRange.EVERY_LEDGER)
                     .toList());
             boolean losesAllAccess = scope.isUnrestricted() && !token.scope().isUnrestricted();
             newRevocationCount += losesAllAccess ? 1 : 0;
@@ -182,7 +203,8 @@ public final class TokenTable {
                     token.principalNumber(),
                     token.role(),
                     scope,
-                    token.revoked() || losesAllAccess));
+                    token.revoked() || losesAllAccess,
+                    token.expiresAtMillis()));
         }
         return new TokenTable(tokens, principalNames, creationCount, newRevocationCount);
     }
@@ -232,7 +254,14 @@ public final class TokenTable {
 
     private static Token createRevoked(Token token, long principalNumber) {
         return new Token(
-                token.id(), token.hash(), token.principal(), principalNumber, token.role(), Scope.UNRESTRICTED, true);
+                token.id(),
+                token.hash(),
+                token.principal(),
+                principalNumber,
+                token.role(),
+                Scope.UNRESTRICTED,
+                true,
+                Token.NO_EXPIRY);
     }
 
     /** A leader creates the token of admin_token_hash whenever the table lacks it, so any that may be one stays. */

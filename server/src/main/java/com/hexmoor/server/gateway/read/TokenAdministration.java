@@ -6,6 +6,7 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
@@ -13,6 +14,7 @@ import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -38,13 +40,21 @@ public final class TokenAdministration {
                 Long.toString(token.id()),
                 token.principal(),
                 token.role(),
-                token.scope().ranges());
+                token.scope().ranges(),
+                token.expiresAtMillis());
     }
 
     void createToken(PendingCall call, Request.CreateToken request) {
+        if (request.expiresAtMillis() <= runtime.getEpochMillis()) {
+            call.sendFailure(
+                    ErrorCode.INVALID_REQUEST,
+                    "expires_at=" + Instant.ofEpochMilli(request.expiresAtMillis()) + " is in the past");
+            return;
+        }
         String secret = TokenSecrets.createSecret(runtime.getRandom());
         String hash = TokenSecrets.hashSecret(secret);
-        var command = new TokenCommand.Create(hash, request.principal(), request.role(), new Scope(request.scope()));
+        var command = new TokenCommand.Create(
+                hash, request.principal(), request.role(), new Scope(request.scope()), request.expiresAtMillis());
         runWithCurrentTable(
                 call,
                 _ -> runCommand(call, command, () -> {
@@ -58,22 +68,18 @@ public final class TokenAdministration {
     void listTokens(PendingCall call) {
         runWithCurrentTable(
                 call,
-                table -> call.sendReply(new Reply.Tokens(table.getTokens().stream()
-                        .filter(token -> !token.revoked() && !token.isApprovalKey())
-                        .map(TokenAdministration::describeToken)
+                table -> call.sendReply(describeTokens(table.getTokens().stream()
+                        .filter(token -> !token.revoked() && AccessPolicy.mayManage(call.getToken(), token))
                         .toList())));
     }
 
     void revokeToken(PendingCall call, String tokenId) {
         runWithCurrentTable(call, table -> {
             Token token = TOKEN_ID.matcher(tokenId).matches() ? table.findById(Long.parseLong(tokenId)) : null;
-            if (token == null || token.isApprovalKey()) {
+            if (token == null || !AccessPolicy.mayManage(call.getToken(), token)) {
                 call.sendFailure(ErrorCode.NOT_FOUND, "no token has that id");
             } else {
-                runCommand(
-                        call,
-                        new TokenCommand.Revoke(token.id()),
-                        () -> new Reply.Tokens(List.of(describeToken(token))));
+                runCommand(call, new TokenCommand.Revoke(token.id()), () -> describeTokens(List.of(token)));
             }
         });
     }
@@ -96,6 +102,12 @@ public final class TokenAdministration {
         } catch (MalformedDataException e) {
             call.sendFailure(ErrorCode.INVALID_REQUEST, "malformed layout: " + e.getMessage());
         }
+    }
+
+    private Reply.Tokens describeTokens(List<Token> tokens) {
+        return new Reply.Tokens(
+                tokens.stream().map(TokenAdministration::describeToken).toList(),
+                runtime.getCluster().ledgers().size());
     }
 
     private void runCommand(PendingCall call, TokenCommand command, Supplier<Reply> createReply) {
