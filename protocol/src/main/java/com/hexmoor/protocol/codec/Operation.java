@@ -137,6 +137,7 @@ public final class Operation extends Effects {
         conditionCount = 0;
         expiresAtMicros = NO_EXPIRY;
         approvalCount = 0;
+        hasData = false;
         isOverdue = false;
         return this;
     }

@@ -125,7 +125,8 @@ public final class TransferDefinition extends OperationDefinition {
     private static int computeFlags(Operation operation) {
         return operation.conditionCount
                 | (operation.expiresAtMicros == Operation.NO_EXPIRY ? 0 : HAS_EXPIRY)
-                | (operation.textLength == Operation.NO_REFERENCE ? 0 : HAS_REFERENCE);
+                | (operation.textLength == Operation.NO_REFERENCE ? 0 : HAS_REFERENCE)
+                | (operation.hasData ? HAS_EXTENSION : 0);
     }
 
     static void decodeGeneralForm(ByteReader in, Operation operation) {

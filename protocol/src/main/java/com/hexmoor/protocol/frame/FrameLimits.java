@@ -19,5 +19,8 @@ public final class FrameLimits {
     /** The length of an opaque approval. Terms with the most legs and conditions fit. */
     public static final int MAX_APPROVAL_BYTES = 3000;
 
+    /** The resolutions of one request. */
+    public static final int MAX_RESOLUTIONS = 1000;
+
     private FrameLimits() {}
 }

@@ -29,6 +29,11 @@ public sealed interface Reply {
             case CreatedToken.KIND -> CreatedToken.decodeBody(in);
             case Tokens.KIND -> Tokens.decodeBody(in);
             case Approval.KIND -> new Approval(in.readString());
+            case Resolutions.KIND ->
+                new Resolutions(in.readVarint(), Lists.decode(in, () -> ResolutionAnswer.decode(in)));
+            case Hold.KIND -> new Hold(in.readVarint(), HoldDetails.decode(in));
+            case Holds.KIND ->
+                new Holds(in.readVarint(), Lists.decode(in, () -> HoldPart.decode(in)), in.readBoolean());
             case CurrentLayout.KIND -> new CurrentLayout(in.readSizedBytes());
             default -> throw new MalformedDataException("unknown reply kind=" + kind);
         };
@@ -171,6 +176,37 @@ public sealed interface Reply {
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeString(approval);
+        }
+    }
+
+    /** An answer for each item, in the request's order. position is the highest of theirs. */
+    record Resolutions(long position, List<ResolutionAnswer> answers) implements Reply {
+        private static final int KIND = 50;
+
+        @Override
+        public void encode(ByteWriter out) {
+            Lists.encode(answers, out.writeByte(KIND).writeVarint(position), answer -> answer.encode(out));
+        }
+    }
+
+    /** A hold as of position. */
+    record Hold(long position, HoldDetails details) implements Reply {
+        private static final int KIND = 51;
+
+        @Override
+        public void encode(ByteWriter out) {
+            details.encode(out.writeByte(KIND).writeVarint(position));
+        }
+    }
+
+    /** A page of the holds that are open at position. */
+    record Holds(long position, List<HoldPart> parts, boolean hasMore) implements Reply {
+        private static final int KIND = 52;
+
+        @Override
+        public void encode(ByteWriter out) {
+            Lists.encode(parts, out.writeByte(KIND).writeVarint(position), part -> part.encode(out));
+            out.writeBoolean(hasMore);
         }
     }
 

@@ -61,6 +61,11 @@ public sealed interface Request {
             case RevokeToken.KIND -> new RevokeToken(in.readString());
             case CreateApproval.KIND -> new CreateApproval(Terms.decode(in));
             case RotateApprovalKey.KIND -> new RotateApprovalKey();
+            case ResolveHolds.KIND ->
+                new ResolveHolds(Lists.decode(in, FrameLimits.MAX_RESOLUTIONS, () -> ResolutionItem.decode(in)));
+            case ReadHold.KIND -> new ReadHold(in.readVarintAsInt(), in.readVarint());
+            case ListHolds.KIND ->
+                new ListHolds(in.readVarintAsInt(), in.readVarint(), in.readVarint(), in.readVarintAsInt());
             case ChangeLayout.KIND -> new ChangeLayout(in.readSizedBytes());
             default -> throw new MalformedDataException("unknown request kind=" + kind);
         };
@@ -288,6 +293,40 @@ public sealed interface Request {
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeString(tokenId);
+        }
+    }
+
+    /** Gets {@link Reply.Resolutions}. It is not ordered with the connection's submissions, and may be sent again. */
+    record ResolveHolds(List<ResolutionItem> items) implements Request {
+        private static final int KIND = 50;
+
+        @Override
+        public void encode(ByteWriter out) {
+            Lists.encode(items, out.writeByte(KIND), item -> item.encode(out));
+        }
+    }
+
+    /** Gets the {@link Reply.Hold} at holdPosition as of the latest position, or NOT_FOUND. */
+    record ReadHold(int ledger, long holdPosition) implements Request {
+        private static final int KIND = 51;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(ledger).writeVarint(holdPosition);
+        }
+    }
+
+    /** Gets {@link Reply.Holds}: the account's holds after afterPosition that are open at the latest position. */
+    record ListHolds(int ledger, long account, long afterPosition, int limit) implements Request {
+        private static final int KIND = 52;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND)
+                    .writeVarint(ledger)
+                    .writeVarint(account)
+                    .writeVarint(afterPosition)
+                    .writeVarint(limit);
         }
     }
 }

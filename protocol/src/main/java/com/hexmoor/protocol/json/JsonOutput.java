@@ -2,6 +2,7 @@ package com.hexmoor.protocol.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.hexmoor.protocol.frame.HoldState;
 import com.hexmoor.protocol.model.AccessToken;
 import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountOpening;
@@ -10,7 +11,6 @@ import com.hexmoor.protocol.model.Condition;
 import com.hexmoor.protocol.model.Duplicate;
 import com.hexmoor.protocol.model.Hold;
 import com.hexmoor.protocol.model.HoldResolution;
-import com.hexmoor.protocol.model.HoldState;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LedgerTotals;

@@ -2,6 +2,7 @@ package com.hexmoor.protocol.model;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationKind;
+import com.hexmoor.protocol.frame.HoldState;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

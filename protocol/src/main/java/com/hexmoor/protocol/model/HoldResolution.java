@@ -1,11 +1,12 @@
 package com.hexmoor.protocol.model;
 
+import com.hexmoor.protocol.frame.HoldState;
 import java.util.List;
 
 /**
  * A log entry that posts, voids or expires a hold.
  *
- * @param hold the hold without its conditions and expiry, and with its resolver named
+ * @param hold the hold without its conditions, expiry and data, and with its resolver named
  * @param requestedState what the submitter asked for; never HELD
  * @param partialAmount the amount of a partial post, otherwise 0
  * @param isOverdue whether the entry was sequenced at or after the hold's deadline, and so executes as the expiry

@@ -1,6 +1,7 @@
 package com.hexmoor.protocol.model;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.HoldState;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

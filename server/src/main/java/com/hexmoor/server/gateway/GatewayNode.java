@@ -16,10 +16,13 @@ import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.common.TokenLease;
+import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.ClientConnections;
 import com.hexmoor.server.gateway.connection.ClientOutput;
 import com.hexmoor.server.gateway.read.ApprovalIssuer;
 import com.hexmoor.server.gateway.read.BalanceReads;
+import com.hexmoor.server.gateway.read.HoldExpirer;
+import com.hexmoor.server.gateway.read.HoldRequests;
 import com.hexmoor.server.gateway.read.QueryService;
 import com.hexmoor.server.gateway.read.ReadPositions;
 import com.hexmoor.server.gateway.read.RequestHandler;
@@ -28,6 +31,7 @@ import com.hexmoor.server.gateway.read.TokenAdministration;
 import com.hexmoor.server.gateway.retry.RetryLookups;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.gateway.sequencing.TokenExpiry;
+import com.hexmoor.server.gateway.submission.OutcomeListener;
 import com.hexmoor.server.gateway.submission.OutcomeTracker;
 import com.hexmoor.server.gateway.submission.RetryFilter;
 import com.hexmoor.server.gateway.submission.SubmissionHandler;
@@ -44,6 +48,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node that clients talk to. It keeps no durable state. This class connects the gateway's parts and routes
@@ -74,6 +79,7 @@ public final class GatewayNode implements Node {
     private final BalanceReads balanceReads;
     private final QueryService queryService;
     private final RequestHandler requests;
+    private final HoldExpirer expirer;
     private final ClientConnections connections;
     private final TokenExpiry tokenExpiry;
     private final Events events = new Events();
@@ -103,6 +109,15 @@ public final class GatewayNode implements Node {
         queryService = new QueryService(runtime, relayViews::getMergedHealth, relayViews);
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions, timers);
         var tokens = new TokenAdministration(runtime, sequencer, positions);
+        var holds = new HoldRequests(new HoldRequests.Services(
+                runtime,
+                timers,
+                sequencer,
+                positions,
+                queryService,
+                resolution -> lookups.mayNeedArchive(TokenTable.SYSTEM_PRINCIPAL, resolution),
+                this::tryAdmitResolution));
+        expirer = new HoldExpirer(runtime, sequencer, relayViews, queryService);
         requests = new RequestHandler(
                 runtime,
                 settings,
@@ -113,6 +128,7 @@ public final class GatewayNode implements Node {
                 balanceReads,
                 queries,
                 tokens,
+                holds,
                 new ApprovalIssuer(runtime, sequencer, positions));
         var approvals = new ApprovalFilter(runtime, sequencer, admission, output, requests::runRequest);
         submissions = new SubmissionHandler(
@@ -182,6 +198,9 @@ public final class GatewayNode implements Node {
         sequencer.getHistory().setObservedPosition(positions.getKnownPosition());
         slowness.doWork(nowNanos);
         admission.applyReports();
+        if (!isShuttingDown) {
+            expirer.doWork(nowNanos);
+        }
         long deadlineNanos = Math.min(queues.doWork(nowNanos), submissions.doWork(nowNanos));
         admission.doWork(nowNanos);
         refuseDeferredOperations();
@@ -227,6 +246,15 @@ public final class GatewayNode implements Node {
         isShuttingDown = true;
         admission.refuseAllOperations();
         drainWork(runtime.getNanoTime() + DRAIN_TIMEOUT_NANOS, onStopped);
+    }
+
+    private @Nullable RefusalCause tryAdmitResolution(
+            ClientConnection connection,
+            byte[] resolution,
+            long branchId,
+            int timeoutMillis,
+            OutcomeListener listener) {
+        return submissions.tryAdmitResolution(connection, resolution, branchId, timeoutMillis, listener);
     }
 
     private int getZone(Link link) {

@@ -50,8 +50,11 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
 
         /** ledger is the index of this ledger. */
         LedgerHealthProto toProto(int ledger) {
-            return LedgerHealthProto.newBuilder()
-                    .setLedger(ledger)
+            var proto = LedgerHealthProto.newBuilder();
+            if (!load.holds.equals(HoldStatus.NONE)) {
+                proto.setHolds(load.holds.toProto());
+            }
+            return proto.setLedger(ledger)
                     .setIsAvailable(available)
                     .setLagMillis(lagMillis)
                     .setIsSaturated(saturated)
@@ -78,7 +81,8 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                             proto.getAccountCount(),
                             proto.getAccountPosition(),
                             IdStatus.fromProto(proto.getIds()),
-                            proto.getIsSilent()),
+                            proto.getIsSilent(),
+                            proto.hasHolds() ? HoldStatus.fromProto(proto.getHolds()) : HoldStatus.NONE),
                     HeapAllowance.fromProto(proto.getAllowance()));
         }
     }
@@ -91,7 +95,18 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
      * @param silent whether every replica has unexecuted work and an overdue report
      * @param accountCount the ledger's accounts at accountPosition, or {@link ReplicaReport#UNKNOWN_COUNT}
      */
-    public record Load(int backlogMillis, long accountCount, long accountPosition, IdStatus ids, boolean silent) {
+    public record Load(
+            int backlogMillis,
+            long accountCount,
+            long accountPosition,
+            IdStatus ids,
+            boolean silent,
+            HoldStatus holds) {
+        /** Creates the load of a ledger without open holds. */
+        public Load(int backlogMillis, long accountCount, long accountPosition, IdStatus ids, boolean silent) {
+            this(backlogMillis, accountCount, accountPosition, ids, silent, HoldStatus.NONE);
+        }
+
         public static final Load NONE = new Load(0, ReplicaReport.UNKNOWN_COUNT, Long.MAX_VALUE);
 
         public Load(int backlogMillis, long accountCount, long accountPosition) {

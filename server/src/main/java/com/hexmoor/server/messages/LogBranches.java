@@ -6,6 +6,8 @@ import java.util.List;
 
 /** The most recent branches of a log, the oldest first. Two logs are equal through a position only if it is in the same branch of both. */
 public record LogBranches(List<Branch> branches) {
+    private static final long NO_BRANCH_ID = -1;
+
     /** Has the positions after startPosition, through the startPosition of the next branch. */
     public record Branch(long id, long startPosition) {}
 
@@ -38,5 +40,13 @@ public record LogBranches(List<Branch> branches) {
     public boolean contradicts(HistoryMark mark) {
         HistoryMark ownMark = createMark(mark.position());
         return !ownMark.equals(HistoryMark.NONE) && !ownMark.equals(mark);
+    }
+
+    /**
+     * Returns the id of the newest branch. An operation that is derived from earlier ones lists it among its tokens, so that no log that may
+     * have lost those sequences it.
+     */
+    public long getCurrentId() {
+        return branches.isEmpty() ? NO_BRANCH_ID : branches.getLast().id;
     }
 }

@@ -72,4 +72,23 @@ public sealed interface Query {
     record Log(long position, long fromPosition, int maxPartBytes) implements Query {
         public static final int MAX_PART_BYTES = 4 << 20;
     }
+
+    /** The records of the committed holds among holdPositions, which ascend and end at position. */
+    record HoldRecords(long position, List<Long> holdPositions) implements Query {}
+
+    /** The account's first parts in the holds after afterPosition that are open at exactly position. */
+    record AccountHolds(long position, long account, long afterPosition, int limit) implements Query {}
+
+    /** One replica's open holds with deadlines through timeMicros, after the one with afterUntilMicros and afterPosition. It is a hint. */
+    record DueHolds(long timeMicros, long afterUntilMicros, long afterPosition, int limit) implements Query {
+        @Override
+        public long position() {
+            return 0;
+        }
+
+        @Override
+        public boolean namesNode() {
+            return true;
+        }
+    }
 }

@@ -48,6 +48,20 @@ public final class QueryRequests {
                         .setTimeMillis(search.timeMillis())
                         .setMinPosition(search.minPosition())
                         .addAllLostLedgers(search.lostLedgers().stream().boxed().toList()));
+            case Query.HoldRecords holds ->
+                request.setHoldRecords(
+                        QueryRequest.HoldRecords.newBuilder().addAllHoldPositions(holds.holdPositions()));
+            case Query.AccountHolds holds ->
+                request.setAccountHolds(QueryRequest.AccountHolds.newBuilder()
+                        .setAccount(holds.account())
+                        .setAfterPosition(holds.afterPosition())
+                        .setLimit(holds.limit()));
+            case Query.DueHolds holds ->
+                request.setDueHolds(QueryRequest.DueHolds.newBuilder()
+                        .setTimeMicros(holds.timeMicros())
+                        .setAfterUntilMicros(holds.afterUntilMicros())
+                        .setAfterPosition(holds.afterPosition())
+                        .setLimit(holds.limit()));
             case Query.Log log ->
                 request.setLog(QueryRequest.Log.newBuilder()
                         .setFromPosition(log.fromPosition())
@@ -100,6 +114,17 @@ public final class QueryRequests {
                         position,
                         request.getLog().getFromPosition(),
                         request.getLog().getMaxPartBytes());
+            case HOLD_RECORDS ->
+                new Query.HoldRecords(position, request.getHoldRecords().getHoldPositionsList());
+            case ACCOUNT_HOLDS -> {
+                QueryRequest.AccountHolds holds = request.getAccountHolds();
+                yield new Query.AccountHolds(position, holds.getAccount(), holds.getAfterPosition(), holds.getLimit());
+            }
+            case DUE_HOLDS -> {
+                QueryRequest.DueHolds holds = request.getDueHolds();
+                yield new Query.DueHolds(
+                        holds.getTimeMicros(), holds.getAfterUntilMicros(), holds.getAfterPosition(), holds.getLimit());
+            }
             case KIND_NOT_SET ->
                 throw new MalformedDataException("the query for position=" + position + " has no kind");
         };

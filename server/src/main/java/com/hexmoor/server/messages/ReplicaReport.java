@@ -20,7 +20,30 @@ public record ReplicaReport(
         List<Hash> hashes,
         int coldCheckDelayMillis,
         IdStatus ids,
-        long accountCount) {
+        long accountCount,
+        HoldStatus holds) {
+    /** Creates the report of a replica without open holds. */
+    public ReplicaReport(
+            long executedPosition,
+            boolean serving,
+            boolean saturated,
+            List<Long> saturatedAccounts,
+            List<Hash> hashes,
+            int coldCheckDelayMillis,
+            IdStatus ids,
+            long accountCount) {
+        this(
+                executedPosition,
+                serving,
+                saturated,
+                saturatedAccounts,
+                hashes,
+                coldCheckDelayMillis,
+                ids,
+                accountCount,
+                HoldStatus.NONE);
+    }
+
     public static final long UNKNOWN_COUNT = -1;
 
     private static final int MAX_VARINT_BYTES = 10;
@@ -71,6 +94,9 @@ public record ReplicaReport(
                     .setScope(hash.scope.ordinal())
                     .setValue(hash.value));
         }
+        if (!holds.equals(HoldStatus.NONE)) {
+            proto.setHolds(holds.toProto());
+        }
         return proto.build();
     }
 
@@ -85,7 +111,8 @@ public record ReplicaReport(
                         .toList(),
                 proto.getColdCheckDelayMillis(),
                 IdStatus.fromProto(proto.getIds()),
-                proto.getAccountCount());
+                proto.getAccountCount(),
+                proto.hasHolds() ? HoldStatus.fromProto(proto.getHolds()) : HoldStatus.NONE);
     }
 
     @SuppressWarnings("EnumOrdinal")

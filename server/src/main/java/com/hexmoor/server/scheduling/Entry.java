@@ -111,7 +111,9 @@ public final class Entry {
     /** Makes the check a plain interval, if its terms are bound and no undecided hold can change it. */
     void bindReservedAmount() {
         ReservedBounds bounds = reservedBounds;
-        if (bounds != null && getCode() != UNBOUND && bounds.narrowCheck(minimum, maximum, getCode())) {
+        if (bounds != null && bounds.isZero()) {
+            clearReservedBounds();
+        } else if (bounds != null && getCode() != UNBOUND && bounds.narrowCheck(minimum, maximum, getCode())) {
             setCheck(bounds.code, bounds.minimum, bounds.maximum);
             clearReservedBounds();
         }

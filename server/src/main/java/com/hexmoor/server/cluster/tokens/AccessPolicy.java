@@ -176,6 +176,9 @@ public final class AccessPolicy {
                         ? null
                         : createForbidden("ledger " + ledgerCodes.get(list.ledger()) + " is outside the token's scope");
             case Request.ReadTotals _, Request.ReadLog _, Request.ListNodes _ -> checkUnscoped(token);
+            case Request.ResolveHolds _ -> checkRole(token, TokenRole.TRANSFER);
+            case Request.ReadHold _ -> null;
+            case Request.ListHolds list -> checkAccount(token, list.ledger(), list.account());
             case Request.CreateApproval create -> checkTerms(token, create.terms());
             case Request.CreateToken create -> checkTokenCreation(token, create);
             case Request.ListTokens _, Request.RevokeToken _ ->

@@ -2,6 +2,7 @@ package com.hexmoor.server.gateway.admission;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -144,6 +145,9 @@ public final class AdmissionControl {
         }
         if (cause == null) {
             cause = checkMemory(connection.getUsage());
+        }
+        if (cause == null && operation.getHoldEffect() == HoldEffect.RESERVE) {
+            cause = checkHoldCapacity(connection.getToken().principalNumber(), operation);
         }
         return cause != null ? cause : checkLoad(connection.getUsage(), operation, isCleared);
     }
@@ -369,6 +373,16 @@ public final class AdmissionControl {
                 : null;
     }
 
+    private @Nullable RefusalCause checkHoldCapacity(long principal, Operation hold) {
+        for (int leg = 0; leg < hold.legCount; leg++) {
+            LedgerAdmission gate = gates[hold.legLedgers[leg]];
+            if (gate.load.holds().refusesPrincipal(principal)) {
+                return gate.holdsFull;
+            }
+        }
+        return null;
+    }
+
     private @Nullable RefusalCause checkMemory(PrincipalUsage principal) {
         long freeCount = settings.maxOperationsInFlight() - operationsInFlight;
         if (freeCount <= 0) {
@@ -416,7 +430,9 @@ public final class AdmissionControl {
             gates[operation.participants[index]].chargeOperation();
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
-            gates[operation.legLedgers[leg]].chargeCheck(operation.legAccounts[leg], operation.legAmounts[leg] < 0);
+            gates[operation.legLedgers[leg]].chargeCheck(
+                    operation.legAccounts[leg],
+                    operation.legAmounts[leg] < 0 || operation.getHoldEffect() != HoldEffect.NONE);
         }
         for (int index = 0; index < operation.conditionCount; index++) {
             gates[operation.conditionLedgers[index]].chargeCheck(operation.conditionAccounts[index], true);

@@ -29,6 +29,7 @@ final class LedgerAdmission {
     final RefusalCause saturatedForUpdates;
     final RefusalCause stalledIds;
     final RefusalCause full;
+    final RefusalCause holdsFull;
 
     /** The heap of the admitted operations that allowance does not reflect. */
     final UnreportedUsage unreportedBytes;
@@ -96,6 +97,13 @@ final class LedgerAdmission {
                 "waiting_ids",
                 ErrorCode.OVERLOADED,
                 subject + " cannot check this id, because the archive or every replica is slow or unavailable",
+                RefusalCause.NO_FENCE,
+                labels);
+        holdsFull = new RefusalCause(
+                runtime,
+                "hold_capacity",
+                ErrorCode.OVERLOADED,
+                "the principal has its share of the memory for open holds on " + subject + "; resolve some first",
                 RefusalCause.NO_FENCE,
                 labels);
         full = new RefusalCause(

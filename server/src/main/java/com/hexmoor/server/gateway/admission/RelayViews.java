@@ -7,6 +7,7 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.HeapAllowance;
+import com.hexmoor.server.messages.HoldStatus;
 import com.hexmoor.server.messages.IdStatus;
 import com.hexmoor.server.messages.RelayHealth;
 import com.hexmoor.server.messages.SchemaMessages;
@@ -248,6 +249,7 @@ public final class RelayViews implements ReplicaClient.Relays {
         int lagMillis = Integer.MAX_VALUE;
         int backlogMillis = Integer.MAX_VALUE;
         IdStatus ids = IdStatus.NONE;
+        HoldStatus holds = HoldStatus.NONE;
         boolean silent = true;
         HeapAllowance allowance = HeapAllowance.UNKNOWN;
         // A saturated replica's allowance is only for operations that a probe has cleared.
@@ -270,6 +272,7 @@ public final class RelayViews implements ReplicaClient.Relays {
                     isAllowanceSaturated = view.saturated();
                 }
                 ids = ids.mergeWith(view.load().ids());
+                holds = holds.mergeWith(view.load().holds());
                 if (leastSaturated == null || rankSaturation(view) < rankSaturation(leastSaturated)) {
                     leastSaturated = view;
                 }
@@ -286,7 +289,8 @@ public final class RelayViews implements ReplicaClient.Relays {
                         newest.accountCount(),
                         newest.accountPosition(),
                         ids,
-                        available && silent),
+                        available && silent,
+                        holds),
                 allowance);
     }
 

@@ -26,6 +26,10 @@ final class PendingCall {
                 deadlineNanos, () -> sendFailure(ErrorCode.TIMEOUT, "no answer within " + timeoutMillis + " ms"));
     }
 
+    ClientConnection getConnection() {
+        return connection;
+    }
+
     Token getToken() {
         return connection.getToken();
     }

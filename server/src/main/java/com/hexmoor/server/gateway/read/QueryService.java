@@ -177,6 +177,16 @@ public final class QueryService {
                         mergeQueue.compute(() -> LogPages.mergePages(replies, fromPosition, endPosition), onFinished));
     }
 
+    /** Answers query from two computations of ledger. */
+    public void sendQuery(int ledger, Query query, QueryCaller caller, Consumer<Reply> onReply) {
+        send(ledger, "", query, caller, onReply);
+    }
+
+    /** Answers query, which names a node, from the replica on nodeId. */
+    public void sendToNode(int ledger, String nodeId, Query query, QueryCaller caller, Consumer<Reply> onReply) {
+        send(ledger, nodeId, query, caller, onReply);
+    }
+
     /** Handles a QUERY_REPLY message after its type byte. */
     public void onReply(ByteReader message) {
         replicas.onReply(message);

@@ -32,6 +32,7 @@ public final class RequestHandler {
     private final TokenAdministration tokens;
 
     private final ApprovalIssuer approvals;
+    private final HoldRequests holds;
     private final ReadPermits permits;
     private final RequestPacer pacer;
     private final LargeReads largeReads;
@@ -47,6 +48,7 @@ public final class RequestHandler {
             BalanceReads balanceReads,
             ScopedQueries queries,
             TokenAdministration tokens,
+            HoldRequests holds,
             ApprovalIssuer approvals) {
         this.runtime = runtime;
         this.timers = timers;
@@ -57,6 +59,7 @@ public final class RequestHandler {
         this.queries = queries;
         this.tokens = tokens;
         this.approvals = approvals;
+        this.holds = holds;
 
         permits = new ReadPermits(runtime, settings);
         pacer = new RequestPacer(runtime, timers, settings.maxUnplacedBytes() / 4);
@@ -147,6 +150,8 @@ public final class RequestHandler {
             // A statement is kept decoded until a second replica confirms it.
             case Request.ReadStatement read -> 1 + read.limit() / 125;
             case Request.ListAccounts list -> 1 + list.limit() / 500;
+            case Request.ListHolds list -> 1 + list.limit() / 500;
+            case Request.ResolveHolds resolve -> 1 + resolve.items().size() / 125;
             case Request.ReadLog read -> 1 + read.limit() / 1000;
             default -> 1;
         };
@@ -166,6 +171,9 @@ public final class RequestHandler {
                                 read.accounts().size(),
                                 () -> balanceReads.startRead(call, read.accounts(), position)));
             case Request.LookupTransfer lookup -> queries.lookUpTransfer(call, lookup);
+            case Request.ResolveHolds resolve -> holds.resolveHolds(call, resolve);
+            case Request.ReadHold read -> holds.readHold(call, read);
+            case Request.ListHolds list -> holds.listHolds(call, list);
             case Request.ReadStatement read -> queries.readStatement(call, read);
             case Request.ListAccounts list -> queries.listAccounts(call, list);
             case Request.ReadTotals read -> queries.readTotals(call, read);

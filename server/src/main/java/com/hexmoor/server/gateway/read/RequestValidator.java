@@ -47,6 +47,10 @@ public final class RequestValidator {
                         : checkLimit(read.limit(), FrameLimits.MAX_LOG_RECORDS);
             case Request.CreateToken create ->
                 findFirst(checkPrincipal("principal", create.principal()), checkScope(create.scope()));
+            case Request.ResolveHolds _ -> null;
+            case Request.ReadHold read -> checkLedger(read.ledger());
+            case Request.ListHolds list ->
+                findFirst(checkAccount(list.ledger(), list.account()), checkLimit(list.limit(), FrameLimits.MAX_ITEMS));
             case Request.CreateApproval create -> checkTerms(create.terms());
             case Request.ReadPosition _,
                     Request.RotateApprovalKey _,

@@ -2,6 +2,8 @@ package com.hexmoor.server.gateway.sequencing;
 
 import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.server.messages.LogBranches;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The log's branches and committed position as the leader has reported them. Unlike other positions, this one falls after a rollback. */
@@ -25,6 +27,11 @@ public final class KnownHistory {
     /** Returns whether the reported log includes mark. That is conclusive after a leader has confirmed a read position. */
     public boolean includes(HistoryMark mark) {
         return hasBranchOf(mark) && mark.position() <= Math.max(committedPosition, observedPosition);
+    }
+
+    /** Returns {@link LogBranches#getCurrentId} as last reported. */
+    public long getCurrentBranchId() {
+        return Objects.requireNonNullElse(branches, new LogBranches(List.of())).getCurrentId();
     }
 
     public void setObservedPosition(long position) {

@@ -208,6 +208,15 @@ public final class OutcomeTracker {
         if (isDuplicate && chunk.timeMillis - originalTimeMillis >= RetryScore.MIN_AGE_MILLIS) {
             submission.connection().retryScore.addOldRetry();
         }
+        if (submission.listener() != null) {
+            submission
+                    .listener()
+                    .onOutcome(
+                            outcome,
+                            isDuplicate ? originalPosition : position,
+                            isDuplicate ? originalTimeMillis : chunk.timeMillis);
+            return;
+        }
         output.addOutcome(
                 submission.connection(),
                 submission.firstOperationNumber() + chunk.getItemIndex(index),
@@ -234,7 +243,9 @@ public final class OutcomeTracker {
     }
 
     private static Reply.Failure describeRevocation(boolean isSubmitterRevoked, boolean mayBeSequenced) {
-        String message = isSubmitterRevoked ? "the token has been revoked" : "an approval has just ended";
+        String message = isSubmitterRevoked
+                ? "the token has been revoked"
+                : "an approval has just ended, or the sequencers have restarted";
         // After an approval's end, only a retry's lookup can tell whether the id has a first result.
         return mayBeSequenced
                 ? new Reply.Failure(ErrorCode.TIMEOUT, message + ", and the outcome is unknown")
@@ -249,6 +260,10 @@ public final class OutcomeTracker {
                 if (chunk.getSubmission(index) != null) {
                     Submission submission = chunk.removeEntry(index);
                     admission.abandonOperation(submission);
+                    if (submission.listener() != null) {
+                        submission.listener().onFailure(cause.countRefusal());
+                        continue;
+                    }
                     output.addRefusal(
                             submission.connection(),
                             submission.firstOperationNumber() + chunk.getItemIndex(index),
@@ -323,6 +338,10 @@ public final class OutcomeTracker {
         chunk.heapCharges = List.of();
         Submission submission = chunk.removeEntry(index);
         admission.abandonOperation(submission);
+        if (submission.listener() != null) {
+            submission.listener().onFailure(failure);
+            return;
+        }
         output.addError(
                 submission.connection(), submission.firstOperationNumber() + chunk.getItemIndex(index), failure);
     }

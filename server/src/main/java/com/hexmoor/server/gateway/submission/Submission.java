@@ -5,14 +5,16 @@ import com.hexmoor.server.gateway.admission.AdmittedOperations;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.WindowCharge;
+import org.jspecify.annotations.Nullable;
 
-/** What the operations of one SUBMIT frame that were admitted together share. */
+/** What the operations of one SUBMIT frame that were admitted together share. A listener gets the results instead of the connection. */
 public record Submission(
         ClientConnection connection,
         long firstOperationNumber,
         long arrivalNanos,
         int timeoutMillis,
-        WindowCharge charge)
+        WindowCharge charge,
+        @Nullable OutcomeListener listener)
         implements AdmittedOperations {
     /** Returns the deadline of a frame that arrived at arrivalNanos. */
     public static long computeDeadline(long arrivalNanos, int timeoutMillis) {

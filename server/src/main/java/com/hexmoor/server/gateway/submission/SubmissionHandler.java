@@ -109,7 +109,8 @@ public final class SubmissionHandler {
                 frame.firstOperationNumber,
                 frame.arrivalNanos,
                 frame.timeoutMillis,
-                window.openCharge(connection.getUsage(), nowNanos));
+                window.openCharge(connection.getUsage(), nowNanos),
+                null);
         Token token = connection.getToken();
         ByteReader items = frame.items;
         int firstIndex = frame.nextItemIndex;
@@ -195,6 +196,35 @@ public final class SubmissionHandler {
         return hasOverflowed;
     }
 
+    /**
+     * Admits an encoded resolution that the token of connection may submit, or returns the cause that prevents it. A resolution makes no check, so it
+     * needs no probe. branchId is the log's from before the hold was read.
+     */
+    public @Nullable RefusalCause tryAdmitResolution(
+            ClientConnection connection,
+            byte[] resolution,
+            long branchId,
+            int timeoutMillis,
+            OutcomeListener listener) {
+        OperationCodec.decode(item.wrap(resolution, 0, resolution.length), operation);
+        RefusalCause cause = admission.checkOperation(connection, operation, true);
+        if (cause == null) {
+            long nowNanos = runtime.getNanoTime();
+            var submission = new Submission(
+                    connection,
+                    0,
+                    nowNanos,
+                    timeoutMillis,
+                    window.openCharge(connection.getUsage(), nowNanos),
+                    listener);
+            admission.admitOperation(submission, operation, resolution.length);
+            chunkTokens.addOperation(connection.getToken().id());
+            chunkTokens.addApprover(branchId);
+            addPayload(submission, 0, connection.getToken(), null);
+        }
+        return cause;
+    }
+
     /** Refuses the remaining items of frame without decoding them. */
     void refuseItems(ClientConnection connection, QueuedFrame frame, RefusalCause cause) {
         overloadCause = cause;
@@ -266,6 +296,11 @@ public final class SubmissionHandler {
     private void addRecord(
             Submission submission, int itemIndex, Token token, ApprovalVerifier.@Nullable Approved approved) {
         chunkTokens.addOperation(token.id());
+        addPayload(submission, itemIndex, token, approved);
+    }
+
+    private void addPayload(
+            Submission submission, int itemIndex, Token token, ApprovalVerifier.@Nullable Approved approved) {
         int prefixOffset = SubmitFrame.startItem(records);
         if (approved == null) {
             RecordPayload.encode(token.principalNumber(), operation, records);

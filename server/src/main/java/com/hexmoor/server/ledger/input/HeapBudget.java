@@ -26,11 +26,12 @@ public final class HeapBudget {
     private static final long MIN_USABLE_BYTES = 1 << 20;
     private static final long MIN_GRAPH_BYTES = 8 << 20;
 
-    // Percentages of the rest. The remaining 6 are for the young generation and the histories' recent records.
+    // Percentages of the rest. The remaining 4 are for the young generation and the histories' recent records.
     private static final int INBOX_PERCENT = 4;
     private static final int UNWRITTEN_PERCENT = 3;
     private static final int GRAPH_PERCENT = 8;
     private static final int SNAPSHOT_PERCENT = 6;
+    private static final int HOLD_PERCENT = 2;
     private static final int IDS_AND_ACCOUNTS_PERCENT = 73;
     private static final int MIN_ACCOUNT_PERCENT = 5;
 
@@ -220,6 +221,11 @@ public final class HeapBudget {
         public long getCaptureBytes() {
             double accountFraction = (accountCount + 1.0) / (double) sumShares(share -> share.accountCount + 1);
             return (long) (getNodeBytes(SNAPSHOT_PERCENT) * accountFraction);
+        }
+
+        /** Returns the heap for open holds, at which gateways refuse further ones. */
+        long getMaxHoldBytes() {
+            return Math.max(256 << 10, getOwnBytes(HOLD_PERCENT));
         }
 
         long getMaxUnwrittenBytes() {

@@ -170,7 +170,8 @@ public final class InputRunner {
                 engine.collectHashes(),
                 (int) (idIndex.getLocalCheckDelayNanos() / 1_000_000),
                 idIndex.pollStatus(),
-                engine.getAccountCount());
+                engine.getAccountCount(),
+                engine.getOpenHolds().createStatus(memory.getMaxHoldBytes()));
     }
 
     public HeapAllowance computeAllowance() {

@@ -9,6 +9,7 @@ import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.engine.plan.HistoryIdRecords;
 import com.hexmoor.server.ledger.engine.state.Accounts;
+import com.hexmoor.server.ledger.engine.state.OpenHolds;
 import com.hexmoor.server.ledger.history.ArchiveContext;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryMaintenance;
@@ -351,6 +352,11 @@ public final class Replica implements ReplicaView {
     @Override
     public long getAccountCount() {
         return engine.getAccountCount();
+    }
+
+    @Override
+    public OpenHolds getOpenHolds() {
+        return engine.getOpenHolds();
     }
 
     @Override

@@ -193,7 +193,7 @@ public final class ReplicaQueries {
         boolean isPastDecided = view.getDecidedPosition() < position && position <= view.getExecutedPosition();
         return nowNanos - pending.receivedNanos >= STALL_NANOS
                 && switch (pending.query) {
-                    case Query.Totals _ -> isPastDecided;
+                    case Query.Totals _, Query.AccountHolds _ -> isPastDecided;
                     case Query.Log log -> isPastDecided && view.getDecidedPosition() < log.fromPosition();
                     default -> awaitsOutcome(pending);
                 };
@@ -230,6 +230,12 @@ public final class ReplicaQueries {
         long position = pending.query.position();
         boolean isReady = switch (pending.query) {
             case Query.Lookup _, Query.PositionAt _ -> view.getExecutedPosition() >= position;
+            case Query.HoldRecords holds -> {
+                pending.awaitedPosition = view.getExecutedPosition() >= position
+                        ? HoldReader.findUndecidedPosition(view, holds)
+                        : position;
+                yield pending.awaitedPosition == 0;
+            }
             case Query.Log log
             when nowNanos - pending.receivedNanos >= FULL_LOG_PAGE_WAIT_NANOS -> decidedPosition >= log.fromPosition();
             case Query.Statement _, Query.Accounts _
@@ -242,6 +248,13 @@ public final class ReplicaQueries {
         }
         switch (pending.query) {
             case Query.Lookup lookup -> startLookup(pending, lookup);
+            case Query.HoldRecords holds ->
+                answerInBackground(
+                        pending, queues.choosePageQueue(), scanner -> HoldReader.readRecords(scanner, holds));
+            case Query.AccountHolds holds ->
+                answerInBackground(pending, queues.choosePageQueue(), HoldReader.startListing(view, holds));
+            case Query.DueHolds holds ->
+                pending.finish(pending.encodeAnswer(() -> HoldReader.listDueHolds(view, holds)));
             case Query.Statement statement -> startStatement(pending, statement, decidedPosition);
             case Query.Log log -> {
                 long toPosition = Math.min(position, decidedPosition);
@@ -387,7 +400,8 @@ public final class ReplicaQueries {
         long localPosition = history.getLocalPosition();
         return pastAccounts != null
                 && switch (query) {
-                    case Query.Lookup _, Query.LogPositionAt _ -> false;
+                    case Query.Lookup _, Query.LogPositionAt _, Query.AccountHolds _, Query.DueHolds _ -> false;
+                    case Query.HoldRecords holds -> holds.holdPositions().getFirst() <= localPosition;
                     case Query.Log log -> log.fromPosition() <= localPosition;
                     case Query.PositionAt _ -> localPosition > 0;
                     case Query.Statement statement ->
@@ -417,7 +431,7 @@ public final class ReplicaQueries {
         }
         return switch (pending.query) {
             case Query.Statement _ -> queues.statementPermits;
-            case Query.Log _, Query.PositionAt _ -> queues.logPermits;
+            case Query.Log _, Query.PositionAt _, Query.HoldRecords _, Query.AccountHolds _ -> queues.logPermits;
             case Query.Accounts _ -> accountPermits;
             default -> null;
         };

@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.query;
 
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
+import com.hexmoor.server.ledger.engine.state.OpenHolds;
 import com.hexmoor.server.ledger.history.History;
 import java.math.BigInteger;
 import java.util.function.BooleanSupplier;
@@ -42,4 +43,7 @@ public interface ReplicaView {
 
     /** Returns the sum of the opening balances at the executed position. */
     BigInteger getIssued();
+
+    /** Returns the holds that are open after the decided operations. */
+    OpenHolds getOpenHolds();
 }

@@ -5,6 +5,7 @@ import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.HeapAllowance;
+import com.hexmoor.server.messages.HoldStatus;
 import com.hexmoor.server.messages.IdStatus;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.log.BatchWindow;
@@ -230,6 +231,7 @@ public final class LedgerMonitor {
         long backlogMillis = Integer.MAX_VALUE;
         ReplicaReport newest = null;
         IdStatus ids = IdStatus.NONE;
+        HoldStatus holds = HoldStatus.NONE;
         // A rebuilt replica has its old history only in the archive, and must not slow the two that have it locally.
         int unstalledCount = 0;
         for (ReplicaPeer replica : live) {
@@ -241,6 +243,7 @@ public final class LedgerMonitor {
                 ids = ids.mergeWith(report.ids());
                 unstalledCount += report.serving() && !report.ids().isArchiveStalled() ? 1 : 0;
             }
+            holds = holds.mergeWith(report.holds());
             if (report.accountCount() != ReplicaReport.UNKNOWN_COUNT
                     && (newest == null || report.executedPosition() > newest.executedPosition())) {
                 newest = report;
@@ -255,6 +258,7 @@ public final class LedgerMonitor {
                         unstalledCount >= 2 ? new IdStatus(ids.coverPosition(), false) : ids,
                         live.stream()
                                 .allMatch(
-                                        replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2));
+                                        replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2),
+                        holds);
     }
 }

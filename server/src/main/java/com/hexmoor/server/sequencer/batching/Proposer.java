@@ -17,6 +17,7 @@ import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.messages.AdminCommand;
 import com.hexmoor.server.messages.Batch;
+import com.hexmoor.server.messages.LogBranches;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.SubmittedChunk;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -193,11 +194,10 @@ public final class Proposer {
                 lastPendingNumbers.getOrDefault(chunk.session(), 0L),
                 state.getSessions().getLastSequenceNumber(chunk.session()));
         if (chunk.sequenceNumber() == Math.max(lastNumber + 1, submitted.firstUnplaced())) {
-            TokenTable tokens = state.getTokens();
             for (long tokenId : submitted.tokenIds()) {
-                if (!tokens.isValid(tokenId)) {
+                if (isRevoked(tokenId)) {
                     return Arrays.stream(submitted.tokenIds())
-                            .filter(id -> !tokens.isValid(id))
+                            .filter(this::isRevoked)
                             .distinct()
                             .toArray();
                 }
@@ -463,6 +463,12 @@ public final class Proposer {
     private void endSegment() {
         state.applyEntry(
                 raft.append(LogEntry.SEGMENT_END, state.getPosition(), LogEntry.createBuffer(0)), (_, _) -> {});
+    }
+
+    /** See {@link LogBranches#getCurrentId}. */
+    private boolean isRevoked(long tokenId) {
+        return !state.getTokens().isValid(tokenId)
+                && tokenId != state.getLogBranches().getCurrentId();
     }
 
     private void createMissingLedgers(boolean isTimeConfirmed) {

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
+import com.hexmoor.server.ledger.engine.state.OpenHolds;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.LogCursor;
@@ -161,6 +162,11 @@ final class ModelReplica implements ReplicaView {
     @Override
     public long getAccountCount() {
         return log.computeAccounts(ledger, executedPosition).size();
+    }
+
+    @Override
+    public OpenHolds getOpenHolds() {
+        return new OpenHolds();
     }
 
     @Override

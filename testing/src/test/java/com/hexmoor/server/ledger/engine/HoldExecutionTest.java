@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,10 +59,16 @@ class HoldExecutionTest {
         var first = new Replica(log, new SplittableRandom(seed), stalledPositions, true);
         var second = new Replica(log, new SplittableRandom(~seed), stalledPositions, false);
 
-        // Both have the same results now, although they got them at other times.
-        assertThat(first.engine.computeDecidedHash()).isEqualTo(second.engine.computeDecidedHash());
-        assertThat(first.engine.hashUndecided(Long.MAX_VALUE)).isEqualTo(second.engine.hashUndecided(Long.MAX_VALUE));
-        second.engine.announceRecord(log.steps.size() + 1, Long.MAX_VALUE / 2000);
+        // Both have got the same results, at other times. Bounds that wrap around 2^63 can settle a check on only one.
+        if (log.unit == 1) {
+            assertThat(first.engine.computeDecidedHash()).isEqualTo(second.engine.computeDecidedHash());
+            assertThat(first.engine.hashUndecided(Long.MAX_VALUE))
+                    .isEqualTo(second.engine.hashUndecided(Long.MAX_VALUE));
+        }
+        // A common hash does not follow an undecided update.
+        if (second.listUndecidedOperations().noneMatch(Operation::updatesAccount)) {
+            second.engine.announceRecord(log.steps.size() + 1, Long.MAX_VALUE / 2000);
+        }
         first.decideAll();
         second.decideAll();
 
@@ -298,6 +305,12 @@ class HoldExecutionTest {
                     .containsExactlyInAnyOrderElementsOf(log.serial.getOpenHoldPositions());
             assertThat(engine.getOpenHolds().estimateBytes(1))
                     .isEqualTo(engine.getOpenHolds().estimateBytes());
+        }
+
+        Stream<Operation> listUndecidedOperations() {
+            return LongStream.rangeClosed(1, log.steps.size())
+                    .filter(position -> engine.findUndecided(position) != null)
+                    .mapToObj(position -> decodeStep(getStep(position)));
         }
 
         private Step getStep(long position) {

@@ -2,6 +2,8 @@ package com.hexmoor.server.ledger.engine.state;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.messages.HoldStatus;
+import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.scheduling.HoldChange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +23,10 @@ import org.agrona.collections.Long2LongCounterMap;
  */
 public final class OpenHolds {
     /** The heap of one part, with its share of the account table's map. */
-    public static final int PART_BYTES = 320;
+    private static final int PART_BYTES = 320;
+
+    /** Bounds the size of a report. With more, under 1% of the budget is free. */
+    private static final int MAX_REFUSED_PRINCIPALS = 100;
 
     /** One account's part in a hold. */
     private record Part(long account, long holdPosition, long untilMicros) {}
@@ -39,10 +44,6 @@ public final class OpenHolds {
     private final NavigableSet<Part> partsByDeadline = new TreeSet<>(BY_DEADLINE);
     private final Long2LongCounterMap partCountsByPrincipal = new Long2LongCounterMap(0);
     private long hash;
-
-    public boolean isEmpty() {
-        return changes.isEmpty();
-    }
 
     /** Returns the sum of {@link HoldChange#computeHash} over all committed changes. */
     public long getHash() {
@@ -69,9 +70,22 @@ public final class OpenHolds {
                 .toList();
     }
 
-    /** Returns the earliest deadline, or Long.MAX_VALUE. */
-    public long getFirstDeadlineMicros() {
-        return partsByDeadline.isEmpty() ? Long.MAX_VALUE : partsByDeadline.first().untilMicros;
+    /** Divides maxBytes among the principals by the rule of {@link FairBudget}. */
+    public HoldStatus createStatus(long maxBytes) {
+        if (partsByDeadline.isEmpty()) {
+            return HoldStatus.NONE;
+        }
+        long freeBytes = maxBytes - estimateBytes();
+        var refusedPrincipals = new ArrayList<Long>();
+        if (FairBudget.computeAvailableAmount(estimateBytes(), freeBytes) <= 0) {
+            partCountsByPrincipal.forEach((principal, _) -> {
+                if (FairBudget.computeAvailableAmount(estimateBytes(principal), freeBytes) <= 0) {
+                    refusedPrincipals.add(principal);
+                }
+            });
+        }
+        boolean isFull = freeBytes <= 0 || refusedPrincipals.size() > MAX_REFUSED_PRINCIPALS;
+        return new HoldStatus(partsByDeadline.first().untilMicros, isFull, isFull ? List.of() : refusedPrincipals);
     }
 
     /**

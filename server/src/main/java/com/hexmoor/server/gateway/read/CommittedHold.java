@@ -1,0 +1,76 @@
+package com.hexmoor.server.gateway.read;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.OperationKind;
+import com.hexmoor.protocol.frame.HoldState;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.cluster.tokens.Token;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.messages.Query;
+import com.hexmoor.server.scheduling.rules.IdKeys;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable view of a hold's record that two computations have confirmed, with the rules for who may see and resolve it. */
+final class CommittedHold {
+    /** The hold, with its resolver named. */
+    final Operation operation = new Operation();
+
+    long position;
+    String principal = "";
+
+    /** Returns the state that a committed resolution gives its hold. */
+    static HoldState getState(OperationKind kind, boolean isOverdue) {
+        return isOverdue || kind == OperationKind.EXPIRE_HOLD
+                ? HoldState.EXPIRED
+                : kind == OperationKind.POST_HOLD ? HoldState.POSTED : HoldState.VOIDED;
+    }
+
+    /** Returns the query for the resolution of the hold at holdPosition, as of minPosition or later. */
+    static Query.Lookup createResolutionLookup(long holdPosition, long minPosition) {
+        Operation resolution = new Operation().convertToResolution(OperationKind.VOID_HOLD, holdPosition, 0);
+        return new Query.Lookup(
+                minPosition,
+                IdKeys.getSpace(TokenTable.SYSTEM_PRINCIPAL, resolution),
+                IdKeys.getHigh(resolution),
+                IdKeys.getLow(resolution));
+    }
+
+    /** Returns false if tokens is too old to name the submitter of record. */
+    boolean tryLoad(RecordPage.Cursor record, @Nullable TokenTable tokens) {
+        String name = tokens == null ? null : tokens.findPrincipalName(record.getPrincipal());
+        if (name == null) {
+            return false;
+        }
+        record.decodeOperation(operation);
+        operation.resolver = operation.resolver.isEmpty() ? name : operation.resolver;
+        position = record.getPosition();
+        principal = name;
+        return true;
+    }
+
+    boolean allowsResolution(Token token, boolean isPost) {
+        boolean isUnscopedAdmin =
+                token.role().includes(TokenRole.ADMIN) && token.scope().isUnrestricted();
+        return token.principal().equals(operation.resolver) || (isUnscopedAdmin && !isPost);
+    }
+
+    boolean isVisibleTo(Token token) {
+        return token.principal().equals(operation.resolver)
+                || IntStream.range(0, operation.legCount).anyMatch(leg -> isInScope(token, leg));
+    }
+
+    boolean isInScope(Token token, int leg) {
+        return token.scope().allowsAccount(operation.legLedgers[leg], operation.legAccounts[leg]);
+    }
+
+    /** Replaces operation by its resolution, and returns the encoding of that. */
+    byte[] encodeResolution(OperationKind kind, long postedAmount) {
+        var out = new ByteWriter();
+        OperationCodec.encode(operation.convertToResolution(kind, position, postedAmount), out);
+        return out.toByteArray();
+    }
+}

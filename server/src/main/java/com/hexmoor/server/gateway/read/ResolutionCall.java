@@ -1,0 +1,302 @@
+package com.hexmoor.server.gateway.read;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.HoldState;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.ResolutionAnswer;
+import com.hexmoor.protocol.frame.ResolutionItem;
+import com.hexmoor.server.gateway.common.GatewaySettings;
+import com.hexmoor.server.gateway.common.RefusalCause;
+import com.hexmoor.server.gateway.submission.OperationValidator;
+import com.hexmoor.server.gateway.submission.OutcomeListener;
+import com.hexmoor.server.messages.Query;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to resolve holds. It reads each hold from two computations, authorizes the item, and submits a resolution with the hold's legs. The
+ * hold's key decides among concurrent resolutions, so the hold's state is read only after a conflict.
+ */
+final class ResolutionCall {
+    private static final long ADMISSION_RETRY_NANOS = 2_000_000;
+
+    /** The items end this long before the call, at most, so that one late item does not hide the others' answers. */
+    private static final long MAX_REPLY_MARGIN_NANOS = 100_000_000;
+
+    private final HoldRequests.Services services;
+    private final PendingCall call;
+    private final List<ResolutionItem> items;
+    private final QueryCaller caller;
+    private final long branchId;
+    private final @Nullable ResolutionAnswer[] answers;
+    private final ArrayDeque<Resolution> unadmitted = new ArrayDeque<>();
+
+    // Buffers that all calls share.
+    private final CommittedHold hold;
+    private final Operation decoded;
+
+    private int answerCount;
+    private long highestPosition;
+    private boolean isAdmissionScheduled;
+
+    ResolutionCall(
+            HoldRequests.Services services,
+            CommittedHold hold,
+            Operation decoded,
+            PendingCall call,
+            List<ResolutionItem> items) {
+        this.services = services;
+        this.hold = hold;
+        this.decoded = decoded;
+        this.call = call;
+        this.items = items;
+        QueryCaller whole = call.createCaller();
+        long marginNanos = Math.min(
+                MAX_REPLY_MARGIN_NANOS,
+                (whole.deadlineNanos() - services.runtime().getNanoTime()) / 10);
+        caller = new QueryCaller(whole.principal(), whole.deadlineNanos() - marginNanos, whole.isCancelled());
+        branchId = services.sequencer().getHistory().getCurrentBranchId();
+        answers = new ResolutionAnswer[items.size()];
+    }
+
+    void startCall() {
+        long lastHoldPosition =
+                items.stream().mapToLong(ResolutionItem::holdPosition).max().orElse(0);
+        long knownPosition = services.positions().getKnownPosition();
+        services.positions()
+                .resolvePosition(
+                        call, lastHoldPosition <= knownPosition ? knownPosition : Request.LATEST, this::readHolds);
+    }
+
+    private void readHolds(long committedPosition) {
+        var indexesByLedger = new TreeMap<Integer, List<Integer>>();
+        for (int index = 0; index < items.size(); index++) {
+            ResolutionItem item = items.get(index);
+            if (item.ledger() < 0
+                    || item.ledger()
+                            >= services.runtime().getCluster().ledgers().size()) {
+                failItem(
+                        index,
+                        OperationValidator.createUnknownLedger(
+                                item.ledger(),
+                                services.runtime().getCluster().ledgers().size()));
+            } else if (item.holdPosition() < 1 || item.holdPosition() > committedPosition) {
+                failItem(index, HoldRequests.HOLD_NOT_FOUND);
+            } else {
+                indexesByLedger
+                        .computeIfAbsent(item.ledger(), _ -> new ArrayList<>())
+                        .add(index);
+            }
+        }
+        replyIfComplete();
+        indexesByLedger.forEach((ledger, indexes) -> {
+            List<Long> positions = indexes.stream()
+                    .map(index -> items.get(index).holdPosition())
+                    .distinct()
+                    .sorted()
+                    .toList();
+            services.queries()
+                    .sendQuery(ledger, new Query.HoldRecords(positions.getLast(), positions), caller, reply -> {
+                        if (reply instanceof Reply.Records records) {
+                            onHoldsRead(indexes, records.page());
+                        } else {
+                            indexes.forEach(index -> failItem(index, (Reply.Failure) reply));
+                        }
+                    });
+        });
+    }
+
+    private void onHoldsRead(List<Integer> indexes, RecordPage page) {
+        var pagesByPosition = new TreeMap<Long, RecordPage>();
+        for (RecordPage.Cursor record = page.openCursor(); record.readNext(); ) {
+            var single = new RecordPage.Builder();
+            single.addRecord(record);
+            pagesByPosition.put(record.getPosition(), single.buildPage());
+        }
+        for (int index : indexes) {
+            RecordPage single = pagesByPosition.get(items.get(index).holdPosition());
+            Reply.Failure refusal =
+                    single == null ? HoldRequests.HOLD_NOT_FOUND : startResolution(index, single.openCursor());
+            if (refusal != null) {
+                failItem(index, refusal);
+            }
+        }
+        admitResolutions();
+    }
+
+    /** Returns the refusal of the item at index, or null. */
+    private Reply.@Nullable Failure startResolution(int index, RecordPage.Cursor record) {
+        ResolutionItem item = items.get(index);
+        record.readNext();
+        if (!hold.tryLoad(record, services.sequencer().getTokenTable())) {
+            return HoldRequests.UNKNOWN_SUBMITTER;
+        }
+        Operation operation = hold.operation;
+        if (operation.idHigh != item.idHigh()
+                || operation.idLow != item.idLow()
+                || !hold.isVisibleTo(call.getToken())) {
+            return HoldRequests.HOLD_NOT_FOUND;
+        }
+        if (!hold.allowsResolution(call.getToken(), item.isPost())) {
+            return new Reply.Failure(
+                    ErrorCode.FORBIDDEN,
+                    "only the hold's resolver " + operation.resolver + " may "
+                            + (item.isPost() ? "post it" : "void it, or an unscoped admin"));
+        }
+        byte[] encoded =
+                hold.encodeResolution(item.isPost() ? OperationKind.POST_HOLD : OperationKind.VOID_HOLD, item.amount());
+        String defect = operation.findInvalidValue();
+        if (defect != null) {
+            return new Reply.Failure(ErrorCode.INVALID_TRANSFER, defect);
+        }
+        var resolution = new Resolution(index, encoded, operation);
+        // A sequenced operation cannot be withdrawn, and the archive can fail at any time.
+        if (services.mayNeedArchive().test(operation)) {
+            resolution.lookUpFirstResolution(0);
+        } else {
+            unadmitted.add(resolution);
+        }
+        return null;
+    }
+
+    private void admitResolutions() {
+        while (!unadmitted.isEmpty()
+                && !call.isAnswered()
+                && call.getConnection().isOpen()) {
+            long nowNanos = services.runtime().getNanoTime();
+            long remainingNanos = caller.deadlineNanos() - nowNanos;
+            Resolution next = unadmitted.element();
+            RefusalCause cause = services.submitter()
+                    .tryAdmitResolution(
+                            call.getConnection(),
+                            next.encoded,
+                            branchId,
+                            (int) Math.max(1, remainingNanos / GatewaySettings.NANOS_PER_MILLI),
+                            next);
+            if (cause != null && cause.allowsWaiting() && remainingNanos > ADMISSION_RETRY_NANOS) {
+                scheduleAdmission(nowNanos + ADMISSION_RETRY_NANOS);
+                return;
+            }
+            unadmitted.remove();
+            if (cause != null) {
+                failItem(next.index, cause.countRefusal());
+            }
+        }
+    }
+
+    private void scheduleAdmission(long dueNanos) {
+        if (!isAdmissionScheduled) {
+            isAdmissionScheduled = true;
+            services.timers().scheduleAt(dueNanos, () -> {
+                isAdmissionScheduled = false;
+                admitResolutions();
+            });
+        }
+    }
+
+    private void failItem(int index, Reply.Failure failure) {
+        answerItem(index, new ResolutionAnswer.Failed(failure));
+    }
+
+    private void answerItem(int index, ResolutionAnswer answer) {
+        answers[index] = answer;
+        answerCount++;
+        replyIfComplete();
+    }
+
+    private void replyIfComplete() {
+        if (answerCount == answers.length) {
+            call.sendReply(new Reply.Resolutions(
+                    highestPosition,
+                    Arrays.stream(answers).map(Objects::requireNonNull).toList()));
+        }
+    }
+
+    /** An authorized item. */
+    private final class Resolution implements OutcomeListener {
+        final int index;
+        final byte[] encoded;
+
+        private final OperationKind kind;
+        private final int ledger;
+        private final long untilMicros;
+        private final long partialAmount;
+
+        Resolution(int index, byte[] encoded, Operation operation) {
+            this.index = index;
+            this.encoded = encoded;
+            kind = operation.type;
+            ledger = operation.legLedgers[0];
+            untilMicros = operation.holdUntilMicros;
+            partialAmount = operation.partialAmount;
+        }
+
+        @Override
+        public void onOutcome(int outcome, long position, long timeMillis) {
+            if (Outcome.getCode(outcome) == Outcome.COMMITTED) {
+                answerFromFirst(kind, partialAmount, Outcome.isDuplicate(outcome), position, timeMillis);
+            } else {
+                lookUpFirstResolution(position);
+            }
+        }
+
+        @Override
+        public void onFailure(Reply.Failure failure) {
+            failItem(index, failure);
+        }
+
+        /** conflictPosition is this item's own position, or 0 if it is not yet sequenced. */
+        void lookUpFirstResolution(long conflictPosition) {
+            long holdPosition = items.get(index).holdPosition();
+            long minPosition = Math.max(conflictPosition, services.positions().getKnownPosition());
+            services.queries()
+                    .sendQuery(
+                            ledger, CommittedHold.createResolutionLookup(holdPosition, minPosition), caller, reply -> {
+                                if (reply instanceof Reply.Records records) {
+                                    RecordPage.Cursor first = records.page().openCursor();
+                                    first.readNext();
+                                    first.decodeOperation(decoded);
+                                    answerFromFirst(
+                                            decoded.type,
+                                            decoded.partialAmount,
+                                            true,
+                                            first.getPosition(),
+                                            first.getTimeMillis());
+                                } else if (conflictPosition != 0) {
+                                    failItem(
+                                            index,
+                                            new Reply.Failure(
+                                                    ErrorCode.TIMEOUT,
+                                                    "another resolution was first, but could not be read: "
+                                                            + ((Reply.Failure) reply).message()));
+                                } else if (((Reply.Failure) reply).code() == ErrorCode.NOT_FOUND) {
+                                    unadmitted.add(this);
+                                    scheduleAdmission(services.runtime().getNanoTime());
+                                } else {
+                                    failItem(index, (Reply.Failure) reply);
+                                }
+                            });
+        }
+
+        private void answerFromFirst(
+                OperationKind firstKind, long firstAmount, boolean isEarlier, long position, long timeMillis) {
+            HoldState state = CommittedHold.getState(firstKind, timeMillis * 1000 >= untilMicros);
+            boolean isAsRequested = state != HoldState.EXPIRED && firstKind == kind && firstAmount == partialAmount;
+            highestPosition = Math.max(highestPosition, position);
+            answerItem(
+                    index,
+                    new ResolutionAnswer.Resolved(
+                            state, isAsRequested, isAsRequested && isEarlier, position, timeMillis));
+        }
+    }
+}
