@@ -15,6 +15,7 @@ import com.hexmoor.cli.cluster.StatusCommand;
 import com.hexmoor.cli.cluster.VerifyCommand;
 import com.hexmoor.cli.command.ApprovalCommand;
 import com.hexmoor.cli.command.BalanceCommand;
+import com.hexmoor.cli.command.HoldCommand;
 import com.hexmoor.cli.command.LogCommand;
 import com.hexmoor.cli.command.LookupCommand;
 import com.hexmoor.cli.command.RootCommand;
@@ -62,6 +63,7 @@ public final class Main implements RootCommand {
             StatementCommand.class,
             LookupCommand.class,
             ApprovalCommand.class,
+            HoldCommand.class,
             TokenCommand.class,
             LogCommand.class,
             VerifyCommand.class,

@@ -16,12 +16,17 @@ import com.hexmoor.protocol.model.ApprovalMapper;
 import com.hexmoor.protocol.model.ApprovalTerms;
 import com.hexmoor.protocol.model.Balances;
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.HoldInfo;
+import com.hexmoor.protocol.model.HoldMapper;
+import com.hexmoor.protocol.model.HoldPage;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LedgerTotals;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.LogPage;
 import com.hexmoor.protocol.model.OperationMapper;
+import com.hexmoor.protocol.model.Resolution;
+import com.hexmoor.protocol.model.ResolutionResult;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.StatementPage;
@@ -38,6 +43,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +148,7 @@ public final class HexmoorClient implements AutoCloseable {
         return sendRequest(new Request.CheckHistory(mark), Reply.Position.class).thenAccept(reply -> {});
     }
 
-    /** Submits a transfer, an account opening or an account update. Operations are sent in the order of the calls. */
+    /** Submits a transfer, a hold, an account opening or an account update. Operations are sent in the order of the calls. */
     public CompletableFuture<Result> submit(LedgerOperation operation) {
         return submit(operation, null);
     }
@@ -330,6 +336,53 @@ public final class HexmoorClient implements AutoCloseable {
     /** The bulk API: reads the positions firstPosition to lastPosition, inclusive. Long.MAX_VALUE follows the log. */
     public LogReader openLogReader(long firstPosition, long lastPosition) {
         return new LogReader(this, firstPosition, lastPosition, timeoutNanos);
+    }
+
+    /**
+     * Posts or voids up to 1,000 holds, and returns their results in the same order. The call is not ordered with submissions. After an unknown
+     * result, send the same resolution again.
+     */
+    public CompletableFuture<List<ResolutionResult>> resolveHolds(List<Resolution> resolutions) {
+        List<Resolution> copies = List.copyOf(resolutions);
+        return call(Reply.Resolutions.class, () -> {
+                    checkCount("resolutions", copies.size(), FrameLimits.MAX_RESOLUTIONS);
+                    return new Request.ResolveHolds(copies.stream()
+                            .map(resolution -> HoldMapper.createItem(resolution, getLedgers()))
+                            .toList());
+                })
+                .handle((reply, error) -> IntStream.range(0, copies.size())
+                        .mapToObj(index -> error == null
+                                ? HoldMapper.createResult(
+                                        copies.get(index).transferId(),
+                                        reply.answers().get(index))
+                                : createResolutionFailure(copies.get(index), error))
+                        .toList());
+    }
+
+    public CompletableFuture<ResolutionResult> resolveHold(Resolution resolution) {
+        return resolveHolds(List.of(resolution)).thenApply(results -> results.get(0));
+    }
+
+    /** Reads the hold at position on any of its ledgers, or fails with not_found. */
+    public CompletableFuture<HoldInfo> readHold(String ledger, long position) {
+        return call(Reply.Hold.class, () -> new Request.ReadHold(getIndex(ledger), position))
+                .thenApply(reply -> HoldMapper.createInfo(position, reply, getLedgers()));
+    }
+
+    /** Reads up to limit of an account's open holds whose positions follow afterPosition, which is 0 for the first page. */
+    public CompletableFuture<HoldPage> listHolds(String ledger, long account, long afterPosition, int limit) {
+        return call(
+                        Reply.Holds.class,
+                        () -> new Request.ListHolds(getIndex(ledger), account, afterPosition, checkLimit(limit)))
+                .thenApply(HoldMapper::createPage);
+    }
+
+    private static ResolutionResult createResolutionFailure(Resolution resolution, Throwable error) {
+        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+        if (!(cause instanceof HexmoorException failure)) {
+            throw new CompletionException(cause);
+        }
+        return HoldMapper.createFailure(resolution.transferId(), failure.getCode(), failure.getMessage());
     }
 
     /** Returns the opaque approval of terms, which their submitter passes to {@code Transfer.withApprovals}. */

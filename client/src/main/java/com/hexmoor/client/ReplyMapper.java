@@ -40,6 +40,12 @@ public final class ReplyMapper {
             return position.position();
         } else if (reply instanceof Reply.Records records) {
             return records.position();
+        } else if (reply instanceof Reply.Resolutions resolutions) {
+            return resolutions.position();
+        } else if (reply instanceof Reply.Hold hold) {
+            return hold.position();
+        } else if (reply instanceof Reply.Holds holds) {
+            return holds.position();
         } else if (reply instanceof Reply.Statement statement) {
             return statement.position();
         } else if (reply instanceof Reply.Accounts accounts) {

@@ -51,6 +51,9 @@ final class StallDetector {
                 || request instanceof Request.ListAccounts
                 || request instanceof Request.ReadTotals
                 || request instanceof Request.FindPosition
+                || request instanceof Request.ReadHold
+                || request instanceof Request.ListHolds
+                || request instanceof Request.ResolveHolds
                 || request instanceof Request.ReadLog;
     }
 

@@ -175,7 +175,7 @@ public final class Operation extends Effects {
 
     /** Returns whether the terms of an approval describe everything that this operation does to an account. */
     public boolean allowsApprovals() {
-        return type == TRANSFER;
+        return type == TRANSFER || type == OperationKind.HOLD;
     }
 
     public Privilege getRequiredPrivilege() {

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.Terms;
 import com.hexmoor.protocol.model.ApprovalTerms;
 import com.hexmoor.protocol.model.Condition;
+import com.hexmoor.protocol.model.HoldTerms;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.TransferId;
 import java.io.IOException;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses the terms of an approval. Any mistake throws HexmoorException with invalid_request. */
 public final class ApprovalJson {
     private static final JsonInput.Schema TERMS =
-            new JsonInput.Schema(3, "submitter", "expires_at", "legs", "transfer_id", "reusable", "conditions");
+            new JsonInput.Schema(3, "submitter", "expires_at", "legs", "transfer_id", "reusable", "conditions", "hold");
 
     private ApprovalJson() {}
 
@@ -28,7 +29,8 @@ public final class ApprovalJson {
                     fields.reusable,
                     fields.expiresAt,
                     fields.legs,
-                    fields.conditions);
+                    fields.conditions,
+                    fields.hold);
         });
     }
 
@@ -43,9 +45,13 @@ public final class ApprovalJson {
         List<Leg> legs = List.of();
         List<Condition> conditions = List.of();
 
+        @Nullable
+        HoldTerms hold;
+
         @Override
         public void readField(String name, JsonInput in) throws IOException {
             switch (name) {
+                case "hold" -> hold = HoldJson.readTerms(in);
                 case "submitter" -> submitter = in.readString();
                 case "transfer_id" -> transferId = in.readId();
                 case "reusable" -> reusable = in.readBoolean();

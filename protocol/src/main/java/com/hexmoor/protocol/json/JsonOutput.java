@@ -87,6 +87,11 @@ public final class JsonOutput implements Closeable, Flushable {
 
     public void writeResult(Result result) throws IOException {
         out.writeStartObject();
+        writeResultFields(result);
+        out.writeEndObject();
+    }
+
+    void writeResultFields(Result result) throws IOException {
         writeOptionalField("id", result.id());
         writeStatusFields(result);
         if (result.duplicate()) {
@@ -100,7 +105,6 @@ public final class JsonOutput implements Closeable, Flushable {
             writePositionFields(result.position(), result.time());
         }
         writeOptionalField("message", result.message());
-        out.writeEndObject();
     }
 
     /** Writes a transfer in the form that {@link OperationJson} parses. */
@@ -288,7 +292,7 @@ public final class JsonOutput implements Closeable, Flushable {
         writeOptionalField("resolver", hold.resolver());
     }
 
-    private void writeLeg(Leg leg) throws IOException {
+    void writeLeg(Leg leg) throws IOException {
         out.writeStartObject();
         writeKeyFields(leg.ledger(), leg.account());
         writeLongField("amount", leg.amount());
@@ -309,7 +313,7 @@ public final class JsonOutput implements Closeable, Flushable {
     }
 
     /** Keeps the four-digit year of RFC 3339 for a time that rounding or its offset has moved out of that range. */
-    private static String formatExpiry(Instant time) {
+    static String formatExpiry(Instant time) {
         if (time.isBefore(MIN_TIME)) {
             return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atOffset(ZoneOffset.MAX));
         }

@@ -10,6 +10,7 @@ import com.hexmoor.protocol.model.AccountState;
 import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.Condition;
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.HoldTerms;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
@@ -25,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** Parses operations. A document that is wrong as a whole throws {@link HexmoorException} with invalid_request. */
 public final class OperationJson {
     private static final Schema TRANSFER =
-            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "data");
+            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "hold", "data");
     private static final Schema PACED_TRANSFER =
-            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "data", "at_us");
+            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "hold", "data", "at_us");
     private static final Schema LEG = new Schema(3, "ledger", "account", "amount");
     private static final Schema CONDITION = new Schema(2, "ledger", "account", "min_balance", "max_balance");
     private static final Schema OPENING =
@@ -89,15 +90,10 @@ public final class OperationJson {
             return createRefusal(fields.id, e.getMessage());
         }
         TransferId id = Objects.requireNonNull(fields.id);
+        var transfer = new Transfer(
+                id, fields.legs, fields.conditions, fields.reference, fields.expiresAt, fields.approvals, fields.data);
         return new ParsedOperation.Valid(
-                new Transfer(
-                        id,
-                        fields.legs,
-                        fields.conditions,
-                        fields.reference,
-                        fields.expiresAt,
-                        fields.approvals,
-                        fields.data),
+                fields.hold == null ? transfer : transfer.withHold(fields.hold.until(), fields.hold.resolver()),
                 fields.atMicros);
     }
 
@@ -149,6 +145,9 @@ public final class OperationJson {
         @Nullable
         Instant expiresAt;
 
+        @Nullable
+        HoldTerms hold;
+
         long atMicros = -1;
         String ledger = "";
         long account;
@@ -172,6 +171,7 @@ public final class OperationJson {
                 case "expires_at" -> expiresAt = in.readTime();
                 case "approvals" -> approvals = in.readArray(RecordPayload.MAX_APPROVERS, JsonInput::readString);
                 case "data" -> data = in.readString();
+                case "hold" -> hold = HoldJson.readTerms(in);
                 case "at_us" -> atMicros = in.readNonNegativeLong();
                 case "ledger" -> ledger = in.readString();
                 case "account" -> account = in.readNonNegativeLong();

@@ -6,6 +6,7 @@ import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Terms;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 
 /** Converts approvals and their terms to the binary protocol. It checks only what the encoding cannot represent. */
 public final class ApprovalMapper {
@@ -19,10 +20,17 @@ public final class ApprovalMapper {
                     ResultCode.INVALID_REQUEST, "an approval needs either a transfer_id or \"reusable\": true");
         }
         long expiresAtMicros;
+        Terms.HoldTerm hold;
         try {
             OperationMapper.checkCount("legs", source.legs().size(), Terms.MAX_LEGS, "elements");
             OperationMapper.checkCount("conditions", source.conditions().size(), Operation.MAX_CONDITIONS, "elements");
             expiresAtMicros = OperationMapper.convertToMicros(source.expiresAt());
+            hold = source.hold() == null
+                    ? null
+                    : new Terms.HoldTerm(
+                            OperationMapper.convertToMicros(
+                                    "hold.until", source.hold().until()),
+                            Objects.requireNonNullElse(source.hold().resolver(), source.submitter()));
         } catch (HexmoorException e) {
             throw new HexmoorException(ResultCode.INVALID_REQUEST, e.getMessage());
         }
@@ -41,7 +49,8 @@ public final class ApprovalMapper {
                                 condition.account(),
                                 condition.minBalance(),
                                 condition.maxBalance()))
-                        .toList());
+                        .toList(),
+                hold);
     }
 
     static void fillApprovals(List<String> approvals, Operation target) {

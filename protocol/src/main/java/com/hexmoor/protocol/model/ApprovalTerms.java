@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAt the latest expiry that a transfer may have
  * @param legs the approver's whole side: its debits, and the credits that it demands
  * @param conditions conditions that the transfer must repeat
+ * @param hold if present, the approval serves only such holds, and otherwise none
  */
 public record ApprovalTerms(
         String submitter,
@@ -19,10 +20,21 @@ public record ApprovalTerms(
         boolean reusable,
         Instant expiresAt,
         List<Leg> legs,
-        List<Condition> conditions) {
+        List<Condition> conditions,
+        @Nullable HoldTerms hold) {
     public ApprovalTerms {
         legs = List.copyOf(legs);
         conditions = List.copyOf(conditions);
+    }
+
+    public ApprovalTerms(
+            String submitter,
+            @Nullable TransferId transferId,
+            boolean reusable,
+            Instant expiresAt,
+            List<Leg> legs,
+            List<Condition> conditions) {
+        this(submitter, transferId, reusable, expiresAt, legs, conditions, null);
     }
 
     public static ApprovalTerms forTransfer(String submitter, TransferId transferId, Instant expiresAt, Leg... legs) {
@@ -35,6 +47,12 @@ public record ApprovalTerms(
     }
 
     public ApprovalTerms withConditions(Condition... newConditions) {
-        return new ApprovalTerms(submitter, transferId, reusable, expiresAt, legs, List.of(newConditions));
+        return new ApprovalTerms(submitter, transferId, reusable, expiresAt, legs, List.of(newConditions), hold);
+    }
+
+    /** A null resolver stands for the submitter. */
+    public ApprovalTerms withHold(Instant until, @Nullable String resolver) {
+        return new ApprovalTerms(
+                submitter, transferId, reusable, expiresAt, legs, conditions, new HoldTerms(until, resolver));
     }
 }

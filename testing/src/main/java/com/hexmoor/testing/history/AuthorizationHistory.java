@@ -5,6 +5,8 @@ import static com.hexmoor.testing.history.PromiseViolation.require;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.ApprovalTerms;
 import com.hexmoor.protocol.model.Condition;
+import com.hexmoor.protocol.model.Hold;
+import com.hexmoor.protocol.model.HoldTerms;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
@@ -14,8 +16,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the scopes of principals and the approvals that they issued, and checks that these authorize each debit and condition in the
@@ -59,12 +63,14 @@ public final class AuthorizationHistory {
 
     /** Throws {@link PromiseViolation} unless entry is authorized, whatever its result. */
     public synchronized void checkEntry(LogEntry entry) {
-        if (!(entry.submittedOperation() instanceof Transfer transfer)) {
+        Hold hold = entry.submittedOperation() instanceof Hold submitted ? submitted : null;
+        if (!((hold == null ? entry.submittedOperation() : hold.transfer()) instanceof Transfer transfer)) {
             return;
         }
         List<Approval> approvals = approvalsByTransfer.getOrDefault(transfer.id(), List.of()).stream()
                 .filter(approval -> entry.approvedBy().contains(approval.approver)
                         && entry.position() <= endPositionsByIssuer.getOrDefault(approval.issuerId, Long.MAX_VALUE)
+                        && allowsHold(approval.terms.hold(), entry.principal(), hold)
                         && allowsTransfer(approval.terms, entry.principal(), transfer))
                 .toList();
         Supplier<String> describeEntry =
@@ -102,6 +108,14 @@ public final class AuthorizationHistory {
     private boolean isInScope(String principal, AccountKey account) {
         Set<AccountKey> scope = scopesByPrincipal.get(principal);
         return scope == null || scope.contains(account);
+    }
+
+    private static boolean allowsHold(@Nullable HoldTerms terms, String submitter, @Nullable Hold hold) {
+        return terms == null || hold == null
+                ? terms == null && hold == null
+                : !hold.until().isAfter(terms.until())
+                        && Objects.requireNonNullElse(hold.resolver(), submitter)
+                                .equals(Objects.requireNonNullElse(terms.resolver(), submitter));
     }
 
     private static boolean allowsTransfer(ApprovalTerms terms, String submitter, Transfer transfer) {

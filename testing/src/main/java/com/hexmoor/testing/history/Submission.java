@@ -1,6 +1,7 @@
 package com.hexmoor.testing.history;
 
 import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.Hold;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.Status;
@@ -14,7 +15,11 @@ public final class Submission {
         Content {
             // An opening claims its account number for all principals.
             principal = operation instanceof AccountOpening ? "" : principal;
-            operation = operation instanceof Transfer transfer ? transfer.withApprovals() : operation;
+            operation = switch (operation) {
+                case Transfer transfer -> transfer.withApprovals();
+                case Hold hold -> hold.transfer().withApprovals().withHold(hold.until(), hold.resolver());
+                default -> operation;
+            };
         }
     }
 

@@ -3,6 +3,7 @@ package com.hexmoor.testing.history;
 import static com.hexmoor.testing.history.PromiseViolation.require;
 import static com.hexmoor.testing.history.PromiseViolation.requireEqual;
 
+import com.hexmoor.protocol.model.HoldResolution;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Result;
@@ -33,6 +34,7 @@ final class SubmissionChecker {
         submissions = history.getSubmissions();
         entriesByContent = serial.getLog().stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))
+                .filter(entry -> !(entry.submittedOperation() instanceof HoldResolution))
                 .collect(Collectors.groupingBy(SubmissionChecker::getContent, LinkedHashMap::new, Collectors.toList()));
         candidatesByContent = submissions.stream()
                 .filter(submission -> !submission.isRefused())

@@ -3,6 +3,7 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
+import com.hexmoor.protocol.model.HoldResolution;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
@@ -117,6 +118,7 @@ final class ClusterRun {
     void submitRetries(List<LogEntry> log) {
         random.shuffleElements(log).stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))
+                .filter(entry -> !(entry.submittedOperation() instanceof HoldResolution))
                 .limit(random.drawLogUniform(20, 500))
                 .map(LogEntry::submittedOperation)
                 .gather(Gatherers.windowFixed(RETRY_BATCH_SIZE))

@@ -31,6 +31,7 @@ final class Simulation {
     private final Workload workload;
     private final TokenCheck tokenCheck;
     private final ApprovalTraffic approvals;
+    private final HoldTraffic holds;
     private final Reconfiguration reconfiguration;
     private final RandomChoices archiveRandom;
     private final ArchiveFaults archiveFaults;
@@ -60,6 +61,7 @@ final class Simulation {
         congestion = new CongestionFaults(context, workload, seed);
         tokenCheck = new TokenCheck(context, workload.getAdmin());
         approvals = new ApprovalTraffic(context, workload, seed);
+        holds = new HoldTraffic(context, workload, seed);
         reconfiguration = new Reconfiguration(context, workload, seed);
     }
 
@@ -81,6 +83,7 @@ final class Simulation {
             reconfiguration.requireFinished();
             requireFinished("a healed cluster finishes every operation");
             approvals.requireFinished();
+            holds.requireFinished();
             if (fileFaults != null) {
                 fileFaults.runLateOutcomeFault(workload);
             }
@@ -94,6 +97,7 @@ final class Simulation {
             CommonCheckpointReader.recordCheckpoints(context);
             List<LogEntry> log = new FinalAudit(context, workload.getAdmin()).auditCluster();
             approvals.checkLog(log);
+            holds.checkLog(log);
             if (!context.getCluster()
                     .getConfig()
                     .settings()
@@ -143,6 +147,7 @@ final class Simulation {
             fileFaults = faults.scheduleFileFaults(trafficNanos, seed);
             reconfiguration.scheduleChanges(trafficNanos);
             approvals.scheduleIfDrawn(trafficNanos);
+            holds.scheduleIfDrawn(trafficNanos);
             archiveFaults.scheduleFaults(trafficNanos);
             congestion.scheduleFaults(trafficNanos);
             scheduler.runFor(trafficNanos);

@@ -1,6 +1,7 @@
 package com.hexmoor.server.gateway.approval;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.Terms;
 import java.time.Instant;
@@ -59,6 +60,10 @@ public final class ApprovalRules {
             return "needs the transfer to have an expires_at no later than "
                     + Instant.EPOCH.plus(terms.expiresAtMicros(), ChronoUnit.MICROS);
         }
+        String holdMismatch = findHoldMismatch(terms.hold(), submitter, operation);
+        if (holdMismatch != null) {
+            return holdMismatch;
+        }
         String mismatch =
                 terms.isReusable() ? findQuoteMismatch(terms, operation) : findAmountMismatch(terms, operation);
         if (mismatch != null) {
@@ -86,6 +91,20 @@ public final class ApprovalRules {
         terms.conditions()
                 .forEach(condition -> accounts.add(new Request.AccountKey(condition.ledger(), condition.account())));
         return accounts;
+    }
+
+    private static @Nullable String findHoldMismatch(
+            Terms.@Nullable HoldTerm term, String submitter, Operation operation) {
+        boolean isHold = operation.getHoldEffect() == HoldEffect.RESERVE;
+        if (term == null) {
+            return isHold ? "has no hold term, so it covers no hold" : null;
+        }
+        if (!isHold || !term.resolver().equals(operation.resolver.isEmpty() ? submitter : operation.resolver)) {
+            return "covers only a hold with the resolver " + term.resolver();
+        }
+        return operation.holdUntilMicros > term.untilMicros()
+                ? "needs hold.until to be no later than " + Instant.EPOCH.plus(term.untilMicros(), ChronoUnit.MICROS)
+                : null;
     }
 
     private static @Nullable String findAmountMismatch(Terms terms, Operation operation) {

@@ -77,6 +77,9 @@ public final class RequestValidator {
         String defect = ApprovalRules.findDefect(terms);
         return findFirst(
                 checkPrincipal("submitter", terms.submitter()),
+                terms.hold() == null
+                        ? null
+                        : checkPrincipal("hold.resolver", terms.hold().resolver()),
                 checkKeys(List.copyOf(ApprovalRules.collectAccounts(terms))),
                 defect == null ? null : createInvalid(defect));
     }
