@@ -5,16 +5,39 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Id lookups take longer than twice gateway_overload_grace_millis. */
+/** Id lookups that wait for a slow disk or archive. */
 class SlowLookupTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"ledger-usd-0", "ledger-usd-1", "ledger-usd-2"})
+    void slowDiskOfOneReplicaDelaysALookupBriefly(String slowNodeId) {
+        var cluster = new StartedCluster(Map.of("gateway_lookup_retries", "0", "checkpoint_interval_millis", "500"));
+        Scheduler scheduler = cluster.context.getScheduler();
+        SimulatedClient client = cluster.workload.getAdmin();
+        List<LedgerOperation> original = List.of(
+                cluster.workload.getGenerator().createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS));
+        cluster.workload.submitOperations(client, original);
+        scheduler.runFor(3 * SECOND);
+        cluster.getMachine(slowNodeId).getRunningProcess().delayTasks("id-lookup", 5 * SECOND);
+
+        Call retry = cluster.workload.submitOperations(client, original).getFirst();
+
+        assertThat(scheduler.runUntil(retry::isFinished, 250 * MILLISECOND)).isTrue();
+        assertThat(retry.getLastResult().duplicate()).isTrue();
+    }
+
+    /** The lookups take longer than twice gateway_overload_grace_millis. */
     @Test
     void longQueueOfRetriesFinishesOnAnIdleGateway() {
         var cluster = new StartedCluster(Map.of(
@@ -27,10 +50,13 @@ class SlowLookupTest {
                 "gateway_overload_grace_millis", "20"));
         Scheduler scheduler = cluster.context.getScheduler();
         SimulatedClient client = cluster.workload.getAdmin();
-        List<LedgerOperation> originals = Stream.<LedgerOperation>generate(() -> cluster.workload
-                        .getGenerator()
-                        .createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS))
-                .limit(2000)
+        List<LedgerOperation> originals = LongStream.rangeClosed(1, 2000)
+                .<LedgerOperation>mapToObj(number -> Transfer.of(
+                        TransferId.of(number),
+                        "USD",
+                        AccountUniverse.FUNDED_ACCOUNTS.getFirst(),
+                        AccountUniverse.FUNDED_ACCOUNTS.getLast(),
+                        1))
                 .toList();
         for (int start = 0; start < originals.size(); start += 100) {
             cluster.workload.submitOperations(client, originals.subList(start, start + 100));
