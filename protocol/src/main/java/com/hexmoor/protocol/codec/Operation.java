@@ -124,15 +124,20 @@ public final class Operation extends Effects {
     }
 
     /**
-     * Makes this hold, which committed at position, its resolution of the given kind.
+     * Makes this hold, which committed at position, the resolution that requests requestedState.
      *
      * @param postedAmount 0 or the held amount to post all legs; equal effects must give equal content
      */
-    public Operation convertToResolution(OperationKind kind, long position, long postedAmount) {
-        type = kind;
+    public Operation convertToResolution(HoldState requestedState, long position, long postedAmount) {
+        type = switch (requestedState) {
+            case POSTED -> OperationKind.POST_HOLD;
+            case VOIDED -> OperationKind.VOID_HOLD;
+            case EXPIRED -> OperationKind.EXPIRE_HOLD;
+            case HELD -> throw new IllegalArgumentException("requestedState=held is not a resolution");
+        };
         holdPosition = position;
         boolean isWholeAmount =
-                kind == OperationKind.POST_HOLD && legCount == 2 && postedAmount == Math.abs(legAmounts[0]);
+                requestedState == HoldState.POSTED && legCount == 2 && postedAmount == Math.abs(legAmounts[0]);
         partialAmount = isWholeAmount ? 0 : postedAmount;
         conditionCount = 0;
         expiresAtMicros = NO_EXPIRY;
@@ -140,6 +145,11 @@ public final class Operation extends Effects {
         hasData = false;
         isOverdue = false;
         return this;
+    }
+
+    /** Returns the state that this resolution gives its hold unless it is overdue. */
+    public HoldState getRequestedState() {
+        return ((ResolutionDefinition) type.definition).requestedState;
     }
 
     /** Must follow the decoding of a sequenced operation, because a resolution's effects depend on its batch's time. */

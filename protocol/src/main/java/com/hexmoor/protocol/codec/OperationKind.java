@@ -1,6 +1,5 @@
 package com.hexmoor.protocol.codec;
 
-import com.hexmoor.protocol.effect.HoldEffect;
 import org.jspecify.annotations.Nullable;
 
 /** The registry of the kinds of operation; see docs/internals/adding-an-operation.md. */
@@ -11,9 +10,9 @@ public enum OperationKind {
     UPDATE_ACCOUNT(new AccountUpdateDefinition()),
     CREATE_LEDGER(new LedgerCreationDefinition()),
     HOLD(new HoldDefinition()),
-    POST_HOLD(new ResolutionDefinition(7, HoldEffect.POST)),
-    VOID_HOLD(new ResolutionDefinition(8, HoldEffect.RELEASE)),
-    EXPIRE_HOLD(new ResolutionDefinition(9, HoldEffect.RELEASE));
+    POST_HOLD(new ResolutionDefinition(7, HoldState.POSTED)),
+    VOID_HOLD(new ResolutionDefinition(8, HoldState.VOIDED)),
+    EXPIRE_HOLD(new ResolutionDefinition(9, HoldState.EXPIRED));
 
     private static final @Nullable OperationKind[] KINDS_BY_TAG = new OperationKind[256];
 

@@ -13,12 +13,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class ResolutionDefinition extends HoldDefinition {
-    private final HoldEffect timelyEffect;
+    final HoldState requestedState;
 
-    /** timelyEffect applies if the resolution is sequenced before the hold's deadline. */
-    ResolutionDefinition(int tag, HoldEffect timelyEffect) {
+    ResolutionDefinition(int tag, HoldState requestedState) {
         super(tag, ClaimedKey.HOLD, Privilege.SYSTEM);
-        this.timelyEffect = timelyEffect;
+        this.requestedState = requestedState;
     }
 
     @Override
@@ -30,19 +29,19 @@ final class ResolutionDefinition extends HoldDefinition {
     @Override
     void decode(int encodedTag, ByteReader in, Operation operation) {
         super.decode(encodedTag, in, operation);
-        operation.convertToResolution(OperationKind.decode(encodedTag), in.readVarint(), in.readVarint());
+        operation.convertToResolution(requestedState, in.readVarint(), in.readVarint());
     }
 
     @Override
     HoldEffect getHoldEffect(Operation operation) {
-        return operation.isOverdue() ? HoldEffect.RELEASE : timelyEffect;
+        return requestedState == HoldState.POSTED && !operation.isOverdue() ? HoldEffect.POST : HoldEffect.RELEASE;
     }
 
     @Override
     @Nullable
     String findInvalidValue(Operation operation) {
         long amount = operation.partialAmount;
-        if (amount != 0 && (timelyEffect != HoldEffect.POST || operation.legCount != 2)) {
+        if (amount != 0 && (requestedState != HoldState.POSTED || operation.legCount != 2)) {
             return "amount=" + amount + " is allowed only in a post of a hold with two legs";
         }
         if (amount != 0 && (amount < 0 || amount >= Math.abs(operation.legAmounts[0]))) {

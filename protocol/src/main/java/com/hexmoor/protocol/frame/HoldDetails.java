@@ -2,6 +2,7 @@ package com.hexmoor.protocol.frame;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.HoldState;
 import java.util.List;
 
 /**

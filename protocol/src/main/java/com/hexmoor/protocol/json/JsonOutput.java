@@ -2,7 +2,7 @@ package com.hexmoor.protocol.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.hexmoor.protocol.frame.HoldState;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.model.AccessToken;
 import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountOpening;

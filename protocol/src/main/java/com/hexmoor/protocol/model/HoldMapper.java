@@ -1,9 +1,7 @@
 package com.hexmoor.protocol.model;
 
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.frame.HoldDetails;
-import com.hexmoor.protocol.frame.HoldState;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ResolutionAnswer;
 import com.hexmoor.protocol.frame.ResolutionItem;
@@ -20,13 +18,8 @@ public final class HoldMapper {
     /** Fills target with the record of a log entry. A client cannot submit it. */
     public static void fillResolution(HoldResolution source, LedgerCodes ledgers, Operation target) {
         fillHold(source.hold(), ledgers, target);
-        OperationKind kind = switch (source.requestedState()) {
-            case POSTED -> OperationKind.POST_HOLD;
-            case VOIDED -> OperationKind.VOID_HOLD;
-            case EXPIRED -> OperationKind.EXPIRE_HOLD;
-            case HELD -> throw new IllegalArgumentException("requestedState=held is not a resolution");
-        };
-        target.convertToResolution(kind, source.holdPosition(), source.partialAmount());
+
+        target.convertToResolution(source.requestedState(), source.holdPosition(), source.partialAmount());
     }
 
     static void fillHold(Hold source, LedgerCodes ledgers, Operation target) {
@@ -48,11 +41,11 @@ public final class HoldMapper {
                 transfer, convertToInstant(source.holdUntilMicros), source.resolver.isEmpty() ? null : source.resolver);
     }
 
-    static HoldResolution createResolution(Operation source, Transfer transfer, HoldState requestedState) {
+    static HoldResolution createResolution(Operation source, Transfer transfer) {
         return new HoldResolution(
                 createHold(source, transfer),
                 source.holdPosition,
-                requestedState,
+                source.getRequestedState(),
                 source.partialAmount,
                 source.isOverdue());
     }

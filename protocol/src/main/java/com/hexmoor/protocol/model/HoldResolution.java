@@ -1,6 +1,6 @@
 package com.hexmoor.protocol.model;
 
-import com.hexmoor.protocol.frame.HoldState;
+import com.hexmoor.protocol.codec.HoldState;
 import java.util.List;
 
 /**

@@ -1,7 +1,6 @@
 package com.hexmoor.protocol.model;
 
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.frame.HoldState;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -75,9 +74,8 @@ public final class OperationMapper {
                         source.state == Operation.UNCHANGED ? null : AccountState.fromNumber(source.state));
             case CREATE_LEDGER -> new LedgerCreation(source.getText());
             case HOLD -> HoldMapper.createHold(source, createTransfer(source, ledgers));
-            case POST_HOLD -> HoldMapper.createResolution(source, createTransfer(source, ledgers), HoldState.POSTED);
-            case VOID_HOLD -> HoldMapper.createResolution(source, createTransfer(source, ledgers), HoldState.VOIDED);
-            case EXPIRE_HOLD -> HoldMapper.createResolution(source, createTransfer(source, ledgers), HoldState.EXPIRED);
+            case POST_HOLD, VOID_HOLD, EXPIRE_HOLD ->
+                HoldMapper.createResolution(source, createTransfer(source, ledgers));
         };
     }
 

@@ -46,9 +46,12 @@ class OperationKindTest {
                 new Sample(operation.resetUpdate(1, 2, 2, 8, 3, Operation.UNCHANGED), "0302" + ID_HEX + "080601");
             case CREATE_LEDGER -> new Sample(operation.resetLedgerCreation(0, "USD"), "040003555344");
             case HOLD -> new Sample(createHold(), "06" + HOLD_HEX);
-            case POST_HOLD -> new Sample(createHold().convertToResolution(kind, 12, 3), "07" + HOLD_HEX + "0c03");
-            case VOID_HOLD -> new Sample(createHold().convertToResolution(kind, 12, 0), "08" + HOLD_HEX + "0c00");
-            case EXPIRE_HOLD -> new Sample(createHold().convertToResolution(kind, 12, 0), "09" + HOLD_HEX + "0c00");
+            case POST_HOLD ->
+                new Sample(createHold().convertToResolution(HoldState.POSTED, 12, 3), "07" + HOLD_HEX + "0c03");
+            case VOID_HOLD ->
+                new Sample(createHold().convertToResolution(HoldState.VOIDED, 12, 0), "08" + HOLD_HEX + "0c00");
+            case EXPIRE_HOLD ->
+                new Sample(createHold().convertToResolution(HoldState.EXPIRED, 12, 0), "09" + HOLD_HEX + "0c00");
         };
     }
 

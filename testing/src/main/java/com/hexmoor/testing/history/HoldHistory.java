@@ -3,7 +3,7 @@ package com.hexmoor.testing.history;
 import static com.hexmoor.testing.history.PromiseViolation.require;
 import static com.hexmoor.testing.history.PromiseViolation.requireEqual;
 
-import com.hexmoor.protocol.frame.HoldState;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.Hold;
 import com.hexmoor.protocol.model.HoldInfo;

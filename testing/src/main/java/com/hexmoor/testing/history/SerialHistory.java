@@ -5,9 +5,9 @@ import static com.hexmoor.testing.history.PromiseViolation.requireEqual;
 
 import com.hexmoor.cli.verify.SerialExecutor;
 import com.hexmoor.cli.verify.SerialLedger;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.protocol.frame.HoldState;
 import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountOpening;

@@ -4,8 +4,8 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static com.hexmoor.testing.history.PromiseViolation.require;
 
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.frame.ErrorCode;
-import com.hexmoor.protocol.frame.HoldState;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ResolutionAnswer;

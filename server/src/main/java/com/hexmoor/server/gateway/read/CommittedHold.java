@@ -1,10 +1,9 @@
 package com.hexmoor.server.gateway.read;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
-import com.hexmoor.protocol.codec.OperationKind;
-import com.hexmoor.protocol.frame.HoldState;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.tokens.Token;
@@ -22,16 +21,9 @@ final class CommittedHold {
     long position;
     String principal = "";
 
-    /** Returns the state that a committed resolution gives its hold. */
-    static HoldState getState(OperationKind kind, boolean isOverdue) {
-        return isOverdue || kind == OperationKind.EXPIRE_HOLD
-                ? HoldState.EXPIRED
-                : kind == OperationKind.POST_HOLD ? HoldState.POSTED : HoldState.VOIDED;
-    }
-
     /** Returns the query for the resolution of the hold at holdPosition, as of minPosition or later. */
     static Query.Lookup createResolutionLookup(long holdPosition, long minPosition) {
-        Operation resolution = new Operation().convertToResolution(OperationKind.VOID_HOLD, holdPosition, 0);
+        Operation resolution = new Operation().convertToResolution(HoldState.VOIDED, holdPosition, 0);
         return new Query.Lookup(
                 minPosition,
                 IdKeys.getSpace(TokenTable.SYSTEM_PRINCIPAL, resolution),
@@ -68,9 +60,9 @@ final class CommittedHold {
     }
 
     /** Replaces operation by its resolution, and returns the encoding of that. */
-    byte[] encodeResolution(OperationKind kind, long postedAmount) {
+    byte[] encodeResolution(HoldState requestedState, long postedAmount) {
         var out = new ByteWriter();
-        OperationCodec.encode(operation.convertToResolution(kind, position, postedAmount), out);
+        OperationCodec.encode(operation.convertToResolution(requestedState, position, postedAmount), out);
         return out.toByteArray();
     }
 }

@@ -1,8 +1,8 @@
 package com.hexmoor.server.gateway.read;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.frame.HoldPart;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
@@ -171,7 +171,7 @@ public final class HoldExpirer {
             var tokens = new ChunkTokens();
             for (RecordPage.Cursor record = page.openCursor(); record.readNext(); ) {
                 if (hold.tryLoad(record, sequencer.getTokenTable()) && mayExpire(hold.operation, reachedMicros)) {
-                    byte[] expiry = hold.encodeResolution(OperationKind.EXPIRE_HOLD, 0);
+                    byte[] expiry = hold.encodeResolution(HoldState.EXPIRED, 0);
                     int prefixOffset = SubmitFrame.startItem(records);
                     records.writeVarint(TokenTable.SYSTEM_PRINCIPAL).writeBytes(expiry, 0, expiry.length);
                     SubmitFrame.finishItem(records, prefixOffset);

@@ -1,9 +1,9 @@
 package com.hexmoor.server.gateway.read;
 
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.HoldDetails;
-import com.hexmoor.protocol.frame.HoldState;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -131,7 +131,7 @@ public final class HoldRequests {
             RecordPage.Cursor resolution = records.page().openCursor();
             resolution.readNext();
             resolution.decodeOperation(decoded);
-            state = CommittedHold.getState(decoded.type, decoded.isOverdue());
+            state = decoded.isOverdue() ? HoldState.EXPIRED : decoded.getRequestedState();
             resolutionPosition = resolution.getPosition();
         }
         return new Reply.Hold(

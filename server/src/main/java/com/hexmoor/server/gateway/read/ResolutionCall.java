@@ -1,10 +1,9 @@
 package com.hexmoor.server.gateway.read;
 
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
-import com.hexmoor.protocol.frame.HoldState;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -153,8 +152,7 @@ final class ResolutionCall {
                     "only the hold's resolver " + operation.resolver + " may "
                             + (item.isPost() ? "post it" : "void it, or an unscoped admin"));
         }
-        byte[] encoded =
-                hold.encodeResolution(item.isPost() ? OperationKind.POST_HOLD : OperationKind.VOID_HOLD, item.amount());
+        byte[] encoded = hold.encodeResolution(item.isPost() ? HoldState.POSTED : HoldState.VOIDED, item.amount());
         String defect = operation.findInvalidValue();
         if (defect != null) {
             return new Reply.Failure(ErrorCode.INVALID_TRANSFER, defect);
@@ -227,7 +225,7 @@ final class ResolutionCall {
         final int index;
         final byte[] encoded;
 
-        private final OperationKind kind;
+        private final HoldState requestedState;
         private final int ledger;
         private final long untilMicros;
         private final long partialAmount;
@@ -235,7 +233,7 @@ final class ResolutionCall {
         Resolution(int index, byte[] encoded, Operation operation) {
             this.index = index;
             this.encoded = encoded;
-            kind = operation.type;
+            requestedState = operation.getRequestedState();
             ledger = operation.legLedgers[0];
             untilMicros = operation.holdUntilMicros;
             partialAmount = operation.partialAmount;
@@ -244,7 +242,7 @@ final class ResolutionCall {
         @Override
         public void onOutcome(int outcome, long position, long timeMillis) {
             if (Outcome.getCode(outcome) == Outcome.COMMITTED) {
-                answerFromFirst(kind, partialAmount, Outcome.isDuplicate(outcome), position, timeMillis);
+                answerFromFirst(requestedState, partialAmount, Outcome.isDuplicate(outcome), position, timeMillis);
             } else {
                 lookUpFirstResolution(position);
             }
@@ -267,7 +265,7 @@ final class ResolutionCall {
                                     first.readNext();
                                     first.decodeOperation(decoded);
                                     answerFromFirst(
-                                            decoded.type,
+                                            decoded.getRequestedState(),
                                             decoded.partialAmount,
                                             true,
                                             first.getPosition(),
@@ -289,9 +287,9 @@ final class ResolutionCall {
         }
 
         private void answerFromFirst(
-                OperationKind firstKind, long firstAmount, boolean isEarlier, long position, long timeMillis) {
-            HoldState state = CommittedHold.getState(firstKind, timeMillis * 1000 >= untilMicros);
-            boolean isAsRequested = state != HoldState.EXPIRED && firstKind == kind && firstAmount == partialAmount;
+                HoldState firstState, long firstAmount, boolean isEarlier, long position, long timeMillis) {
+            HoldState state = timeMillis * 1000 >= untilMicros ? HoldState.EXPIRED : firstState;
+            boolean isAsRequested = state == requestedState && firstAmount == partialAmount;
             highestPosition = Math.max(highestPosition, position);
             answerItem(
                     index,

@@ -6,6 +6,7 @@ import com.hexmoor.cli.verify.SerialExecutor;
 import com.hexmoor.cli.verify.SerialLedger;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
@@ -215,15 +216,15 @@ class HoldExecutionTest {
                     holdPositions.get(Math.max(0, holdPositions.size() - 1 - random.nextInt(random.nextInt(1, 9))));
             Operation hold = decodeStep(steps.get(position - 1));
             if (hold.holdUntilMicros <= 1000 * timeMillis && random.nextBoolean()) {
-                return hold.convertToResolution(OperationKind.EXPIRE_HOLD, position, 0);
+                return hold.convertToResolution(HoldState.EXPIRED, position, 0);
             }
             if (random.nextInt(3) == 0) {
-                return hold.convertToResolution(OperationKind.VOID_HOLD, position, 0);
+                return hold.convertToResolution(HoldState.VOIDED, position, 0);
             }
             long amount = hold.legCount == 2 && random.nextBoolean()
                     ? unit * random.nextLong(1, hold.legAmounts[1] / unit + 1)
                     : 0;
-            return hold.convertToResolution(OperationKind.POST_HOLD, position, amount);
+            return hold.convertToResolution(HoldState.POSTED, position, amount);
         }
 
         private long drawAccount() {

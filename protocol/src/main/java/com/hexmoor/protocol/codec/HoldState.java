@@ -1,7 +1,5 @@
-package com.hexmoor.protocol.frame;
+package com.hexmoor.protocol.codec;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.MalformedDataException;
 import java.util.Locale;
 
 /** The state of a committed hold. Every state but HELD is final. */
@@ -12,11 +10,11 @@ public enum HoldState {
     EXPIRED;
 
     @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the protocol.
-    int getWireValue() {
+    public int getWireValue() {
         return ordinal();
     }
 
-    static HoldState decode(ByteReader in) {
+    public static HoldState decode(ByteReader in) {
         int wireValue = in.readByte();
         if (wireValue >= values().length) {
             throw new MalformedDataException("unknown hold state=" + wireValue);
