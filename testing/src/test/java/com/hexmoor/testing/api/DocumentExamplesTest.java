@@ -22,7 +22,7 @@ class DocumentExamplesTest {
     private static final Path CHECKOUT = Path.of(System.getProperty("hexmoor.checkout"));
     private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```(\\w*)\n(.*?)^```$");
     private static final Pattern VARYING_VALUE =
-            Pattern.compile("\"(position|time|next_cursor|token|approval)\":\"[^\"]*\"");
+            Pattern.compile("\"(position|time|next_cursor|token|approval|hold|resolution_position)\":\"[^\"]*\"");
 
     @TempDir
     Path workingDirectory;
@@ -34,7 +34,7 @@ class DocumentExamplesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"README.md", "docs/api.md", "docs/approvals.md"})
+    @ValueSource(strings = {"README.md", "docs/api.md", "docs/approvals.md", "docs/holds.md"})
     void examplesProduceDocumentedOutput(String document) throws IOException, InterruptedException {
         Files.createSymbolicLink(workingDirectory.resolve(".hexmoor"), SharedCluster.getDirectory());
         List<CodeBlock> blocks = CODE_BLOCK

@@ -1,6 +1,7 @@
 package com.hexmoor.testing.simulation;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.model.HoldResolution;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.OperationMapper;
@@ -137,7 +138,8 @@ final class SimulationContext {
 
     Set<Integer> findParticipants(LedgerOperation operation) {
         var encoded = new Operation();
-        OperationMapper.fillOperation(operation, getLedgers(), encoded);
+        OperationMapper.fillOperation(
+                operation instanceof HoldResolution resolution ? resolution.hold() : operation, getLedgers(), encoded);
         encoded.collectParticipants();
         return Arrays.stream(encoded.participants, 0, encoded.participantCount)
                 .boxed()

@@ -72,7 +72,7 @@ final class ClaimCursor implements IdRecords.Claim {
 
     @Override
     public long getHigh() {
-        return operation.idHigh;
+        return IdKeys.getHigh(operation);
     }
 
     @Override
