@@ -123,6 +123,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restore-recomputes](restore-recomputes.md) | A restore computes unpublished records again; an isolated source |
 | [token-expiry](token-expiry.md) | A token's expiry becomes a revocation |
 | [approvals](approvals.md) | The approval key, and retries after an approval has ended |
+| [holds](holds.md) | Checks with held funds, the key of a resolution, and expiry |
 | [room-in-the-formats](room-in-the-formats.md) | Wider outcomes, approvers, and one account record |
 | [simulated-recovery-procedures](simulated-recovery-procedures.md) | Store changes, rollbacks and restores in the simulator |
 | [two-computations-for-outcomes](two-computations-for-outcomes.md) | Two computations for every outcome |

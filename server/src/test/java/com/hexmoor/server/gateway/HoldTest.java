@@ -18,7 +18,9 @@ import com.hexmoor.protocol.frame.ResolutionItem;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.Terms;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -257,6 +259,25 @@ class HoldTest {
         fixture.admin.callGateway(new Request.RotateApprovalKey(), Reply.Position.class);
         assertThat(((ResolutionAnswer.Resolved) resolveHold(payee, hold.position(), true, 0)).state())
                 .isEqualTo(HoldState.POSTED);
+    }
+
+    /** The restarted sequencers' disks could be old copies, which lack the hold. */
+    @Test
+    void resolutionFromBeforeARestartOfTheSequencersIsNotSequenced() {
+        long hold = commitHold(createHold(1, 600, HOUR_MILLIS));
+        fixture.findMachines(Role.SEQUENCER).forEach(SimulatedMachine::crash);
+        long requestId = payee.sendRequest(
+                FrameClient.TIMEOUT_MILLIS,
+                new Request.ResolveHolds(List.of(new ResolutionItem(USD, hold, 0, 1, true, 0))));
+        fixture.runForMillis(20);
+        fixture.findMachines(Role.SEQUENCER).forEach(machine -> machine.start(NodeFactory::createNode));
+
+        ResolutionAnswer answer =
+                ((Reply.Resolutions) payee.waitForReply(requestId)).answers().getFirst();
+
+        assertThat(answer).asString().contains("the sequencers have restarted");
+        assertThat(((ResolutionAnswer.Resolved) resolveHold(payee, hold, true, 0)).isDuplicate())
+                .isFalse();
     }
 
     @Test

@@ -11,17 +11,22 @@ import static com.hexmoor.server.gateway.Operations.setReference;
 
 import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Hello;
 import com.hexmoor.protocol.frame.HistoryMark;
+import com.hexmoor.protocol.frame.HoldDetails;
+import com.hexmoor.protocol.frame.HoldPart;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ReplyFrame;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.RequestFrame;
+import com.hexmoor.protocol.frame.ResolutionAnswer;
+import com.hexmoor.protocol.frame.ResolutionItem;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.SubmitFrame;
@@ -75,6 +80,18 @@ final class SampleFrames {
                         List.of(new Terms.NetAmount(EUR, 1, -5)),
                         List.of(new Terms.BalanceCondition(USD, 2, -1, 7)))),
                 new Request.RotateApprovalKey(),
+                new Request.CreateApproval(new Terms(
+                        "bank",
+                        true,
+                        0,
+                        0,
+                        3,
+                        List.of(new Terms.NetAmount(EUR, 1, -5)),
+                        List.of(),
+                        new Terms.HoldTerm(4, "maker"))),
+                new Request.ResolveHolds(List.of(new ResolutionItem(EUR, 5, 6, 7, true, 8))),
+                new Request.ReadHold(EUR, 5),
+                new Request.ListHolds(EUR, 1, 5, 10),
                 new Request.CreateToken("bank", TokenRole.READ, List.of(), 5000),
                 new Request.ListTokens(),
                 new Request.RevokeToken("22"));
@@ -102,6 +119,24 @@ final class SampleFrames {
                 new Reply.Nodes(List.of(new Reply.NodeInfo("standby-0", "standby", 0, "localhost", 80, List.of(0, 1)))),
                 new Reply.CreatedToken(token, "secret"),
                 new Reply.Approval("opaque"),
+                new Reply.Resolutions(
+                        9,
+                        List.of(
+                                new ResolutionAnswer.Resolved(HoldState.POSTED, true, false, 9, 10),
+                                new ResolutionAnswer.Failed(Reply.Failure.SHUTTING_DOWN))),
+                new Reply.Hold(
+                        9,
+                        new HoldDetails(
+                                1,
+                                2,
+                                "bank",
+                                "maker",
+                                3,
+                                List.of(new Terms.NetAmount(EUR, 1, -5)),
+                                HoldState.POSTED,
+                                8,
+                                4)),
+                new Reply.Holds(9, List.of(new HoldPart(5, 3, -5)), true),
                 new Reply.Tokens(
                         List.of(
                                 token,

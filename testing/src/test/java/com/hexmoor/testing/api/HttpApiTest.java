@@ -217,7 +217,8 @@ class HttpApiTest {
         assertThat(read.get("position").asLong())
                 .isGreaterThanOrEqualTo(first.get("position").asLong());
         assertThat(read.get("balances")).isEqualTo(parseJson("""
-                [{'ledger':'EUR','account':'%d','balance':'9007199254740993','overdraft_limit':'7','state':'open'},
+                [{'ledger':'EUR','account':'%d','balance':'9007199254740993','held':'0','available':'9007199254740993',
+                  'overdraft_limit':'7','state':'open'},
                  {'ledger':'GBP','account':'%d','code':'account_not_found'}]""".formatted(account, account)));
     }
 

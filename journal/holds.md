@@ -1,0 +1,81 @@
+# Holds
+
+A hold reserves a transfer's debits until a post, a void or the expiry. The engine is fast because a check is one interval on one value, and
+an effect is a constant of the operation. Holds had to keep both, and must not slow a plain transfer.
+
+## Checks
+
+A slot's balance is `available`. `held` and `incoming` are in a sparse map beside the slots. Their sum is the account's *reserved* amount.
+Every rule then has one form: `available >= minimum` and `available + reserved <= maximum`.
+
+| Check | minimum | maximum |
+|---|---|---|
+| Debit | The amount less the overdraft limit | None |
+| Credit | None | 2^63-1 less the amount, so that no post can overflow |
+| Condition | `min_balance` | `max_balance` |
+| Close | 0 | 0, which also makes `reserved` 0 |
+
+So a check is still an interval on `available`, whose maximum is lowered by `reserved`. A hold's leg also keeps `reserved` within 2^61. The fast path
+passes a credit when the balance is below 2^61 in magnitude, so with that limit it need not read the map, and its code is unchanged.
+
+| Option for undecided holds | Verdict |
+|---|---|
+| Internal accounts for `held` and `incoming`, with their own queues | Their numbers do not fit a 64-bit key. `max_balance` would also need the sum of three queues. |
+| Treat an undecided hold like an undecided update | Least code, but every later check of the account waits. A market maker would take one FX hold for each round trip. |
+| Lower every account's ceiling by twice the limit on holds | It changes the outcome of released transfers near 2^63, so old histories would not replay. |
+| **The table has the committed changes; a waiting check or read follows the undecided ones before it** | Chosen |
+
+An undecided hold or resolution gives each of its accounts a queue entry with a `HoldChange`. Changes commute, so a commit applies its change to the table
+in any order. A read, or a check that must wait, copies the table's values when it is appended. `QueuedHolds` then adds each earlier change that commits.
+A check keeps `ReservedBounds` only while holds could change its result, and is a plain interval afterwards. Debits almost never have them. A chain is published up to the
+first check that does, so the relay knows nothing of holds.
+
+The costs: an account with an undecided hold has a queue, which takes its plain transfers off the shortest path, and a decided change walks the rest of
+its queue if a read or a dependent check is in it. Neither is measured.
+
+## One resolution
+
+A resolution claims the key (a space of its own, 0, the hold's position) on each ledger that has a leg. The id index therefore decides the race, recognizes a
+repeat at any age, and finds a hold's state. A conflict is stored as `id_conflict` and shown as `hold_resolved`, so relays need no new outcome.
+The key omits the hold's id, because positions ascend and random ids would make every resolution a cold check.
+
+A resolution repeats the hold's legs and makes no check, so it cannot fail and reads nothing but its accounts. Only gateways create one, from a record that two
+computations have confirmed. The verifier does compare it with the hold.
+
+**The copy must not outlive the log that it came from.** After a rollback of every disk, a gateway resends its unplaced chunks, and a resolution of a lost hold would
+create money. A check in the engine would reject it, but it would still claim the key of a later hold at the same position. Instead the gateway lists the log's current branch id among
+the operation's tokens, and the leader refuses any other branch's like a revoked token.
+
+| Option for a late post or void | Verdict |
+|---|---|
+| Reject it without claiming the key | A late retry of a timely post must find the key, and the id index has no check without a claim. |
+| A rejection that releases the funds | Every reader assumes that only `committed` has effects. |
+| **It commits, and its effect is the expiry's** | Chosen. `Operation.applyBatchTime` must follow decoding, which `HistoryRecord` and `RecordPage` do. The gateway tells the client `hold_resolved`. |
+
+## Expiry
+
+Replicas report their earliest deadline. A gateway whose clock has passed it asks one replica for the due holds, reads their records from two, has the leader
+advance the log's time past them, and appends the expiries as `system`. The advance comes first, so no gateway's clock can make an expiry early. A ledger's gateways wait 0, 200, 400
+and 600 ms, so one normally does the work. Nothing tracks the outcome: a hold that stays open is found again.
+
+## Where open holds are stored
+
+`OpenHolds` has one part for each account of each open hold. No outcome depends on it. It serves listings, expiry and the budget.
+
+| Mechanism | How it covers holds |
+|---|---|
+| Checkpoint | Account records have `held` and `incoming`. The engine's state ends with the open parts, and a queue entry has flags for its change and bounds. Without holds the bytes are as before. |
+| State hash, `DecidedAccounts` | Each change has a term that its opposite cancels, so a resolution may be decided before its hold. `StateHashes` adds it when an undecided operation commits. |
+| `UndecidedHash` | It has each undecided change, and a waiting check's bounds. |
+| Undo and past reads | A leg's changes to the three amounts are constants of the record. A listing adds the parts that were resolved after its position. |
+| Common checkpoints | They have only the account records. `verify --from` therefore trusts the legs of a resolution whose hold precedes its start. |
+| Budget | 2% of the heap, at an estimated 320 bytes a part. Reports name the principals at their share, and gateways refuse their holds. A part's principal is not hashed, since a resolution does not have it. |
+
+## What the tests found
+
+- `HoldExecutionTest` compares the engine with the serial executor while results arrive late and in any order. It found no wrong outcome or read. It did find that two
+  replicas' `UndecidedHash` differed when one kept bounds of exactly 0 on a check behind an update; such bounds are now dropped.
+- With amounts in units of 2^58, 19 of 1,000 seeds, of which 167 have such amounts and a stall, still end with a debit settled on only one of two stalled replicas. The likely cause is that a rescan's bounds
+  wrap around 2^63 where the tail's did not. Without holds no seed showed it. Outcomes agree, but a checkpoint is not certified until the stall ends.
+- The simulator found a hold that was resolved twice. One reader of claims built the key from the operation's `idHigh` instead of `IdKeys.getHigh`, so
+  keys that were read back from a history were lost.
