@@ -1,7 +1,6 @@
 package com.hexmoor.server.scheduling.rules;
 
 import com.hexmoor.protocol.effect.Effects;
-import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.files.SipHash;
 
 /**
@@ -40,10 +39,5 @@ public record IdKeys(SipHash hasher) {
             case ACCOUNT -> operation.account;
             case HOLD -> operation.holdPosition;
         };
-    }
-
-    /** A bijective 64-bit finalizer. Stored hashes depend on it. */
-    public static long mix(long value) {
-        return BitMixer.mix(value);
     }
 }
