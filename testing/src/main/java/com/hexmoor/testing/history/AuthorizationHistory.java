@@ -111,11 +111,12 @@ public final class AuthorizationHistory {
     }
 
     private static boolean allowsHold(@Nullable HoldTerms terms, String submitter, @Nullable Hold hold) {
-        return terms == null || hold == null
-                ? terms == null && hold == null
-                : !hold.until().isAfter(terms.until())
-                        && Objects.requireNonNullElse(hold.resolver(), submitter)
-                                .equals(Objects.requireNonNullElse(terms.resolver(), submitter));
+        if (terms == null || hold == null) {
+            return terms == null && hold == null;
+        }
+        return !hold.until().isAfter(terms.until())
+                && Objects.requireNonNullElse(hold.resolver(), submitter)
+                        .equals(Objects.requireNonNullElse(terms.resolver(), submitter));
     }
 
     private static boolean allowsTransfer(ApprovalTerms terms, String submitter, Transfer transfer) {

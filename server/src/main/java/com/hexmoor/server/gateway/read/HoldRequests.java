@@ -40,7 +40,7 @@ public final class HoldRequests {
                 OutcomeListener listener);
     }
 
-    /** @param mayNeedArchive tells whether the check of a resolution's key may need the archive */
+    /** The parts of the gateway that these requests use. mayNeedArchive tells whether the check of a resolution's key may need the archive. */
     public record Services(
             NodeRuntime runtime,
             Timers timers,

@@ -12,6 +12,7 @@ import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.scheduling.HoldChange;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -87,7 +88,7 @@ final class HoldReader {
         };
     }
 
-    private static void addResolvedPart(Operation resolution, int ledger, long account, TreeMap<Long, HoldPart> parts) {
+    private static void addResolvedPart(Operation resolution, int ledger, long account, Map<Long, HoldPart> parts) {
         for (int leg = 0; leg < resolution.legCount; leg++) {
             if (resolution.legLedgers[leg] == ledger && resolution.legAccounts[leg] == account) {
                 parts.put(
