@@ -67,4 +67,9 @@ public record Transfer(
     public Transfer withData(@Nullable String newData) {
         return new Transfer(id, legs, conditions, reference, expiresAt, approvals, newData);
     }
+
+    /** Returns a hold of this transfer. A null resolver stands for the submitter. */
+    public Hold withHold(Instant until, @Nullable String resolver) {
+        return new Hold(this, until, resolver);
+    }
 }

@@ -5,6 +5,7 @@ import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.HeapAllowance;
+import com.hexmoor.server.messages.HoldStatus;
 import com.hexmoor.server.messages.IdStatus;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.log.BatchWindow;
@@ -230,6 +231,7 @@ public final class LedgerMonitor {
         long backlogMillis = Integer.MAX_VALUE;
         ReplicaReport newest = null;
         IdStatus ids = IdStatus.NONE;
+        HoldStatus holds = HoldStatus.NONE;
         // A rebuilt replica has its old history only in the archive, and must not slow the two that have it locally.
         int unstalledCount = 0;
         int withDigestsCount = 0;
@@ -243,6 +245,7 @@ public final class LedgerMonitor {
                 unstalledCount += report.serving() && !report.ids().isArchiveStalled() ? 1 : 0;
                 withDigestsCount += report.serving() && !report.ids().lacksDigests() ? 1 : 0;
             }
+            holds = holds.mergeWith(report.holds());
             if (report.accountCount() != ReplicaReport.UNKNOWN_COUNT
                     && (newest == null || report.executedPosition() > newest.executedPosition())) {
                 newest = report;
@@ -260,6 +263,7 @@ public final class LedgerMonitor {
                                 ids.lacksDigests() && withDigestsCount < 2),
                         live.stream()
                                 .allMatch(
-                                        replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2));
+                                        replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2),
+                        holds);
     }
 }
