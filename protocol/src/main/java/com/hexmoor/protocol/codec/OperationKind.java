@@ -8,7 +8,11 @@ public enum OperationKind {
     TRANSFER(new TransferDefinition()),
     OPEN_ACCOUNT(new AccountOpeningDefinition()),
     UPDATE_ACCOUNT(new AccountUpdateDefinition()),
-    CREATE_LEDGER(new LedgerCreationDefinition());
+    CREATE_LEDGER(new LedgerCreationDefinition()),
+    HOLD(new HoldDefinition()),
+    POST_HOLD(new ResolutionDefinition(7, HoldState.POSTED)),
+    VOID_HOLD(new ResolutionDefinition(8, HoldState.VOIDED)),
+    EXPIRE_HOLD(new ResolutionDefinition(9, HoldState.EXPIRED));
 
     private static final @Nullable OperationKind[] KINDS_BY_TAG = new OperationKind[256];
 
