@@ -15,6 +15,7 @@ import com.hexmoor.cli.cluster.StatusCommand;
 import com.hexmoor.cli.cluster.VerifyCommand;
 import com.hexmoor.cli.command.ApprovalCommand;
 import com.hexmoor.cli.command.BalanceCommand;
+import com.hexmoor.cli.command.EventsCommand;
 import com.hexmoor.cli.command.LogCommand;
 import com.hexmoor.cli.command.LookupCommand;
 import com.hexmoor.cli.command.RootCommand;
@@ -63,6 +64,7 @@ public final class Main implements RootCommand {
             LookupCommand.class,
             ApprovalCommand.class,
             TokenCommand.class,
+            EventsCommand.class,
             LogCommand.class,
             VerifyCommand.class,
             BenchCommand.class);

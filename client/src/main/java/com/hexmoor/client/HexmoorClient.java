@@ -15,6 +15,8 @@ import com.hexmoor.protocol.model.AccountRange;
 import com.hexmoor.protocol.model.ApprovalMapper;
 import com.hexmoor.protocol.model.ApprovalTerms;
 import com.hexmoor.protocol.model.Balances;
+import com.hexmoor.protocol.model.EventPage;
+import com.hexmoor.protocol.model.EventQuery;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
@@ -325,6 +327,31 @@ public final class HexmoorClient implements AutoCloseable {
                 .thenApply(reply -> new LogPage(
                         ReplyMapper.createLogEntries(reply, getLedgers()),
                         Math.max(1, firstPosition) + reply.page().getRecordCount()));
+    }
+
+    /** Reads the token's next events. It completes as soon as there is one, or with an empty page after the query's maxWait. */
+    public CompletableFuture<EventPage> readEvents(EventQuery query) {
+        return readEncodedEvents(query).thenApply(reply -> ReplyMapper.createEventPage(reply, getLedgers()));
+    }
+
+    /** The bulk API: {@link #readEvents} without an object for each event. */
+    public CompletableFuture<Reply.Events> readEncodedEvents(EventQuery query) {
+        Duration maxWait = query.maxWait();
+        if (maxWait.isNegative() || maxWait.compareTo(Duration.ofMillis(FrameLimits.MAX_EVENT_WAIT_MILLIS)) > 0) {
+            return CompletableFuture.failedFuture(new HexmoorException(
+                    ResultCode.INVALID_REQUEST,
+                    "maxWait=" + maxWait + " is outside 0-" + FrameLimits.MAX_EVENT_WAIT_MILLIS + " ms"));
+        }
+        long timeoutMillis = Math.min(options.timeout().plus(maxWait).toMillis(), FrameLimits.MAX_TIMEOUT_MILLIS);
+        return withTimeout(Duration.ofMillis(timeoutMillis)).call(Reply.Events.class, () -> {
+            checkCount("ledgers", query.ledgers().size(), FrameLimits.MAX_ITEMS);
+            return new Request.ReadEvents(
+                    Objects.requireNonNullElse(query.cursor(), ""),
+                    query.fromPosition(),
+                    query.ledgers().stream().map(this::getIndex).toList(),
+                    checkLimit(query.limit()),
+                    (int) maxWait.toMillis());
+        });
     }
 
     /** The bulk API: reads the positions firstPosition to lastPosition, inclusive. Long.MAX_VALUE follows the log. */

@@ -2,6 +2,7 @@ package com.hexmoor.client;
 
 import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ScopeRange;
@@ -12,6 +13,8 @@ import com.hexmoor.protocol.model.AccountPage;
 import com.hexmoor.protocol.model.AccountRange;
 import com.hexmoor.protocol.model.AccountState;
 import com.hexmoor.protocol.model.Balances;
+import com.hexmoor.protocol.model.Event;
+import com.hexmoor.protocol.model.EventPage;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LedgerTotals;
@@ -75,7 +78,8 @@ public final class ReplyMapper {
                         new TransferId(entry.idHigh(), entry.idLow()),
                         entry.reference().orElse(null),
                         entry.amount(),
-                        entry.balanceAfter()))
+                        entry.balanceAfter(),
+                        entry.payer() == Effects.NO_ACCOUNT ? null : entry.payer()))
                 .toList();
         return new StatementPage(reply.position(), entries, reply.nextCursor().isEmpty() ? null : reply.nextCursor());
     }
@@ -98,6 +102,26 @@ public final class ReplyMapper {
             entries.add(createLogEntry(cursor, reply.principals(), ledgers, operation));
         }
         return Collections.unmodifiableList(entries);
+    }
+
+    public static EventPage createEventPage(Reply.Events reply, LedgerCodes ledgers) {
+        List<Event> events = new ArrayList<>(reply.page().getRecordCount());
+        Operation operation = new Operation();
+        for (RecordPage.Cursor cursor = reply.page().openCursor(); cursor.readNext(); ) {
+            LogEntry entry = createLogEntry(cursor, reply.principals(), ledgers, operation);
+            events.add(new Event(
+                    entry.position(),
+                    Instant.ofEpochMilli(cursor.getTimeMillis()),
+                    entry.principal(),
+                    entry.operation(),
+                    entry.result().status(),
+                    reply.redactedIndexes().get(events.size()) ? null : entry));
+        }
+        return new EventPage(
+                Collections.unmodifiableList(events),
+                reply.nextCursor(),
+                reply.isCaughtUp(),
+                reply.unavailableLedgers().stream().map(ledgers::getCode).toList());
     }
 
     public static LogEntry createLogEntry(

@@ -51,6 +51,7 @@ final class StallDetector {
                 || request instanceof Request.ListAccounts
                 || request instanceof Request.ReadTotals
                 || request instanceof Request.FindPosition
+                || request instanceof Request.ReadEvents
                 || request instanceof Request.ReadLog;
     }
 

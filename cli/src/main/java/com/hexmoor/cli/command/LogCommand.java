@@ -1,8 +1,5 @@
 package com.hexmoor.cli.command;
 
-import com.hexmoor.client.ClientConfig;
-import com.hexmoor.client.ClientOptions;
-import com.hexmoor.client.GatewayTransport;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.LogReader;
 import com.hexmoor.protocol.json.JsonOutput;
@@ -16,9 +13,8 @@ import picocli.CommandLine.Option;
 @Command(name = "log", description = "Read the published order.", subcommands = LogCommand.Export.class)
 public final class LogCommand {
     @Command(name = "export", description = "Print the published order as JSON Lines, with no gap or repeat.")
-    static final class Export extends ClientCommand {
+    static final class Export extends FollowingCommand {
         private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-        private static final Duration CONNECT_INTERVAL = Duration.ofSeconds(1);
 
         @Option(names = "--from", paramLabel = "POSITION", description = "The first position (default: 1).")
         long firstPosition = 1;
@@ -30,25 +26,10 @@ public final class LogCommand {
         @Nullable
         String last;
 
-        @Option(names = "--follow", description = "Keep printing new operations, also across outages.")
-        boolean isFollowing;
-
         private long exportedCount;
 
         Export() {
-            super(BULK_TIMEOUT_MILLIS);
-        }
-
-        @Override
-        protected HexmoorClient connectClient(ClientConfig config, ClientOptions options) throws InterruptedException {
-            while (true) {
-                try {
-                    return super.connectClient(config, options);
-                } catch (HexmoorException e) {
-                    reportOutage(e);
-                    Thread.sleep(CONNECT_INTERVAL);
-                }
-            }
+            super("the published order");
         }
 
         @Override
@@ -98,17 +79,6 @@ public final class LogCommand {
             } catch (HexmoorException e) {
                 reportOutage(e);
             }
-        }
-
-        /** Throws e unless the command waits for its cause to end. */
-        private void reportOutage(HexmoorException e) {
-            if (!isFollowing
-                    || !e.getCode().isRetryable()
-                    || e.getMessage().contains(GatewayTransport.CERTIFICATE_REJECTED)) {
-                throw e;
-            }
-            getDiagnostics().println("waiting for the published order: " + e.getMessage());
-            getDiagnostics().flush();
         }
     }
 }

@@ -1,5 +1,7 @@
 package com.hexmoor.protocol.effect;
 
+import java.util.function.LongConsumer;
+
 /**
  * A mutable, reusable view of what one operation checks, and of what it changes if it commits. Execution, queries,
  * statements, admission and scopes read this, and never the operation's kind. Ledgers are named by their index.
@@ -19,6 +21,8 @@ public abstract class Effects {
     public static final int UNCHANGED = -1;
 
     public static final long NO_EXPIRY = Long.MAX_VALUE;
+
+    public static final long NO_ACCOUNT = -1;
 
     public static final int MAX_LEGS = 64;
     public static final int MAX_LEG_LEDGERS = 16;
@@ -80,6 +84,32 @@ public abstract class Effects {
 
     public final boolean createsLedger() {
         return getClaimedKey() == ClaimedKey.LEDGER;
+    }
+
+    /** Returns the account from which all debits on legLedger come, or NO_ACCOUNT if there is none or several. */
+    public final long findSolePayer(int legLedger) {
+        long payer = NO_ACCOUNT;
+        for (int leg = 0; leg < legCount; leg++) {
+            if (legLedgers[leg] == legLedger && legAmounts[leg] < 0) {
+                if (payer != NO_ACCOUNT && payer != legAccounts[leg]) {
+                    return NO_ACCOUNT;
+                }
+                payer = legAccounts[leg];
+            }
+        }
+        return payer;
+    }
+
+    /** Passes consumer each account of accountLedger that has a leg, or is opened or updated. An account may repeat. */
+    public final void forEachChangedAccount(int accountLedger, LongConsumer consumer) {
+        if (administersAccount() && ledger == accountLedger) {
+            consumer.accept(account);
+        }
+        for (int leg = 0; leg < legCount; leg++) {
+            if (legLedgers[leg] == accountLedger) {
+                consumer.accept(legAccounts[leg]);
+            }
+        }
     }
 
     /** Returns the index of participantLedger in participants, or -1. */

@@ -14,6 +14,9 @@ public final class FrameLimits {
     /** A longer timeout is shortened to this. */
     public static final int MAX_TIMEOUT_MILLIS = 600_000;
 
+    /** The longest wait for an event. It is below the idle timeout of an HTTP connection. */
+    public static final int MAX_EVENT_WAIT_MILLIS = 60_000;
+
     public static final int MAX_SCOPE_RANGES = 1024;
 
     /** The length of an opaque approval. Terms with the most legs and conditions fit. */

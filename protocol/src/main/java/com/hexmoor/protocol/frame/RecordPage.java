@@ -176,7 +176,8 @@ public final class RecordPage {
             return RecordPayload.decodeApprovedChecks(wrapPayload(), into);
         }
 
-        private ByteReader wrapPayload() {
+        /** Returns a reader that spans the {@link RecordPayload}, and is valid until the next call of this cursor. */
+        public ByteReader wrapPayload() {
             return payload.wrap(in.getArray(), payloadOffset, payloadLength);
         }
     }

@@ -4,8 +4,10 @@ import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.effect.Effects;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,13 +23,13 @@ public sealed interface Reply {
             case Balances.KIND ->
                 new Balances(in.readVarint(), AccountLists.decodeHolds(AccountLists.decodeRows(in), in));
             case Records.KIND -> new Records(in.readVarint(), Lists.decode(in, in::readString), RecordPage.decode(in));
-            case Statement.KIND ->
-                new Statement(in.readVarint(), Lists.decode(in, () -> Entry.decode(in)), in.readString());
+            case Statement.KIND -> Statement.decodeBody(in);
             case Accounts.KIND -> Accounts.decodeBody(in);
             case Totals.KIND -> new Totals(in.readVarint(), Lists.decode(in, () -> LedgerTotal.decode(in)));
             case Nodes.KIND -> new Nodes(Lists.decode(in, () -> NodeInfo.decode(in)));
             case CreatedToken.KIND -> CreatedToken.decodeBody(in);
             case Tokens.KIND -> Tokens.decodeBody(in);
+            case Events.KIND -> Events.decodeBody(in);
             case Approval.KIND -> new Approval(in.readString());
             case CurrentLayout.KIND -> new CurrentLayout(in.readSizedBytes());
             default -> throw new MalformedDataException("unknown reply kind=" + kind);
@@ -94,7 +96,49 @@ public sealed interface Reply {
         }
     }
 
-    /** A page of an account's entries. nextCursor is empty after the last page; an earlier page may have no entries. */
+    /**
+     * A page of events.
+     *
+     * @param principals the names of the principal numbers in page, which are valid for this page only
+     * @param redactedIndexes the records of page that have only the fields and legs that the token may see, and no rejection code
+     * @param isCaughtUp whether nextCursor has passed every position that was committed when the request arrived
+     * @param unavailableLedgers the requested ledgers that the gateway cannot read further
+     */
+    record Events(
+            List<String> principals,
+            RecordPage page,
+            BitSet redactedIndexes,
+            String nextCursor,
+            boolean isCaughtUp,
+            List<Integer> unavailableLedgers)
+            implements Reply {
+        private static final int KIND = 50;
+
+        @Override
+        public void encode(ByteWriter out) {
+            Lists.encode(principals, out.writeByte(KIND), out::writeString);
+            page.encode(out);
+            out.writeSizedBytes(redactedIndexes.toByteArray())
+                    .writeString(nextCursor)
+                    .writeBoolean(isCaughtUp);
+            Lists.encode(unavailableLedgers, out, ledger -> out.writeVarint(ledger));
+        }
+
+        private static Events decodeBody(ByteReader in) {
+            return new Events(
+                    Lists.decode(in, in::readString),
+                    RecordPage.decode(in),
+                    BitSet.valueOf(in.readSizedBytes()),
+                    in.readString(),
+                    in.readBoolean(),
+                    Lists.decode(in, in::readVarintAsInt));
+        }
+    }
+
+    /**
+     * A page of an account's entries. nextCursor is empty after the last page; an earlier page may have no entries. The payers
+     * are last, where clients of earlier releases ignore them.
+     */
     record Statement(long position, List<Entry> entries, String nextCursor) implements Reply {
         private static final int KIND = 4;
 
@@ -103,6 +147,17 @@ public sealed interface Reply {
             out.writeByte(KIND).writeVarint(position);
             Lists.encode(entries, out, entry -> entry.encode(out));
             out.writeString(nextCursor);
+            entries.forEach(entry -> out.writeSignedVarint(entry.payer()));
+        }
+
+        private static Statement decodeBody(ByteReader in) {
+            long position = in.readVarint();
+            List<Entry> entries = new ArrayList<>(Lists.decode(in, () -> Entry.decode(in)));
+            String nextCursor = in.readString();
+            if (in.hasRemaining()) {
+                entries.replaceAll(entry -> entry.withPayer(in.readSignedVarint()));
+            }
+            return new Statement(position, List.copyOf(entries), nextCursor);
         }
     }
 
@@ -248,7 +303,11 @@ public sealed interface Reply {
         }
     }
 
-    /** A committed transfer's net amount on one account. */
+    /**
+     * A committed transfer's net amount on one account.
+     *
+     * @param payer the other account from which all debits on this ledger come, or {@link Effects#NO_ACCOUNT}
+     */
     record Entry(
             long position,
             long timeMillis,
@@ -256,7 +315,13 @@ public sealed interface Reply {
             long idLow,
             Optional<String> reference,
             long amount,
-            long balanceAfter) {
+            long balanceAfter,
+            long payer) {
+        Entry withPayer(long newPayer) {
+            return new Entry(position, timeMillis, idHigh, idLow, reference, amount, balanceAfter, newPayer);
+        }
+
+        /** Writes the fields that release 1.0.0 has. */
         void encode(ByteWriter out) {
             out.writeVarint(position).writeVarint(timeMillis).writeLong(idHigh).writeLong(idLow);
             out.writeBoolean(reference.isPresent());
@@ -272,7 +337,8 @@ public sealed interface Reply {
                     in.readLong(),
                     in.readBoolean() ? Optional.of(in.readString()) : Optional.empty(),
                     in.readSignedVarint(),
-                    in.readSignedVarint());
+                    in.readSignedVarint(),
+                    Effects.NO_ACCOUNT);
         }
     }
 

@@ -51,6 +51,13 @@ public sealed interface Request {
             case ReadTotals.KIND -> new ReadTotals(in.readSignedVarint(), (int) in.readSignedVarint(), in.readString());
             case FindPosition.KIND -> new FindPosition(in.readSignedVarint());
             case ReadLog.KIND -> new ReadLog(in.readVarint(), in.readVarintAsInt());
+            case ReadEvents.KIND ->
+                new ReadEvents(
+                        in.readString(),
+                        in.readVarint(),
+                        Lists.decode(in, FrameLimits.MAX_ITEMS, in::readVarintAsInt),
+                        in.readVarintAsInt(),
+                        in.readVarintAsInt());
             case CheckHistory.KIND -> new CheckHistory(HistoryMark.decode(in));
             case ListNodes.KIND -> new ListNodes();
             case CreateToken.KIND -> new CreateToken(in.readString(), TokenRole.decode(in), ScopeRange.decodeList(in));
@@ -187,6 +194,26 @@ public sealed interface Request {
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeVarint(fromPosition).writeVarint(limit);
+        }
+    }
+
+    /**
+     * Gets {@link Reply.Events}.
+     *
+     * @param cursor the previous page's nextCursor, or empty to start at fromPosition
+     * @param fromPosition the first position, where 0 means 1; it must be 0 with a cursor
+     * @param ledgers the ledgers to read, or empty for all
+     * @param waitMillis how long to wait for an event; with 0, the read first catches up with the end of the log
+     */
+    record ReadEvents(String cursor, long fromPosition, List<Integer> ledgers, int limit, int waitMillis)
+            implements Request {
+        private static final int KIND = 50;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeString(cursor).writeVarint(fromPosition);
+            Lists.encode(ledgers, out, ledger -> out.writeVarint(ledger));
+            out.writeVarint(limit).writeVarint(waitMillis);
         }
     }
 

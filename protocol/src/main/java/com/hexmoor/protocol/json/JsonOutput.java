@@ -8,6 +8,8 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.Condition;
 import com.hexmoor.protocol.model.Duplicate;
+import com.hexmoor.protocol.model.Event;
+import com.hexmoor.protocol.model.EventPage;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LedgerTotals;
@@ -131,6 +133,27 @@ public final class JsonOutput implements Closeable, Flushable {
         out.writeEndObject();
     }
 
+    public void writeEvent(Event event) throws IOException {
+        LogEntry entry = event.entry();
+        if (entry != null) {
+            writeLogEntry(entry);
+            return;
+        }
+        out.writeStartObject();
+        writePositionFields(event.position(), event.time());
+        out.writeStringField("principal", event.principal());
+        writeOperationFields(event.operation());
+        writeOptionalField("status", event.status());
+        out.writeEndObject();
+    }
+
+    /** Writes the fields of page that follow its events. */
+    public void writeEventCursorFields(EventPage page) throws IOException {
+        out.writeStringField("next_cursor", page.nextCursor());
+        out.writeBooleanField("caught_up", page.caughtUp());
+        writeStringsField("unavailable_ledgers", page.unavailableLedgers());
+    }
+
     public void writeAccount(Account account) throws IOException {
         out.writeStartObject();
         writeAccountFields(account);
@@ -156,6 +179,7 @@ public final class JsonOutput implements Closeable, Flushable {
         writeOptionalField("reference", entry.reference());
         writeLongField("amount", entry.amount());
         writeLongField("balance_after", entry.balanceAfter());
+        writeOptionalField("payer", entry.payer());
         out.writeEndObject();
     }
 

@@ -288,6 +288,21 @@ public final class SettingKeys {
             "Other unanswered requests, shared likewise; a page counts once more per 125 statement entries, "
                     + "500 accounts or 1,000 log records."));
 
+    public static final Setting.Derived<Long> GATEWAY_EVENT_RING_BYTES = register(new Setting.Derived<>(
+            "gateway_event_ring_bytes",
+            SettingType.ofLong(1, MAX_LONG),
+            "heap / 16",
+            DEVELOPER,
+            "Recent operations that a gateway keeps for readers of events; older ones are read from the replicas."));
+
+    public static final Setting.Derived<Long> GATEWAY_EVENT_READER_BYTES = register(
+            new Setting.Derived<>(
+                    "gateway_event_reader_bytes",
+                    SettingType.ofLong(64 << 10, MAX_LONG),
+                    "heap / 8",
+                    DEVELOPER,
+                    "Unanswered reads of events, with their scopes and history; a principal may take half of what the others leave."));
+
     public static final Setting.Derived<Long> GATEWAY_MAX_UNPLACED_BYTES = register(new Setting.Derived<>(
             "gateway_max_unplaced_bytes",
             SettingType.ofLong(1, MAX_LONG),

@@ -18,6 +18,7 @@ import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.common.TokenLease;
 import com.hexmoor.server.gateway.connection.ClientConnections;
 import com.hexmoor.server.gateway.connection.ClientOutput;
+import com.hexmoor.server.gateway.events.EventService;
 import com.hexmoor.server.gateway.read.ApprovalIssuer;
 import com.hexmoor.server.gateway.read.BalanceReads;
 import com.hexmoor.server.gateway.read.QueryService;
@@ -73,6 +74,7 @@ public final class GatewayNode implements Node {
     private final ReadPositions positions;
     private final BalanceReads balanceReads;
     private final QueryService queryService;
+    private final EventService eventService;
     private final RequestHandler requests;
     private final ClientConnections connections;
     private final TokenExpiry tokenExpiry;
@@ -103,6 +105,7 @@ public final class GatewayNode implements Node {
         queryService = new QueryService(runtime, relayViews::getMergedHealth, relayViews);
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions, timers);
         var tokens = new TokenAdministration(runtime, sequencer, positions);
+        eventService = new EventService(runtime, sequencer, positions, tokenLease, queryService, timers);
         requests = new RequestHandler(
                 runtime,
                 settings,
@@ -113,7 +116,8 @@ public final class GatewayNode implements Node {
                 balanceReads,
                 queries,
                 tokens,
-                new ApprovalIssuer(runtime, sequencer, positions));
+                new ApprovalIssuer(runtime, sequencer, positions),
+                eventService::readEvents);
         var approvals = new ApprovalFilter(runtime, sequencer, admission, output, requests::runRequest);
         submissions = new SubmissionHandler(
                 runtime, settings, sequencer, admission, window, tracker, retries, approvals, probes, output, ticks);
@@ -172,6 +176,9 @@ public final class GatewayNode implements Node {
         lookups.onClusterChanged();
         submissions.onClusterChanged();
         connections.onClusterChanged(previous);
+        if (runtime.getCluster().ledgers().size() != previous.ledgers().size()) {
+            eventService.discardState();
+        }
     }
 
     @Override
@@ -190,6 +197,7 @@ public final class GatewayNode implements Node {
         deadlineNanos = Math.min(deadlineNanos, Math.min(lookups.doWork(nowNanos), retries.doWork(nowNanos)));
         deadlineNanos = Math.min(deadlineNanos, tracker.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, balanceReads.doWork(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, eventService.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, queryService.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, output.doWork(nowNanos));
         return Math.min(Math.min(deadlineNanos, expiryNanos), timers.getNextDeadline());
@@ -226,6 +234,7 @@ public final class GatewayNode implements Node {
     public void shutDown(Runnable onStopped) {
         isShuttingDown = true;
         admission.refuseAllOperations();
+        eventService.discardState();
         drainWork(runtime.getNanoTime() + DRAIN_TIMEOUT_NANOS, onStopped);
     }
 
@@ -276,6 +285,7 @@ public final class GatewayNode implements Node {
         public void onBranchesChanged() {
             connections.endRolledBackConnections(
                     () -> submissions.refuseUnsentOperations(admission.getSequencerOutageCause()));
+            eventService.discardState();
         }
 
         @Override

@@ -72,4 +72,15 @@ public sealed interface Query {
     record Log(long position, long fromPosition, int maxPartBytes) implements Query {
         public static final int MAX_PART_BYTES = 4 << 20;
     }
+
+    /**
+     * The decided operations from position through at most lastPosition that change an account in ranges, without duplicates. ranges
+     * must not be empty. The answer's position says how far it is complete. It ends with the record that reaches maxPartBytes.
+     */
+    record Events(long position, long lastPosition, List<ScopeRange> ranges, int maxPartBytes) implements Query {
+        /** Returns whether a gateway follows the end of the ledger with this query, for all of its readers. */
+        public boolean isFeed() {
+            return lastPosition == Long.MAX_VALUE;
+        }
+    }
 }

@@ -48,6 +48,14 @@ public final class QueryRequests {
                         .setTimeMillis(search.timeMillis())
                         .setMinPosition(search.minPosition())
                         .addAllLostLedgers(search.lostLedgers().stream().boxed().toList()));
+            case Query.Events events -> {
+                var ranges = new ByteWriter();
+                ScopeRange.encodeList(events.ranges(), ranges);
+                yield request.setEvents(QueryRequest.Events.newBuilder()
+                        .setLastPosition(events.lastPosition())
+                        .setRanges(SchemaMessages.toField(ranges))
+                        .setMaxPartBytes(events.maxPartBytes()));
+            }
             case Query.Log log ->
                 request.setLog(QueryRequest.Log.newBuilder()
                         .setFromPosition(log.fromPosition())
@@ -94,6 +102,14 @@ public final class QueryRequests {
                         search.getTimeMillis(),
                         search.getMinPosition(),
                         SchemaMessages.toLedgerSet(search.getLostLedgersList()));
+            }
+            case EVENTS -> {
+                QueryRequest.Events events = request.getEvents();
+                yield new Query.Events(
+                        position,
+                        events.getLastPosition(),
+                        ScopeRange.decodeList(SchemaMessages.readField(events.getRanges())),
+                        events.getMaxPartBytes());
             }
             case LOG ->
                 new Query.Log(

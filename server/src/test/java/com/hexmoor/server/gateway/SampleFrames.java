@@ -96,7 +96,7 @@ final class SampleFrames {
                 new Reply.Position(9),
                 new Reply.Balances(9, List.of(account)),
                 new Reply.Records(9, List.of("", "admin"), page.buildPage()),
-                new Reply.Statement(9, List.of(new Reply.Entry(5, 1000, 1, 2, Optional.of("rent"), -5, 95)), "next"),
+                new Reply.Statement(9, List.of(new Reply.Entry(5, 1000, 1, 2, Optional.of("rent"), 5, 95, 7)), "next"),
                 new Reply.Accounts(9, List.of(account), -1),
                 new Reply.Totals(9, List.of(new Reply.LedgerTotal(1, 2, BigInteger.TWO.pow(70), BigInteger.ZERO))),
                 new Reply.Nodes(List.of(new Reply.NodeInfo("standby-0", "standby", 0, "localhost", 80, List.of(0, 1)))),

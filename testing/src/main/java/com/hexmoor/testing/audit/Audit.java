@@ -55,6 +55,7 @@ public final class Audit implements AutoCloseable {
     private final CompletableFuture<Void> loadEnd;
     private final ClientConfig config;
     private @Nullable ApprovalLoad approvals;
+    private @Nullable EventFollowers events;
 
     /** Opens the accounts and starts the load. Every gateway must be reachable. */
     public Audit(ClientConfig config, Options options, PrintWriter diagnostics) {
@@ -82,6 +83,12 @@ public final class Audit implements AutoCloseable {
         approvals = new ApprovalLoad(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()));
     }
 
+    /** Adds scoped tokens that follow their events. They need release 3.0.0. */
+    public void startEvents() {
+        events =
+                new EventFollowers(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()), workload);
+    }
+
     public long getAcknowledgedCount() {
         return recording.getAcknowledgedCount();
     }
@@ -102,6 +109,9 @@ public final class Audit implements AutoCloseable {
         reader.close();
         if (approvals != null) {
             checkApprovals(approvals, report);
+        }
+        if (events != null) {
+            events.checkEvents(report, options.recoveryTimeout());
         }
         report.addNote(recording.describeCounts());
         recording.reportCalls(report);
@@ -131,10 +141,12 @@ public final class Audit implements AutoCloseable {
     @Override
     public void close() {
         ApprovalLoad approvalLoad = approvals;
+        EventFollowers eventFollowers = events;
         try (client;
                 submitter;
                 reader;
-                approvalLoad) {
+                approvalLoad;
+                eventFollowers) {
             stopLoad();
         }
     }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.hexmoor.protocol.codec.AccountRecord;
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.AccountState;
@@ -158,6 +159,7 @@ final class HttpReader {
                 id.low(),
                 json.optional("reference").map(JsonNode::asText),
                 parseLong(json, "amount"),
-                parseLong(json, "balance_after"));
+                parseLong(json, "balance_after"),
+                json.has("payer") ? parseLong(json, "payer") : Effects.NO_ACCOUNT);
     }
 }

@@ -5,6 +5,7 @@ import com.hexmoor.cli.verify.SerialExecutor;
 import com.hexmoor.cli.verify.SerialLedger;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.Request.AccountKey;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Checks that each statement lists exactly its account's committed transfers: pass it every record, then call finish. */
@@ -97,7 +99,11 @@ final class StatementChecker {
     private Reply.Entry createEntry(LogRecord record, AccountKey key) {
         Operation transfer = record.operation;
         long amount = 0;
+        var payers = new TreeSet<Long>();
         for (int leg = 0; leg < transfer.legCount; leg++) {
+            if (transfer.legLedgers[leg] == key.ledger() && transfer.legAmounts[leg] < 0) {
+                payers.add(transfer.legAccounts[leg]);
+            }
             if (transfer.legLedgers[leg] == key.ledger() && transfer.legAccounts[leg] == key.account()) {
                 amount += transfer.legAmounts[leg];
             }
@@ -112,6 +118,7 @@ final class StatementChecker {
                         ? Optional.empty()
                         : Optional.of(new String(transfer.text, 0, transfer.textLength, StandardCharsets.UTF_8)),
                 amount,
-                account == null ? 0 : account.balance());
+                account == null ? 0 : account.balance(),
+                payers.size() == 1 && !payers.contains(key.account()) ? payers.first() : Effects.NO_ACCOUNT);
     }
 }

@@ -1,5 +1,6 @@
 package com.hexmoor.testing.history;
 
+import com.hexmoor.protocol.model.EventPage;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Result;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ public final class ClientHistory {
     private final boolean hasHiddenRetries;
     private final List<Submission> submissions = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
+    private final List<EventStream> eventStreams = new ArrayList<>();
     private final Set<Long> resentPositions = new HashSet<>();
     private AuthorizationHistory authorizations = new AuthorizationHistory();
     private long lookupDuplicateCount;
@@ -71,6 +73,18 @@ public final class ClientHistory {
         observedPosition = Math.max(observedPosition, observation.position());
     }
 
+    /** Returns the stream for the pages of a new reader of events. */
+    public synchronized EventStream addEventStream(EventStream.Reader reader) {
+        eventStreams.add(new EventStream(reader));
+        return eventStreams.getLast();
+    }
+
+    /** See {@link EventStream#recordPage}. */
+    public synchronized void recordEvents(EventStream stream, long minPosition, EventPage page) {
+        stream.recordPage(minPosition, page);
+        page.events().forEach(event -> observedPosition = Math.max(observedPosition, event.position()));
+    }
+
     public synchronized AuthorizationHistory getAuthorizations() {
         return authorizations;
     }
@@ -117,6 +131,10 @@ public final class ClientHistory {
 
     synchronized List<Submission> getSubmissions() {
         return List.copyOf(submissions);
+    }
+
+    synchronized List<EventStream> getEventStreams() {
+        return List.copyOf(eventStreams);
     }
 
     synchronized List<Read> getReads() {

@@ -16,6 +16,7 @@ import com.hexmoor.protocol.model.Duplicate;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.Result;
@@ -30,7 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Replays the published order on the serial executor, checks every outcome, and keeps every version of the state. */
@@ -170,8 +173,24 @@ final class SerialHistory {
             statements
                     .computeIfAbsent(key, _ -> new ArrayList<>())
                     .add(new StatementEntry(
-                            entry.position(), time, transfer.id(), transfer.reference(), amount, account.balance()));
+                            entry.position(),
+                            time,
+                            transfer.id(),
+                            transfer.reference(),
+                            amount,
+                            account.balance(),
+                            findPayer(transfer, key)));
         }
+    }
+
+    private static @Nullable Long findPayer(Transfer transfer, AccountKey key) {
+        Set<Long> payers = transfer.legs().stream()
+                .filter(leg -> leg.amount() < 0 && leg.ledger().equals(key.ledger()))
+                .map(Leg::account)
+                .collect(Collectors.toSet());
+        return payers.size() == 1 && !payers.contains(key.account())
+                ? payers.iterator().next()
+                : null;
     }
 
     private NavigableMap<Long, NavigableMap<Long, Account>> getVersions(String ledger) {

@@ -405,8 +405,9 @@ class CheckersTest {
     }
 
     private static Reply.Entry createEntry(LogRecord record, long balanceAfter) {
+        long payer = record.operation.legAccounts[0];
         return new Reply.Entry(
-                record.position, TIME_MILLIS, 0, record.operation.idLow, Optional.empty(), 1, balanceAfter);
+                record.position, TIME_MILLIS, 0, record.operation.idLow, Optional.empty(), 1, balanceAfter, payer);
     }
 
     /** Records the last page of ledger 0, which has its six witness accounts, after plantDefect has changed it. */

@@ -10,6 +10,7 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.ApprovalMapper;
 import com.hexmoor.protocol.model.ApprovalTerms;
 import com.hexmoor.protocol.model.LogEntry;
@@ -114,6 +115,10 @@ final class ApprovalTraffic {
         retries.forEach(Runnable::run);
         waitForCalls();
         connections.values().forEach(Connection::close);
+    }
+
+    List<AccountKey> listAccounts(String principal) {
+        return generator.listAccounts(principal);
     }
 
     void checkLog(List<LogEntry> log) {

@@ -31,6 +31,7 @@ final class Simulation {
     private final Workload workload;
     private final TokenCheck tokenCheck;
     private final ApprovalTraffic approvals;
+    private final EventTraffic events;
     private final Reconfiguration reconfiguration;
     private final RandomChoices archiveRandom;
     private final ArchiveFaults archiveFaults;
@@ -46,6 +47,7 @@ final class Simulation {
         scenario = Objects.requireNonNullElse(forcedScenario, Scenario.drawScenario(random));
         archiveRandom = ArchiveFaults.createRandom(seed);
         Map<String, String> settings = ArchiveFaults.drawSettings(archiveRandom);
+        settings.putAll(EventTraffic.drawSettings(seed));
         settings.putAll(settingOverrides);
         String forcedDivergence = settings.remove(DivergenceFaults.KINDS_OVERRIDE);
         SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
@@ -60,6 +62,7 @@ final class Simulation {
         congestion = new CongestionFaults(context, workload, seed);
         tokenCheck = new TokenCheck(context, workload.getAdmin());
         approvals = new ApprovalTraffic(context, workload, seed);
+        events = new EventTraffic(context, workload, approvals, seed);
         reconfiguration = new Reconfiguration(context, workload, seed);
     }
 
@@ -90,6 +93,7 @@ final class Simulation {
             requireFinished("a healed cluster takes new operations");
             OldRetries.retryWithoutIdObjects(context, workload, archiveRandom);
             requireFinished("retries finish once the archive is intact");
+            events.requireFinished();
             tokenCheck.requireRevocation();
             CommonCheckpointReader.recordCheckpoints(context);
             List<LogEntry> log = new FinalAudit(context, workload.getAdmin()).auditCluster();
@@ -135,6 +139,7 @@ final class Simulation {
         if (random.drawChance(0.2)) {
             tokenCheck.startProbes(trafficNanos);
         }
+        events.scheduleIfDrawn(trafficNanos);
         if (scenario.isOutage()) {
             new Outage(context, supervisor, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {

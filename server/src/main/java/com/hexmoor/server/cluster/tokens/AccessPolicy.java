@@ -115,10 +115,12 @@ public final class AccessPolicy {
      */
     public boolean mayLookUp(Token token, RecordPage.Cursor record, Operation operation) {
         BitSet approvedChecks = record.decodeApprovedChecks(operation);
-        return checkScope(
-                        token,
-                        operation,
-                        record.getPrincipal() == token.principalNumber() ? approvedChecks : NO_APPROVED_CHECKS)
+        return mayLookUp(token, record.getPrincipal(), operation, approvedChecks);
+    }
+
+    /** The same for a decoded record. */
+    public boolean mayLookUp(Token token, long submitter, Operation operation, BitSet approvedChecks) {
+        return checkScope(token, operation, submitter == token.principalNumber() ? approvedChecks : NO_APPROVED_CHECKS)
                 == null;
     }
 
@@ -164,7 +166,7 @@ public final class AccessPolicy {
             return checkRole(token, TokenRole.READ);
         }
         return switch (request) {
-            case Request.ReadPosition _, Request.CheckHistory _, Request.FindPosition _ -> null;
+            case Request.ReadPosition _, Request.CheckHistory _, Request.FindPosition _, Request.ReadEvents _ -> null;
             case Request.ReadBalances read -> checkAccounts(token, read.accounts());
             case Request.LookupTransfer lookup ->
                 lookup.principal().isEmpty() || lookup.principal().equals(token.principal())

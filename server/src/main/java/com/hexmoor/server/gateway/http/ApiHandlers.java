@@ -81,6 +81,7 @@ final class ApiHandlers {
                     "to",
                     "cursor",
                     "limit"),
+            new Route(GET, "/v1/events", EventHandler::readEvents, "cursor", "from", "wait_ms", "limit", "ledgers"),
             new Route(GET, "/v1/log", ApiHandlers::readLog, "from", "limit"),
             new Route(POST, "/v1/tokens", request -> request.handleBody(body -> createToken(request, body))),
             new Route(POST, "/v1/approvals", request -> request.handleBody(body -> createApproval(request, body))),
@@ -351,7 +352,7 @@ final class ApiHandlers {
                 HttpResponses.createResponse(HttpResponseStatus.OK, JsonResponses.CONTENT_TYPE, OPENAPI));
     }
 
-    private static int getLimit(ApiRequest request) {
+    static int getLimit(ApiRequest request) {
         return (int) request.getLong("limit", 1, FrameLimits.MAX_ITEMS, DEFAULT_LIMIT);
     }
 

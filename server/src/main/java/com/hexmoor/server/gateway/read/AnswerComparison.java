@@ -104,9 +104,10 @@ final class AnswerComparison {
                     ? isPrefix(page, parsePage(otherStatement))
                     : isNotFound(other) && page.entries.isEmpty() && page.cursor != null && !page.cursor.isOpened();
         }
-        Reply expected = query instanceof Query.Log && other instanceof Reply.Records part
-                ? truncatePart(part, getPosition(answer))
-                : other;
+        Reply expected =
+                (query instanceof Query.Log || query instanceof Query.Events) && other instanceof Reply.Records part
+                        ? truncatePart(part, getPosition(answer))
+                        : other;
         return Arrays.equals(encodeReply(answer), encodeReply(expected));
     }
 

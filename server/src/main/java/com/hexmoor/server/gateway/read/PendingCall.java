@@ -9,7 +9,7 @@ import com.hexmoor.server.gateway.submission.Submission;
 import java.util.function.Consumer;
 
 /** An admitted request. Only its first reply counts, so the work behind it may race with its timeout. */
-final class PendingCall {
+public final class PendingCall {
     private final ClientConnection connection;
     private final long deadlineNanos;
     private final Timers timers;
@@ -26,25 +26,34 @@ final class PendingCall {
                 deadlineNanos, () -> sendFailure(ErrorCode.TIMEOUT, "no answer within " + timeoutMillis + " ms"));
     }
 
-    Token getToken() {
+    public Token getToken() {
         return connection.getToken();
     }
 
     /** Returns the caller of this call's queries, which the end of its connection cancels. */
-    QueryCaller createCaller() {
+    public QueryCaller createCaller() {
         return new QueryCaller(getToken().principalNumber(), deadlineNanos, () -> !connection.isOpen());
     }
 
-    boolean isAnswered() {
+    public long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    /** Returns whether the connection has ended, or its token has been revoked. */
+    public boolean isAbandoned() {
+        return !connection.isOpen() || connection.isRevoked;
+    }
+
+    public boolean isAnswered() {
         return isAnswered;
     }
 
     /** Runs cleanup when the call is answered, also by its timeout. */
-    void addCleanup(Runnable cleanup) {
+    public void addCleanup(Runnable cleanup) {
         onReply = onReply.andThen(reply -> cleanup.run());
     }
 
-    void sendReply(Reply reply) {
+    public void sendReply(Reply reply) {
         if (!isAnswered) {
             isAnswered = true;
             timers.cancelTimer(timeoutTimer);
@@ -52,7 +61,7 @@ final class PendingCall {
         }
     }
 
-    void sendFailure(ErrorCode code, String message) {
+    public void sendFailure(ErrorCode code, String message) {
         sendReply(new Reply.Failure(code, message));
     }
 }

@@ -9,6 +9,7 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.messages.AccountRanges;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.messages.StatementCursor;
@@ -18,9 +19,7 @@ import com.hexmoor.server.rpc.ReplicaClient.Route;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -105,7 +104,7 @@ public final class QueryService {
             Consumer<Reply> onReply) {
         var query = new Query.Accounts(
                 position,
-                selectRanges(scope, request.ledger(), request.firstAccount()),
+                AccountRanges.fromScope(scope, request.ledger()).toScope(request.ledger(), request.firstAccount()),
                 Math.clamp(request.limit(), 1, FrameLimits.MAX_ITEMS),
                 !request.nodeId().isEmpty());
         send(request.ledger(), request.nodeId(), query, caller, onReply);
@@ -175,6 +174,11 @@ public final class QueryService {
                 onFinished,
                 replies ->
                         mergeQueue.compute(() -> LogPages.mergePages(replies, fromPosition, endPosition), onFinished));
+    }
+
+    /** Answers with {@link Reply.Records} that are complete through their position. */
+    public void readEvents(int ledger, Query.Events query, QueryCaller caller, Consumer<Reply> onReply) {
+        send(ledger, "", query, caller, onReply);
     }
 
     /** Handles a QUERY_REPLY message after its type byte. */
@@ -264,21 +268,5 @@ public final class QueryService {
                 }
             });
         }
-    }
-
-    /** Returns the parts of scope on ledger from firstAccount on, in ascending order and without overlap. */
-    private static List<ScopeRange> selectRanges(List<ScopeRange> scope, int ledger, long firstAccount) {
-        var sorted = new ArrayList<>(scope.isEmpty() ? List.of(new ScopeRange(ledger, 0, Long.MAX_VALUE)) : scope);
-        sorted.sort(Comparator.comparingLong(ScopeRange::firstAccount));
-        var ranges = new ArrayList<ScopeRange>();
-        long coveredAccount = Math.max(0, firstAccount) - 1;
-        for (ScopeRange range : sorted) {
-            if (range.coversLedger(ledger) && range.lastAccount() > coveredAccount) {
-                ranges.add(new ScopeRange(
-                        ledger, Math.max(range.firstAccount(), coveredAccount + 1), range.lastAccount()));
-                coveredAccount = range.lastAccount();
-            }
-        }
-        return ranges;
     }
 }

@@ -38,7 +38,7 @@ public final class ReadPositions {
      * once it is known to be committed. Otherwise it fails call. Without a token lease every call needs the
      * leader, whose token table precedes its answer.
      */
-    void resolvePosition(PendingCall call, long requestedPosition, LongConsumer onPosition) {
+    public void resolvePosition(PendingCall call, long requestedPosition, LongConsumer onPosition) {
         if (isServedLocally(requestedPosition)) {
             onPosition.accept(requestedPosition);
             return;

@@ -17,6 +17,7 @@ import com.hexmoor.server.gateway.connection.PermitKind;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class RequestHandler {
     private final TokenAdministration tokens;
 
     private final ApprovalIssuer approvals;
+    private final BiConsumer<PendingCall, Request.ReadEvents> readEvents;
     private final ReadPermits permits;
     private final RequestPacer pacer;
     private final LargeReads largeReads;
@@ -47,7 +49,8 @@ public final class RequestHandler {
             BalanceReads balanceReads,
             ScopedQueries queries,
             TokenAdministration tokens,
-            ApprovalIssuer approvals) {
+            ApprovalIssuer approvals,
+            BiConsumer<PendingCall, Request.ReadEvents> readEvents) {
         this.runtime = runtime;
         this.timers = timers;
         this.output = output;
@@ -57,6 +60,7 @@ public final class RequestHandler {
         this.queries = queries;
         this.tokens = tokens;
         this.approvals = approvals;
+        this.readEvents = readEvents;
 
         permits = new ReadPermits(runtime, settings);
         pacer = new RequestPacer(runtime, timers, settings.maxUnplacedBytes() / 4);
@@ -148,6 +152,8 @@ public final class RequestHandler {
             case Request.ReadStatement read -> 1 + read.limit() / 125;
             case Request.ListAccounts list -> 1 + list.limit() / 500;
             case Request.ReadLog read -> 1 + read.limit() / 1000;
+            // Most of these wait for a long time, so they have a budget of their own.
+            case Request.ReadEvents _ -> 0;
             default -> 1;
         };
     }
@@ -171,6 +177,7 @@ public final class RequestHandler {
             case Request.ReadTotals read -> queries.readTotals(call, read);
             case Request.FindPosition find -> queries.findPosition(call, find);
             case Request.ReadLog read -> queries.readLog(call, read);
+            case Request.ReadEvents read -> readEvents.accept(call, read);
             case Request.CheckHistory check -> positions.checkHistory(call, check.mark());
             case Request.ListNodes _ -> call.sendReply(listNodes());
             case Request.CreateToken create -> tokens.createToken(call, create);

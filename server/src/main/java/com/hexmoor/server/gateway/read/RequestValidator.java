@@ -47,6 +47,7 @@ public final class RequestValidator {
                         : checkLimit(read.limit(), FrameLimits.MAX_LOG_RECORDS);
             case Request.CreateToken create ->
                 findFirst(checkPrincipal("principal", create.principal()), checkScope(create.scope()));
+            case Request.ReadEvents read -> checkEventsRequest(read);
             case Request.CreateApproval create -> checkTerms(create.terms());
             case Request.ReadPosition _,
                     Request.RotateApprovalKey _,
@@ -57,6 +58,23 @@ public final class RequestValidator {
                     Request.RevokeToken _,
                     Request.ChangeLayout _ -> null;
         };
+    }
+
+    private Reply.@Nullable Failure checkEventsRequest(Request.ReadEvents read) {
+        if (read.fromPosition() < 0) {
+            return createInvalid("from=" + read.fromPosition() + " is negative");
+        }
+        if (read.fromPosition() > 0 && !read.cursor().isEmpty()) {
+            return createInvalid("cursor and from exclude each other");
+        }
+        if (read.waitMillis() < 0 || read.waitMillis() > FrameLimits.MAX_EVENT_WAIT_MILLIS) {
+            return createInvalid("wait_ms=" + read.waitMillis() + " is outside 0-" + FrameLimits.MAX_EVENT_WAIT_MILLIS);
+        }
+        Reply.Failure defect = checkLimit(read.limit(), FrameLimits.MAX_ITEMS);
+        for (int ledger : read.ledgers()) {
+            defect = defect != null ? defect : checkLedger(ledger);
+        }
+        return defect;
     }
 
     private Reply.@Nullable Failure checkKeys(List<Request.AccountKey> keys) {

@@ -17,6 +17,15 @@ public final class KnownHistory {
         return branches == null ? HistoryMark.NONE : branches.createMark(Math.max(committedPosition, placedPosition));
     }
 
+    /** Returns the mark of position, or of the committed position if that is lower. */
+    public HistoryMark createMarkThrough(long position) {
+        return branches == null ? HistoryMark.NONE : branches.createMark(Math.min(committedPosition, position));
+    }
+
+    public long getCommittedPosition() {
+        return committedPosition;
+    }
+
     /** Returns whether a leader has reported branches, and they do not contradict mark. */
     public boolean hasBranchOf(HistoryMark mark) {
         return branches != null && !branches.contradicts(mark);

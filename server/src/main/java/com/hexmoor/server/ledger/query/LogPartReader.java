@@ -1,15 +1,13 @@
 package com.hexmoor.server.ledger.query;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
 import com.hexmoor.server.messages.Query;
+import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -22,7 +20,7 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers one {@link Query.Log} on a replica. A repeat's outcome is in its original's record, which can be anywhere in the
+ * Answers one {@link Query.Log} or {@link Query.Events} on a replica. A repeat's outcome is in its original's record, which can be anywhere in the
  * history. A first scan reads a few local originals, and lists the others. Those are read in parallel, in rounds of growing
  * size, until {@link #MAX_ROUNDS_NANOS}. A second scan then ends the part before the first repeat that is still unresolved.
  */
@@ -42,9 +40,7 @@ final class LogPartReader {
     private final ReplicaView view;
     private final QueryQueues queues;
     private final PendingQuery pending;
-    private final long fromPosition;
-    private final long toPosition;
-    private final int maxPartBytes;
+    private final PartSelection selection;
     private final long maxOriginalCount;
     private final Consumer<HistoryUnavailableException> onUnavailable;
 
@@ -54,23 +50,19 @@ final class LogPartReader {
 
     private int runningTaskCount;
 
-    /** Every operation through toPosition must be decided. */
     LogPartReader(
             NodeRuntime runtime,
             ReplicaView view,
             QueryQueues queues,
             PendingQuery pending,
-            long fromPosition,
-            long toPosition,
+            PartSelection selection,
             Consumer<HistoryUnavailableException> onUnavailable) {
         this.runtime = runtime;
         this.view = view;
         this.queues = queues;
         this.pending = pending;
-        this.fromPosition = fromPosition;
-        this.toPosition = toPosition;
+        this.selection = selection;
         this.onUnavailable = onUnavailable;
-        maxPartBytes = ((Query.Log) pending.query).maxPartBytes();
         maxOriginalCount = Math.max(MIN_ORIGINAL_COUNT, runtime.getMemoryBytes() / HEAP_BYTES_PER_ORIGINAL);
     }
 
@@ -81,24 +73,29 @@ final class LogPartReader {
     private void startScan(boolean isFirstScan) {
         view.getHistory()
                 .scan(
-                        pending.readsArchive ? queues.archiveQueues.chooseQueue() : queues.choosePageQueue(),
+                        pending.readsArchive ? queues.archiveQueues.chooseQueue() : choosePageQueue(),
                         scanner -> Optional.ofNullable(pending.isFinished() ? null : readPart(scanner, isFirstScan))
                                 .map(part -> pending.encodeAnswer(() -> part)),
                         answer -> answer.ifPresentOrElse(pending::finish, () -> startRound(2 * TASKS_PER_ROUND)),
                         onUnavailable);
     }
 
+    private BackgroundQueue choosePageQueue() {
+        return pending.query instanceof Query.Events events && events.isFeed()
+                ? queues.feedQueue
+                : queues.choosePageQueue();
+    }
+
     /** Returns null if the first scan leaves originals unread. */
     private @Nullable Reply readPart(HistoryScanner scanner, boolean isFirstScan) {
         var page = new RecordPage.Builder();
-        var in = new ByteReader();
-        var participants = new int[Operation.MAX_PARTICIPANTS];
         HistoryRecord record = scanner.record;
-        long endPosition = toPosition;
-        boolean found = scanner.seekPosition(fromPosition);
+        long endPosition = selection.toPosition();
+        long scannedCount = 0;
+        boolean found = scanner.seekPosition(selection.fromPosition());
         for (; found && record.position <= endPosition; found = scanner.next()) {
-            RecordPayload.decodeParticipants(record.wrapPayload(in), participants);
-            if (participants[0] != view.getLedger()) {
+            endPosition = ++scannedCount >= selection.maxScannedCount() ? record.position : endPosition;
+            if (!selection.filter().test(record)) {
                 continue;
             }
             if (RecordDecoder.getDecidedOutcome(record) == Outcome.REPEAT && !resolveRepeat(scanner)) {
@@ -108,8 +105,12 @@ final class LogPartReader {
                 unreadOriginals.add(record.originalPosition);
                 endPosition = unreadOriginals.size() >= maxOriginalCount ? record.position : endPosition;
             }
-            RecordDecoder.addRecord(record, Outcome.isDuplicate(record.outcome) ? record.originalPosition : 0, page);
-            endPosition = page.getByteCount() >= maxPartBytes ? record.position : endPosition;
+            if (!Outcome.isDuplicate(record.outcome)) {
+                RecordDecoder.addRecord(record, 0, page);
+            } else if (selection.includesDuplicates()) {
+                RecordDecoder.addRecord(record, record.originalPosition, page);
+            }
+            endPosition = page.getByteCount() >= selection.maxPartBytes() ? record.position : endPosition;
         }
         return isFirstScan && !unreadOriginals.isEmpty()
                 ? null

@@ -19,6 +19,10 @@ public final class QueryQueues {
 
     final BackgroundQueue statementQueue;
     final BackgroundQueue captureQueue;
+
+    /** For the gateways' feeds of events, which must not wait behind scans of the history. */
+    final BackgroundQueue feedQueue;
+
     final QueryPermits statementPermits = new QueryPermits(1);
     final QueryPermits totalsPermits = new QueryPermits(2);
     final QueryPermits logPermits;
@@ -38,6 +42,7 @@ public final class QueryQueues {
     public QueryQueues(NodeRuntime runtime) {
         statementQueue = runtime.createBackgroundQueue("query-statement");
         captureQueue = runtime.createBackgroundQueue("query-snapshot");
+        feedQueue = runtime.createBackgroundQueue("query-feed");
         int archiveQueueCount =
                 Math.clamp(runtime.getMemoryBytes() / HEAP_BYTES_PER_ARCHIVE_QUEUE, 1, MAX_ARCHIVE_QUEUES);
         archiveQueues = new QueuePool(runtime, "query-archive", archiveQueueCount);

@@ -192,7 +192,7 @@ public final class ReplicaQueries {
         boolean isPastDecided = view.getDecidedPosition() < position && position <= view.getExecutedPosition();
         return nowNanos - pending.receivedNanos >= STALL_NANOS
                 && switch (pending.query) {
-                    case Query.Totals _ -> isPastDecided;
+                    case Query.Totals _, Query.Events _ -> isPastDecided;
                     case Query.Log log -> isPastDecided && view.getDecidedPosition() < log.fromPosition();
                     default -> awaitsOutcome(pending);
                 };
@@ -242,18 +242,9 @@ public final class ReplicaQueries {
         switch (pending.query) {
             case Query.Lookup lookup -> startLookup(pending, lookup);
             case Query.Statement statement -> startStatement(pending, statement, decidedPosition);
-            case Query.Log log -> {
-                long toPosition = Math.min(position, decidedPosition);
-                new LogPartReader(
-                                runtime,
-                                view,
-                                queues,
-                                pending,
-                                log.fromPosition(),
-                                toPosition,
-                                cause -> failUnavailable(pending, cause))
-                        .startReading();
-            }
+            case Query.Log log -> startPart(pending, PartSelection.forLog(log, view.getLedger(), decidedPosition));
+            case Query.Events events ->
+                startPart(pending, PartSelection.forEvents(events, view.getLedger(), decidedPosition));
             case Query.PositionAt search ->
                 answerInBackground(
                         pending,
@@ -277,6 +268,11 @@ public final class ReplicaQueries {
             }
         }
         return true;
+    }
+
+    private void startPart(PendingQuery pending, PartSelection selection) {
+        new LogPartReader(runtime, view, queues, pending, selection, cause -> failUnavailable(pending, cause))
+                .startReading();
     }
 
     private void startStatement(PendingQuery pending, Query.Statement statement, long decidedPosition) {
@@ -373,6 +369,7 @@ public final class ReplicaQueries {
                 && switch (query) {
                     case Query.Lookup _, Query.LogPositionAt _ -> false;
                     case Query.Log log -> log.fromPosition() <= localPosition;
+                    case Query.Events _ -> query.position() <= localPosition;
                     case Query.PositionAt _ -> localPosition > 0;
                     case Query.Statement statement ->
                         statement.cursor().position() < localPosition
@@ -402,6 +399,7 @@ public final class ReplicaQueries {
         return switch (pending.query) {
             case Query.Statement _ -> queues.statementPermits;
             case Query.Log _, Query.PositionAt _ -> queues.logPermits;
+            case Query.Events events -> events.isFeed() ? null : queues.logPermits;
             case Query.Accounts _ -> accountPermits;
             default -> null;
         };

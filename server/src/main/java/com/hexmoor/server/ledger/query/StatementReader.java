@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.query;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.ledger.history.HistoryRecord;
@@ -263,6 +264,7 @@ final class StatementReader {
         Optional<String> reference = transfer.textLength == Operation.NO_REFERENCE
                 ? Optional.empty()
                 : Optional.of(new String(transfer.text, 0, transfer.textLength, StandardCharsets.UTF_8));
+        long payer = transfer.findSolePayer(ledger);
         entries.add(new Reply.Entry(
                 record.position,
                 record.timeMillis,
@@ -270,6 +272,7 @@ final class StatementReader {
                 transfer.idLow,
                 reference,
                 amount,
-                balance + amount));
+                balance + amount,
+                payer == query.account() ? Effects.NO_ACCOUNT : payer));
     }
 }

@@ -3,6 +3,7 @@ package com.hexmoor.server.gateway.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
@@ -96,7 +97,7 @@ class AnswerComparisonTest {
     }
 
     private static Reply.Entry createEntry(long position, long balanceAfter) {
-        return new Reply.Entry(position, 0, 0, position, Optional.empty(), 1, balanceAfter);
+        return new Reply.Entry(position, 0, 0, position, Optional.empty(), 1, balanceAfter, Effects.NO_ACCOUNT);
     }
 
     private static Reply createLastPage(long position, Reply.Entry... entries) {

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.scheduling.rules.AccountTerms;
 import java.math.BigInteger;
@@ -94,7 +95,10 @@ final class ModelLog {
                                 : Optional.of(
                                         new String(operation.text, 0, operation.textLength, StandardCharsets.UTF_8)),
                         after.balance() - before.balance(),
-                        after.balance()));
+                        after.balance(),
+                        operation.findSolePayer(ledger) == account
+                                ? Effects.NO_ACCOUNT
+                                : operation.findSolePayer(ledger)));
             }
         }
         return entries;

@@ -1,0 +1,171 @@
+package com.hexmoor.server.gateway.events;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
+import com.hexmoor.protocol.effect.Effects;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.cluster.tokens.AccessPolicy;
+import com.hexmoor.server.cluster.tokens.Token;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Applies the rule of what a token may see of a record, and encodes one page. Its page numbers the principals anew. */
+final class EventPageWriter {
+    /** The outcome of a redacted rejection, whose code and index would reveal the state of other members' accounts. */
+    private static final int REDACTED_REJECTION = Outcome.encodeFailure(Outcome.MAX_CODE);
+
+    private static final long[] NO_APPROVERS = {};
+
+    /** Buffers that all pages of a gateway share. */
+    static final class Scratch {
+        private final Operation operation = new Operation();
+        private final ByteReader reader = new ByteReader();
+        private final ByteWriter payload = new ByteWriter();
+        private final long[] visiblePayers = new long[Operation.MAX_PARTICIPANTS];
+    }
+
+    /** The current record's operation. {@link #addEvent} changes it. */
+    final Operation operation;
+
+    private final Scratch scratch;
+    private final Subscription subscription;
+    private final Token token;
+    private final TokenTable tokens;
+    private final AccessPolicy policy;
+    private final RecordPage.Builder page = new RecordPage.Builder();
+    private final BitSet redactedIndexes = new BitSet();
+    private final Map<Long, Long> pageNumbersByPrincipal = new HashMap<>();
+    private final List<String> principals = new ArrayList<>();
+
+    private long submitter;
+    private long[] approvers = NO_APPROVERS;
+    private int outcome;
+
+    EventPageWriter(Scratch scratch, Subscription subscription, TokenTable tokens, AccessPolicy policy) {
+        this.scratch = scratch;
+        this.subscription = subscription;
+        this.tokens = tokens;
+        this.policy = policy;
+        operation = scratch.operation;
+        token = subscription.token;
+    }
+
+    int getEventCount() {
+        return page.getRecordCount();
+    }
+
+    int getByteCount() {
+        return page.getByteCount();
+    }
+
+    /** Decodes the current record of source, which changes an account in the scope, and returns whether it is an event of the token. */
+    boolean loadRecord(EventSource source) {
+        submitter = wrapPayload(source).readVarint();
+        approvers = RecordPayload.decodeApprovers(wrapPayload(source), operation);
+        outcome = source.getChunk().getOutcome(source.getIndex());
+        return outcome == Outcome.COMMITTED
+                || submitter == token.principalNumber()
+                || Arrays.stream(approvers).anyMatch(approver -> approver == token.principalNumber());
+    }
+
+    /** Returns whether the gateway knows the ledgers and principals of the loaded record, which can arrive before them. */
+    boolean canNameRecord() {
+        boolean isKnown = tokens.findPrincipalName(submitter) != null;
+        for (long approver : approvers) {
+            isKnown &= tokens.findPrincipalName(approver) != null;
+        }
+        for (int index = 0; index < operation.participantCount; index++) {
+            isKnown &= operation.participants[index] < subscription.accountsByLedger.length;
+        }
+        return isKnown;
+    }
+
+    /** Returns whether ledger is one of the loaded event's ledgers. */
+    boolean isEventLedger(int ledger) {
+        return subscription.accountsByLedger[ledger].isChangedBy(operation, ledger);
+    }
+
+    /** Adds the loaded record, which is the current one of source. */
+    void addEvent(EventSource source) {
+        if (!maySeeWholeEntry(source)) {
+            redactRecord();
+            redactedIndexes.set(page.getRecordCount());
+        }
+        long[] pageApprovers = approvers.length == 0
+                ? NO_APPROVERS
+                : Arrays.stream(approvers).map(this::assignPageNumber).toArray();
+        ByteWriter payload = scratch.payload.clear();
+        RecordPayload.encode(assignPageNumber(submitter), pageApprovers, operation, payload);
+        page.addRecord(
+                source.getPosition(),
+                source.getChunk().getTimeMillis(source.getIndex()),
+                outcome,
+                0,
+                payload.getArray(),
+                0,
+                payload.getLength());
+    }
+
+    Reply.Events buildReply(EventCursor nextCursor, boolean isCaughtUp, List<Integer> unavailableLedgers) {
+        return new Reply.Events(
+                principals, page.buildPage(), redactedIndexes, nextCursor.formatText(), isCaughtUp, unavailableLedgers);
+    }
+
+    /** An opening or an update has only the values of an account in the scope, which the token may read. */
+    private boolean maySeeWholeEntry(EventSource source) {
+        if (token.scope().isUnrestricted() || operation.administersAccount()) {
+            return true;
+        }
+        return (submitter == token.principalNumber() || token.role().includes(TokenRole.ADMIN))
+                && policy.mayLookUp(
+                        token,
+                        submitter,
+                        operation,
+                        RecordPayload.decodeApprovedChecks(wrapPayload(source), operation));
+    }
+
+    /** Keeps the legs in the scope and, on their ledgers, the debits if they all come from one account. */
+    private void redactRecord() {
+        for (int index = 0; index < operation.participantCount; index++) {
+            int ledger = operation.participants[index];
+            scratch.visiblePayers[index] = isEventLedger(ledger) ? operation.findSolePayer(ledger) : Effects.NO_ACCOUNT;
+        }
+        int legCount = operation.legCount;
+        operation.legCount = 0;
+        for (int leg = 0; leg < legCount; leg++) {
+            int ledger = operation.legLedgers[leg];
+            long account = operation.legAccounts[leg];
+            long amount = operation.legAmounts[leg];
+            if (subscription.accountsByLedger[ledger].contains(account)
+                    || (amount < 0 && account == scratch.visiblePayers[operation.findParticipant(ledger)])) {
+                operation.addLeg(ledger, account, amount);
+            }
+        }
+        operation.conditionCount = 0;
+        operation.expiresAtMicros = Effects.NO_EXPIRY;
+        approvers = NO_APPROVERS;
+        outcome = outcome == Outcome.COMMITTED ? outcome : REDACTED_REJECTION;
+    }
+
+    private long assignPageNumber(long principal) {
+        return pageNumbersByPrincipal.computeIfAbsent(principal, _ -> {
+            principals.add(Objects.requireNonNull(tokens.findPrincipalName(principal)));
+            return principals.size() - 1L;
+        });
+    }
+
+    private ByteReader wrapPayload(EventSource source) {
+        return source.getChunk().wrapPayload(source.getIndex(), scratch.reader);
+    }
+}

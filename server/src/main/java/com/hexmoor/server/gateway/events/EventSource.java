@@ -1,0 +1,54 @@
+package com.hexmoor.server.gateway.events;
+
+import com.hexmoor.server.messages.AccountRanges;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over the records of one ledger that change an account in a scope, in position order. */
+final class EventSource {
+    final int ledger;
+
+    private final Iterator<EventChunk> chunks;
+    private final AccountRanges accounts;
+    private final long afterPosition;
+    private final BitSet matchingIndexes = new BitSet();
+    private @Nullable EventChunk chunk;
+    private int index;
+    private long position;
+
+    EventSource(int ledger, Iterator<EventChunk> chunks, AccountRanges accounts, long afterPosition) {
+        this.ledger = ledger;
+        this.chunks = chunks;
+        this.accounts = accounts;
+        this.afterPosition = afterPosition;
+    }
+
+    /** Moves to the next record, or returns false at the end. */
+    boolean readNext() {
+        index = matchingIndexes.nextSetBit(index + 1);
+        while (index < 0 && chunks.hasNext()) {
+            chunk = chunks.next();
+            matchingIndexes.clear();
+            chunk.collectRecords(accounts, matchingIndexes);
+            index = matchingIndexes.nextSetBit(chunk.findIndexAfter(afterPosition));
+        }
+        if (index >= 0) {
+            position = getChunk().getPosition(index);
+        }
+        return index >= 0;
+    }
+
+    long getPosition() {
+        return position;
+    }
+
+    EventChunk getChunk() {
+        return Objects.requireNonNull(chunk, "the source has no current record");
+    }
+
+    int getIndex() {
+        return index;
+    }
+}

@@ -1,0 +1,158 @@
+package com.hexmoor.server.gateway.events;
+
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.gateway.read.QueryCaller;
+import com.hexmoor.server.messages.AccountRanges;
+import com.hexmoor.server.messages.Query;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Follows one ledger for all of a gateway's readers, and keeps its recent chunks. */
+final class LedgerFeed {
+    /** All feeds ask at multiples of this, so that a reader gets the parts of an FX transfer together. It bounds each reader's pages a second. */
+    private static final long INTERVAL_NANOS = 20_000_000;
+
+    private static final long QUERY_TIMEOUT_NANOS = 2_000_000_000;
+    private static final long RETRY_DELAY_NANOS = 100_000_000;
+    private static final int MAX_PART_BYTES = 1 << 20;
+
+    /** Bounds the time of one reader's search. */
+    private static final int MAX_CHUNK_COUNT = 2048;
+
+    final ScopeIndex<Subscription> subscriptions = new ScopeIndex<>();
+
+    /** The reads that wait for this feed to reach the end of the log. */
+    final Set<EventRead> awaitingReads = new LinkedHashSet<>();
+
+    private final EventContext context;
+    private final EventFeeds feeds;
+    private final int ledger;
+    private final TreeMap<Long, EventChunk> chunksByLastPosition = new TreeMap<>();
+
+    /** The chunks have every record after startPosition and through endPosition. */
+    private long startPosition;
+
+    private long endPosition;
+    private boolean hasAnswer;
+    private boolean isUnavailable;
+    private boolean isClosed;
+
+    LedgerFeed(EventContext context, EventFeeds feeds, int ledger) {
+        this.context = context;
+        this.feeds = feeds;
+        this.ledger = ledger;
+        // A first query for a committed position gets an answer on an idle log too.
+        startPosition = Math.max(0, context.sequencer().getHistory().getCommittedPosition() - 1);
+        endPosition = startPosition;
+        context.timers().scheduleAt(context.runtime().getNanoTime(), this::sendQuery);
+    }
+
+    long getStartPosition() {
+        return startPosition;
+    }
+
+    long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Returns whether the last query has failed, other than by waiting on an idle log. */
+    boolean isUnavailable() {
+        return isUnavailable;
+    }
+
+    /** Returns whether the ledger is readable and has decided every operation before the ring, so that a read of its history waits for none. */
+    boolean isHistoryReadable() {
+        return hasAnswer && !isUnavailable;
+    }
+
+    /** Returns the chunks that end after position, which must be at least the start position. */
+    Iterator<EventChunk> iterateChunksAfter(long position) {
+        return chunksByLastPosition.tailMap(position, false).values().iterator();
+    }
+
+    /** Returns historyChunk, which must end at the start position, and then the chunks of the ring. */
+    Iterator<EventChunk> iterateChunksAfter(EventChunk historyChunk) {
+        var chunks = new ArrayList<>(List.of(historyChunk));
+        chunks.addAll(chunksByLastPosition.values());
+        return chunks.iterator();
+    }
+
+    /** Returns the last position of the oldest chunk, or Long.MAX_VALUE. */
+    long getOldestChunkPosition() {
+        return chunksByLastPosition.isEmpty() ? Long.MAX_VALUE : chunksByLastPosition.firstKey();
+    }
+
+    void removeOldestChunk() {
+        EventChunk chunk = chunksByLastPosition.pollFirstEntry().getValue();
+        startPosition = chunk.lastPosition;
+        feeds.addRingBytes(-chunk.getHeapBytes());
+    }
+
+    void close() {
+        isClosed = true;
+        while (!chunksByLastPosition.isEmpty()) {
+            removeOldestChunk();
+        }
+    }
+
+    private void sendQuery() {
+        if (isClosed) {
+            return;
+        }
+        boolean isBehind = endPosition < context.sequencer().getHistory().getCommittedPosition();
+        context.queries()
+                .readEvents(
+                        ledger,
+                        new Query.Events(
+                                endPosition + 1, Long.MAX_VALUE, AccountRanges.ALL.toScope(ledger, 0), MAX_PART_BYTES),
+                        new QueryCaller(
+                                TokenTable.SYSTEM_PRINCIPAL,
+                                context.runtime().getNanoTime() + QUERY_TIMEOUT_NANOS,
+                                () -> isClosed),
+                        reply -> {
+                            if (reply instanceof Reply.Records part) {
+                                boolean isFull = part.page().getByteCount() >= MAX_PART_BYTES;
+                                context.buildChunk(ledger, endPosition, part, chunk -> appendChunk(chunk, isFull));
+                            } else {
+                                onFailure(isBehind || ((Reply.Failure) reply).code() != ErrorCode.TIMEOUT);
+                            }
+                        });
+    }
+
+    private void onFailure(boolean isOutage) {
+        isUnavailable = isOutage;
+        awaitingReads.forEach(EventRead::scheduleTurn);
+        context.timers()
+                .scheduleAt(context.runtime().getNanoTime() + (isOutage ? RETRY_DELAY_NANOS : 0), this::sendQuery);
+    }
+
+    private void appendChunk(EventChunk chunk, boolean isFull) {
+        if (isClosed) {
+            return;
+        }
+        hasAnswer = true;
+        isUnavailable = false;
+        endPosition = chunk.lastPosition;
+        if (chunk.getRecordCount() > 0) {
+            chunksByLastPosition.put(chunk.lastPosition, chunk);
+            if (chunksByLastPosition.size() > MAX_CHUNK_COUNT) {
+                removeOldestChunk();
+            }
+            feeds.addRingBytes(chunk.getHeapBytes());
+            feeds.evictChunks();
+            subscriptions.forEachMatch(chunk.accounts, subscription -> subscription.onMatch(ledger, chunk));
+        }
+        awaitingReads.forEach(EventRead::scheduleTurn);
+        long nowNanos = context.runtime().getNanoTime();
+        context.timers()
+                .scheduleAt(
+                        isFull ? nowNanos : (Math.floorDiv(nowNanos, INTERVAL_NANOS) + 1) * INTERVAL_NANOS,
+                        this::sendQuery);
+    }
+}

@@ -1,0 +1,61 @@
+package com.hexmoor.server.gateway.events;
+
+import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.server.cluster.tokens.Token;
+import com.hexmoor.server.messages.AccountRanges;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What a gateway caches for a token that has recently read events: its scope by ledger, and where that last matched. */
+final class Subscription {
+    private static final int OBJECT_BYTES = 256;
+    private static final int BYTES_PER_LEDGER = 16;
+    private static final int BYTES_PER_RANGE = 160;
+
+    final Token token;
+    final AccountRanges[] accountsByLedger;
+
+    /** The ledgers on which the token can have events, ascending. */
+    final int[] ledgers;
+
+    /** For each ledger, a position after which its feed has had no record for this token. */
+    final long[] lastMatchPositions;
+
+    final List<EventRead> reads = new ArrayList<>(1);
+    long lastUseNanos;
+
+    Subscription(Token token, int ledgerCount) {
+        this.token = token;
+        accountsByLedger = new AccountRanges[ledgerCount];
+        Arrays.setAll(
+                accountsByLedger,
+                ledger -> AccountRanges.fromScope(token.scope().ranges(), ledger));
+        ledgers = IntStream.range(0, ledgerCount)
+                .filter(ledger -> accountsByLedger[ledger].getCount() > 0)
+                .toArray();
+        lastMatchPositions = new long[ledgerCount];
+    }
+
+    /** Returns an upper bound on the memory of a subscription of token, with its entries in the feeds' indexes. */
+    static long estimateHeapBytes(Token token, int ledgerCount) {
+        long rangeCount = token.scope().isUnrestricted()
+                ? ledgerCount
+                : token.scope().ranges().stream()
+                        .mapToLong(range -> range.ledger() == ScopeRange.EVERY_LEDGER ? ledgerCount : 1)
+                        .sum();
+        return OBJECT_BYTES + (long) BYTES_PER_LEDGER * ledgerCount + BYTES_PER_RANGE * rangeCount;
+    }
+
+    /** Notes that chunk, the newest of ledger, has a record for this token. */
+    void onMatch(int ledger, EventChunk chunk) {
+        long previousPosition = lastMatchPositions[ledger];
+        if (previousPosition < chunk.lastPosition) {
+            lastMatchPositions[ledger] = chunk.lastPosition;
+            for (int index = 0; index < reads.size(); index++) {
+                reads.get(index).onMatch(ledger, previousPosition, chunk.afterPosition);
+            }
+        }
+    }
+}
