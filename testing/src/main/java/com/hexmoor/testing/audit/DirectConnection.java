@@ -33,7 +33,7 @@ import javax.net.ssl.SSLSocketFactory;
  * One connection to one gateway, without the client library. It sends each submission exactly once, so the gateway's
  * refusals and the order of a connection are checked with no retry in between. One thread calls its methods.
  */
-final class DirectConnection implements ResultFrame.Handler, AutoCloseable {
+public final class DirectConnection implements ResultFrame.Handler, AutoCloseable {
     private static final int MAX_QUEUED_FRAMES = 256;
     private static final int CONNECT_TIMEOUT_MILLIS = 5000;
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
@@ -55,7 +55,7 @@ final class DirectConnection implements ResultFrame.Handler, AutoCloseable {
         reader = Thread.ofPlatform().daemon().start(() -> runConnection(URI.create("tls://" + endpoint), tls));
     }
 
-    static SSLContext createTlsContext(ClientConfig config) {
+    public static SSLContext createTlsContext(ClientConfig config) {
         SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
         if (config.caFile() != null) {
             builder.trustManager(config.caFile().toFile());

@@ -6,6 +6,7 @@ import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.OperationBatch;
 import com.hexmoor.client.ResultListener;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -36,11 +38,19 @@ final class MemberLoad {
     private final long rate;
     private final int durationSeconds;
     private final long startNanos;
+    private final LongConsumer onCommit;
     private final List<Sender> senders = new ArrayList<>();
     private final List<CompletableFuture<Void>> completions = new ArrayList<>();
 
     /** Starts the load. Another load with the same mix and idKey repeats its transfers. */
     MemberLoad(ClientConfig config, TransferMix mix, long idKey, long rate, int durationSeconds) {
+        this(config, mix, idKey, rate, durationSeconds, _ -> {});
+    }
+
+    /** onCommit gets the position of each committed transfer, on its connection's thread. */
+    MemberLoad(
+            ClientConfig config, TransferMix mix, long idKey, long rate, int durationSeconds, LongConsumer onCommit) {
+        this.onCommit = onCommit;
         this.mix = mix;
         this.idKey = idKey;
         this.rate = rate;
@@ -148,6 +158,9 @@ final class MemberLoad {
         @Override
         public void onOutcome(long tag, int outcome, long position, long timeMillis) {
             long nowNanos = getElapsedNanos();
+            if (outcome == Outcome.COMMITTED) {
+                onCommit.accept(position);
+            }
             outcomeCounts[(int) Math.min(durationSeconds, nowNanos / NANOS_PER_SECOND)]++;
             recordResult(tag, (nowNanos - tag) / 1000);
         }

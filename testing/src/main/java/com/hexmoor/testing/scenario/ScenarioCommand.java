@@ -42,6 +42,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         FX_BURST,
         NOISY_MEMBER,
         NOISY_HTTP,
+        EVENTS,
         SCHEDULING_RULES;
 
         @Override
@@ -107,6 +108,7 @@ public final class ScenarioCommand implements Callable<Integer> {
                 case FX_BURST -> overloads.sendBurst(true);
                 case NOISY_HTTP -> new HttpScenarios(context, overloads.prepareCluster()).runNoisyClients();
                 case NOISY_MEMBER -> overloads.runNoisyMember();
+                case EVENTS -> new EventScenario(context).followEvents();
                 case SCHEDULING_RULES -> capacities.compareSchedulingRules();
             }
         }

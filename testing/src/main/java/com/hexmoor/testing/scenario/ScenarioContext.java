@@ -112,7 +112,7 @@ final class ScenarioContext implements AutoCloseable {
     }
 
     /** Opens workload's accounts and warms up the nodes' JIT compilers, once, and waits for lagging replicas. */
-    private void prepareWorkload(Workload workload) throws IOException, InterruptedException {
+    void prepareWorkload(Workload workload) throws IOException, InterruptedException {
         if (openedWorkloads.add(workload)) {
             if (Objects.requireNonNull(profile).hasLowBalances()) {
                 DirectClient.openLowBalances(getCluster(), createPopulation(workload));

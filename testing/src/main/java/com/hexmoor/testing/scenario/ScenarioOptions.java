@@ -61,6 +61,9 @@ final class ScenarioOptions {
     @Nullable
     Long estimatedRate;
 
+    @Option(names = "--members", description = "For events: the members that follow their events.")
+    int memberCount = 15_000;
+
     @Option(names = "--workloads", split = ",", description = "For capacity: the workloads to measure.")
     List<Workload> workloads = List.of(Workload.UNIFORM, Workload.TIGHT_MAKERS, Workload.CLEARING);
 
