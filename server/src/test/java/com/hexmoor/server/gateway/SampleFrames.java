@@ -31,6 +31,7 @@ import com.hexmoor.protocol.frame.Welcome;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -64,6 +65,7 @@ final class SampleFrames {
                 new Request.ListAccounts(20, GBP, 2, 5, ""),
                 new Request.ReadTotals(Request.LATEST, Request.ALL_LEDGERS, "standby-0"),
                 new Request.ReadLog(2, 50),
+                new Request.ReadEvents("", 2, List.of(EUR, USD), 50, 0),
                 new Request.ListNodes(),
                 new Request.CreateToken("bank", TokenRole.TRANSFER, List.of(new ScopeRange(USD, 1, 9))),
                 new Request.CreateApproval(new Terms(
@@ -97,6 +99,8 @@ final class SampleFrames {
                 new Reply.Balances(9, List.of(account)),
                 new Reply.Records(9, List.of("", "admin"), page.buildPage()),
                 new Reply.Statement(9, List.of(new Reply.Entry(5, 1000, 1, 2, Optional.of("rent"), 5, 95, 7)), "next"),
+                new Reply.Events(
+                        List.of("admin"), page.buildPage(), BitSet.valueOf(new long[] {2}), "next", true, List.of(EUR)),
                 new Reply.Accounts(9, List.of(account), -1),
                 new Reply.Totals(9, List.of(new Reply.LedgerTotal(1, 2, BigInteger.TWO.pow(70), BigInteger.ZERO))),
                 new Reply.Nodes(List.of(new Reply.NodeInfo("standby-0", "standby", 0, "localhost", 80, List.of(0, 1)))),

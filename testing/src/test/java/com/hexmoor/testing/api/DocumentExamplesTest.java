@@ -34,7 +34,7 @@ class DocumentExamplesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"README.md", "docs/api.md", "docs/approvals.md"})
+    @ValueSource(strings = {"README.md", "docs/api.md", "docs/approvals.md", "docs/events.md"})
     void examplesProduceDocumentedOutput(String document) throws IOException, InterruptedException {
         Files.createSymbolicLink(workingDirectory.resolve(".hexmoor"), SharedCluster.getDirectory());
         List<CodeBlock> blocks = CODE_BLOCK

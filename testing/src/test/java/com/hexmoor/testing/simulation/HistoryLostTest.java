@@ -4,9 +4,11 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.client.LibraryConnection;
+import com.hexmoor.client.ReplyMapper;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.EventPage;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
@@ -68,6 +70,28 @@ class HistoryLostTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyACursorPastTheLossIsRefused(boolean keepsGateway) {
+        long keptPosition = submitPayment(client).position();
+        String keptCursor = readEvents("", keptPosition).nextCursor();
+        Map<SimulatedMachine, SimulatedDisk> disks = copyDisks(keepsGateway);
+        submitPayment(client);
+        String lostCursor = readEvents(keptCursor, 0).nextCursor();
+        restartOnDisks(disks);
+        Connection newClient = createClient();
+        List<TransferId> newIds =
+                List.of(submitPayment(newClient).id(), submitPayment(newClient).id());
+
+        assertThat(sendRequest(newClient, new Request.ReadEvents(lostCursor, 0, List.of(), 10, 0)))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.HISTORY_LOST));
+        assertThat(readEvents(keptCursor, 0).events())
+                .map(event -> event.operation().id())
+                .isEqualTo(newIds);
+    }
+
     @Test
     void clientThatSawNothingLostContinues() {
         submitPayment(client);
@@ -98,6 +122,11 @@ class HistoryLostTest {
         restartOnDisks(copyDisks(false));
 
         assertThat(submitPayment(client).code()).isEqualTo(ResultCode.COMMITTED);
+    }
+
+    private EventPage readEvents(String cursor, long fromPosition) {
+        Reply reply = sendRequest(createClient(), new Request.ReadEvents(cursor, fromPosition, List.of(), 10, 0));
+        return ReplyMapper.createEventPage((Reply.Events) reply, cluster.context.getLedgers());
     }
 
     private Connection createClient() {

@@ -3,12 +3,14 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.client.ReplyMapper;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Status;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.Role;
@@ -81,6 +83,19 @@ class SingleComputationReadTest {
         executeOverdraft(fault);
         long position = ((Reply.Position) sendRequest(new Request.ReadPosition())).position();
         requireRejectedLastRecord(new Request.ReadLog(position, 1));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void eventsHaveNoCommittedOverdraft(SiblingFault fault) {
+        executeOverdraft(fault);
+        long position = ((Reply.Position) sendRequest(new Request.ReadPosition())).position();
+        if (sendRequest(new Request.ReadEvents("", position, List.of(), 1, 2000)) instanceof Reply.Events events) {
+            assertThat(ReplyMapper.createEventPage(events, cluster.context.getLedgers())
+                            .events())
+                    .as(PROMISE)
+                    .noneMatch(event -> event.status() == Status.COMMITTED);
+        }
     }
 
     @ParameterizedTest

@@ -26,6 +26,7 @@ record EventContext(
         BackgroundQueue chunkQueue,
         FairBudget<Long> budget,
         FairQueue<Long, EventRead> turns,
+        PagePacer pacer,
         EventMetrics metrics) {
     /** A smaller part takes less time on the node thread than its handoff would. */
     private static final int MAX_INLINE_BYTES = 2048;

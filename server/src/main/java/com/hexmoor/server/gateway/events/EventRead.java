@@ -54,6 +54,10 @@ final class EventRead {
 
     private long[] positions;
     private boolean isFirstTurn = true;
+
+    /** Whether only the timer may start the first turn. */
+    private boolean isPaced;
+
     private FairQueue.@Nullable Entry<Long, EventRead> turn;
     private Timers.@Nullable Timer timer;
 
@@ -98,13 +102,25 @@ final class EventRead {
                 + (long) Long.BYTES * request.cursor().length();
     }
 
+    void scheduleFirstTurn() {
+        isPaced =
+                waitsForEvents && subscription.nextPageNanos > context.runtime().getNanoTime();
+        if (isPaced) {
+            scheduleTurnAt(Math.min(searchEndNanos, subscription.nextPageNanos));
+        } else {
+            scheduleTurn();
+        }
+    }
+
     /** Notes that ledger has a new record for the token, and none after previousMatchPosition and through skippedPosition. */
     void onMatch(int ledger, long previousMatchPosition, long skippedPosition) {
         if (ledgers.get(ledger)) {
             if (positions[ledger] >= previousMatchPosition) {
                 positions[ledger] = Math.max(positions[ledger], skippedPosition);
             }
-            scheduleTurn();
+            if (!isPaced) {
+                scheduleTurn();
+            }
         }
     }
 
@@ -122,6 +138,7 @@ final class EventRead {
         }
         boolean maySearch = isFirstTurn || nowNanos < searchEndNanos;
         isFirstTurn = false;
+        isPaced = false;
         long retryNanos = waitsForEvents && maySearch ? history.removeFailedParts(nowNanos) : Long.MAX_VALUE;
         boolean hasMemory = !maySearch || requestHistory();
         long waitEndNanos = Math.min(replyDeadlineNanos, Math.max(history.getWaitEndNanos(), awaitFeeds(nowNanos)));
@@ -136,6 +153,8 @@ final class EventRead {
         boolean hasAdvanced = !Arrays.equals(positions, merge.endPositions);
         positions = merge.endPositions;
         if (writer.getEventCount() > 0 || nowNanos >= searchEndNanos) {
+            long nextPageNanos = context.pacer().recordPage(nowNanos);
+            subscription.nextPageNanos = merge.isTruncated || history.hasParts() ? nowNanos : nextPageNanos;
             sendPage(writer);
             return merge.recordCount;
         }

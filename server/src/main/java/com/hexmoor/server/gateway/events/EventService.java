@@ -68,6 +68,7 @@ public final class EventService {
                 runtime.createBackgroundQueue("event-chunks"),
                 new FairBudget<>(maxReaderBytes),
                 new FairQueue<>(Long.MAX_VALUE),
+                new PagePacer(),
                 new EventMetrics(runtime));
         feeds = new EventFeeds(context, settings.getLong(SettingKeys.GATEWAY_EVENT_RING_BYTES, heapBytes / 16));
         runtime.registerMetric(
@@ -166,7 +167,7 @@ public final class EventService {
             subscription.reads.remove(read);
             subscription.lastUseNanos = context.runtime().getNanoTime();
         });
-        read.scheduleTurn();
+        read.scheduleFirstTurn();
     }
 
     /** Returns null if the principal lacks the memory. */

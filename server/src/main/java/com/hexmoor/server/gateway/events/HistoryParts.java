@@ -59,6 +59,10 @@ final class HistoryParts {
                 MAX_PART_BYTES);
     }
 
+    boolean hasParts() {
+        return !partsByLedger.isEmpty();
+    }
+
     boolean hasPart(int ledger) {
         return partsByLedger.containsKey(ledger);
     }

@@ -26,6 +26,9 @@ final class Subscription {
     final List<EventRead> reads = new ArrayList<>(1);
     long lastUseNanos;
 
+    /** The earliest time for the page of a new read that waits for events. */
+    long nextPageNanos = Long.MIN_VALUE;
+
     Subscription(Token token, int ledgerCount) {
         this.token = token;
         accountsByLedger = new AccountRanges[ledgerCount];
