@@ -28,6 +28,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [sequencer-log-layout](sequencer-log-layout.md) | Snapshots as log entries, in a log with gaps |
 | [follower-commit](follower-commit.md) | Committing on followers before the leader |
 | [sequencing-latency](sequencing-latency.md) | The floor of the sequencing stage, and when a slow leader gives way |
+| [batch-cost](batch-cost.md) | The messages and wakeups of a batch, and what bounds their rate |
+| [chunk-stamps](chunk-stamps.md) | Confirming batch time without a round trip |
 | [chunk-replication](chunk-replication.md) | Replicating chunks from the gateways |
 | [batch-time](batch-time.md) | Batch time as the median of three clocks |
 | [leader-failover](leader-failover.md) | Shortening a failover under load |
@@ -51,6 +53,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [history-archive](history-archive.md) | Uploading history, and when to delete it locally |
 | [id-index](id-index.md) | Checking ids that never expire |
 | [id-partitions](id-partitions.md) | Ids whose cost does not grow with age |
+| [claim-digests](claim-digests.md) | Deciding a reused random id without the archive |
 | [old-retries](old-retries.md) | Old retries, and cold checks during an outage of the archive |
 | [id-shards](id-shards.md) | Ids and histories on other machines; a prototype that was not chosen |
 | [checkpoints](checkpoints.md) | Full and incremental account checkpoints |
