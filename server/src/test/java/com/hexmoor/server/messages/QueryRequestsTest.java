@@ -17,6 +17,7 @@ class QueryRequestsTest {
                 new Query.Totals(1, true),
                 new Query.PositionAt(1, -2, 3),
                 new Query.LogPositionAt(1, 2, 3, BitSet.valueOf(new long[] {5})),
+                new Query.Events(1, 2, List.of(new ScopeRange(3, 4, 5)), 6),
                 new Query.Log(1, 2, 3));
 
         assertThat(queries).hasSameSizeAs(Query.class.getPermittedSubclasses());

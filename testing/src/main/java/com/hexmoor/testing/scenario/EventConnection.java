@@ -2,13 +2,13 @@ package com.hexmoor.testing.scenario;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ReplyFrame;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.RequestFrame;
-import com.hexmoor.protocol.model.EventQuery;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -39,7 +39,7 @@ final class EventConnection implements AutoCloseable {
     /** Waits for the events after cursor or, if that is empty, from firstPosition on. */
     Reply readEvents(String cursor, long firstPosition) throws IOException {
         var request = new Request.ReadEvents(
-                cursor, cursor.isEmpty() ? firstPosition : 0, List.of(), EventQuery.DEFAULT_LIMIT, WAIT_MILLIS);
+                cursor, cursor.isEmpty() ? firstPosition : 0, List.of(), FrameLimits.MAX_ITEMS, WAIT_MILLIS);
         var out = new ByteWriter();
         new RequestFrame(++requestId, TIMEOUT_MILLIS, request).encode(out);
         sendFrame(out);

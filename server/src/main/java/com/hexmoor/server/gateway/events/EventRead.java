@@ -180,7 +180,9 @@ final class EventRead {
 
     /** Fails the call unless its token is known to be valid, and returns whether it did. */
     boolean failIfUnauthorized() {
-        if (call.isAbandoned()) {
+        if (subscription.token.isExpired(context.runtime().getEpochMillis())) {
+            call.sendFailure(ErrorCode.UNAUTHENTICATED, "the token has expired");
+        } else if (call.isAbandoned()) {
             call.sendFailure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
         } else if (!context.lease().isValid()) {
             call.sendFailure(ErrorCode.SEQUENCER_UNAVAILABLE, "no sequencer confirms that the token is still valid");

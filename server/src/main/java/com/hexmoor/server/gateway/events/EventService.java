@@ -44,7 +44,7 @@ public final class EventService {
     private final ReadPositions positions;
     private final EventFeeds feeds;
     private final EventPageWriter.Scratch scratch = new EventPageWriter.Scratch();
-    private final Map<Long, Subscription> subscriptionsByTokenId = new LinkedHashMap<>();
+    private final Map<String, Subscription> subscriptionsByTokenHash = new LinkedHashMap<>();
     private long nextSweepNanos;
     private long nextExpiryNanos;
 
@@ -74,7 +74,7 @@ public final class EventService {
         runtime.registerMetric(
                 "hexmoor_gateway_event_subscriptions",
                 "Tokens that have recently read events",
-                subscriptionsByTokenId::size);
+                subscriptionsByTokenHash::size);
         runtime.registerMetric(
                 "hexmoor_gateway_event_ring_bytes",
                 "Recent operations kept for readers of events",
@@ -120,7 +120,7 @@ public final class EventService {
 
     /** Runs the reads that have work, and returns when to call again. */
     public long doWork(long nowNanos) {
-        if (subscriptionsByTokenId.isEmpty()) {
+        if (subscriptionsByTokenHash.isEmpty()) {
             return Long.MAX_VALUE;
         }
         if (nowNanos >= nextSweepNanos) {
@@ -172,12 +172,12 @@ public final class EventService {
 
     /** Returns null if the principal lacks the memory. */
     private @Nullable Subscription findOrAddSubscription(Token token) {
-        Subscription subscription = subscriptionsByTokenId.get(token.id());
+        Subscription subscription = subscriptionsByTokenHash.get(token.hash());
         if (subscription == null
                 && context.budget()
                         .tryAcquire(token.principalNumber(), Subscription.estimateHeapBytes(token, countLedgers()))) {
             subscription = new Subscription(token, countLedgers());
-            subscriptionsByTokenId.put(token.id(), subscription);
+            subscriptionsByTokenHash.put(token.hash(), subscription);
             feeds.addSubscription(subscription);
         }
         return subscription;
@@ -185,10 +185,10 @@ public final class EventService {
 
     private void removeSubscriptions(Predicate<Subscription> isRemoved) {
         List<Subscription> removed =
-                subscriptionsByTokenId.values().stream().filter(isRemoved).toList();
+                subscriptionsByTokenHash.values().stream().filter(isRemoved).toList();
         for (Subscription subscription : removed) {
             Token token = subscription.token;
-            subscriptionsByTokenId.remove(token.id());
+            subscriptionsByTokenHash.remove(token.hash());
             context.budget()
                     .release(
                             token.principalNumber(),
@@ -200,7 +200,7 @@ public final class EventService {
     }
 
     private List<EventRead> listReads() {
-        return subscriptionsByTokenId.values().stream()
+        return subscriptionsByTokenHash.values().stream()
                 .flatMap(subscription -> subscription.reads.stream())
                 .toList();
     }

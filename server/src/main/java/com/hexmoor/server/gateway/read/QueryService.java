@@ -178,7 +178,12 @@ public final class QueryService {
 
     /** Answers with {@link Reply.Records} that are complete through their position. */
     public void readEvents(int ledger, Query.Events query, QueryCaller caller, Consumer<Reply> onReply) {
-        send(ledger, "", query, caller, onReply);
+        if (query.isFeed()) {
+            // A gateway has one for each ledger, so it needs no share.
+            sendToReplicas(ledger, "", query, caller, onReply);
+        } else {
+            send(ledger, "", query, caller, onReply);
+        }
     }
 
     /** Handles a QUERY_REPLY message after its type byte. */

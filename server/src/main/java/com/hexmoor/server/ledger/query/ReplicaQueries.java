@@ -110,7 +110,9 @@ public final class ReplicaQueries {
         long ownCount = pendingQueries.stream()
                 .filter(other -> other.principal == principal)
                 .count();
-        if (FairBudget.computeAvailableAmount(ownCount, MAX_PENDING_QUERIES - pendingQueries.size()) > 0
+        // Each gateway has one feed of this ledger, which must not fail because many of its readers ask for history.
+        if ((pending.query instanceof Query.Events events && events.isFeed())
+                || FairBudget.computeAvailableAmount(ownCount, MAX_PENDING_QUERIES - pendingQueries.size()) > 0
                 || evictStalledQuery(ownCount, nowNanos)) {
             pendingQueries.add(pending);
         } else {

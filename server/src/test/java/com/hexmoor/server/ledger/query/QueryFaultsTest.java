@@ -8,6 +8,8 @@ import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.gateway.read.QueryCaller;
+import com.hexmoor.server.messages.AccountRanges;
+import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +156,21 @@ class QueryFaultsTest {
         assertThat(cluster.awaitReply(startStatement(8, () -> false))).isInstanceOf(Reply.Statement.class);
         assertThat(flood.stream().flatMap(List::stream).filter(Reply.Statement.class::isInstance))
                 .hasSizeLessThan(30);
+    }
+
+    @Test
+    void feedIsAnsweredWhileManyPrincipalsFillTheReplicas() {
+        List<List<Reply>> flood = LongStream.range(100, 700)
+                .mapToObj(principal -> startStatement(principal, () -> false))
+                .toList();
+        checkFailure(flood.getLast(), ErrorCode.OVERLOADED);
+        var query = new Query.Events(1, Long.MAX_VALUE, AccountRanges.ALL.toScope(0, 0), 1000);
+        List<Reply> replies =
+                cluster.startCall((caller, onReply) -> cluster.service.readEvents(0, query, caller, onReply));
+        scheduler.runFor(10 * Scheduler.MILLISECOND);
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+
+        assertThat(cluster.awaitReply(replies)).isInstanceOf(Reply.Records.class);
     }
 
     @Test

@@ -1,0 +1,41 @@
+# Events
+
+**Problem.** A payee could learn of a credit only by polling its statement, and never who paid. 100 members that polled saw a credit after seconds, and some polls timed out.
+The goal is 15,000 members at 200,000 transfers/s, with a p99 of 100 ms from the payer's result to the payee's event.
+
+## Decisions
+
+Only the chosen options were built. The others were rejected by the reasoning or the estimate given.
+
+| Question | Options | Choice |
+|---|---|---|
+| How a gateway gets agreed operations | A push stream from each replica, with its own votes, failover and flow control; or a repeated query | The query. It reuses the comparison of log pages, in which a longer answer confirms its prefix, and their hedging. It costs up to 20 ms of delay, and 100 queries a second for each ledger and gateway. |
+| Where the query ends | At the committed position that the gateway knows; or wherever each replica has decided | The second, so that the delay does not depend on when positions are reported. A replica that has decided nothing new stays silent: an empty answer would be a prefix of every other, so one stalled replica would stop the feed. |
+| Which ledger delivers an FX transfer | Its first ledger alone; or all of its ledgers in the scope together | Together. The first breaks the other ledger's order, and a member without an account there would have to follow it. The price is that a reader of both stops on both while one is unreadable. |
+| How a cursor remembers a shared event | A list of delivered positions; or by the positions alone | An event has been returned if the cursor has passed it on any of its ledgers. That also holds when `ledgers` changes. |
+| How a read finds its records | A scan of the ring (15,000 x 200,000 records/s); a queue for each token; or a sorted list of accounts in each chunk | The sorted list. A queue's memory grows with the tokens whose scopes overlap. The interval index only records each scope's last match and wakes its reads. |
+| What survives between two reads | Nothing; or the scope's entry in the index | The entry, for 30 s. Otherwise each read would insert and remove a range for each ledger. New entries wait in a list until scanning it has cost as much as a rebuild. |
+| Repeats | Skip what a history stores as a repeat; or read its original | Skip it on one ledger, and otherwise read. A repeat of an operation that conflicted on another ledger is published as `id_conflict`, and all its ledgers must agree that it is an event. |
+| A cursor after a rollback | Trust it; or include a history mark | The mark of the cursor's own highest position, so a reader that had not reached the loss continues. |
+
+## Measurements
+
+`bin/scenario events --ledger-nodes 1 --standbys 1` on 40 ledgers with three gateways, one run each. **Other work kept the 32 cores at a load average of 60 to 140**, so the delays are upper bounds, and the runs
+are not comparable with each other. No committed transfer lacked an event in any run.
+
+| Members | Transfers/s | `limit` | Pacing | Events/s | Pages/s | Gateway cores | Transfer p99 | Result to event: p50, p99 |
+|---|---|---|---|---|---|---|---|---|
+| 3,000 | 10,000 | 1,000 | no | 28,600 | 19,600 | 2.4 | 15 ms | 19 ms, 90 ms |
+| 15,000 | 50,000 | 1,000 | yes | 142,800 | 40,600 | 2.8 | 885 ms | 428 ms, 8,520 ms |
+| 4,000 | 50,000 | 10,000 | yes | 143,400 | 52,800 | 3.8 | 77 ms | 61 ms, 153 ms |
+
+The goal has not been measured. The gain of pacing by itself has not been measured either.
+
+- **The cost is in pages, which the first design overlooked.** In a profile of the second run, a gateway's I/O thread took about 28 us for each page, mostly in `send`, TLS and `recv`, and events took about 15 us of its node thread.
+  Matching the index was a tenth of that. With an event for most members in each 20 ms, the goal would take several hundred thousand pages a second. `PagePacer` therefore spaces a busy reader's pages by up to 50 ms.
+- **A reader's rate is at most `limit` divided by its round trip.** That is the likely cause of the second run's p99: the market makers' member has thousands of events a second, and a round trip took hundreds of milliseconds. The scenario now asks for 10,000.
+- Creating 15,000 tokens took about two minutes of that run.
+
+## Found by review
+
+Readers behind the ring could fill a replica's 512 pending queries, as after a gateway's restart, and every gateway's feed of that ledger was then refused. Feeds are now exempt.
