@@ -160,7 +160,7 @@ class QueryFaultsTest {
 
     @Test
     void feedIsAnsweredWhileManyPrincipalsFillTheReplicas() {
-        List<List<Reply>> flood = LongStream.range(100, 700)
+        List<List<Reply>> flood = LongStream.range(0, 1200)
                 .mapToObj(principal -> startStatement(principal, () -> false))
                 .toList();
         checkFailure(flood.getLast(), ErrorCode.OVERLOADED);
