@@ -76,7 +76,8 @@ final class EventFollowers implements AutoCloseable {
                 long lastPosition = HexmoorClient.await(admin.readPosition());
                 LogReader log = admin.openLogReader(firstPosition, lastPosition);
                 follower.stream.checkEvents(Stream.generate(() -> log.readNext() ? log.createEntry() : null)
-                        .takeWhile(Objects::nonNull)::iterator);
+                        .takeWhile(Objects::nonNull)
+                        .iterator());
             } catch (PromiseViolation | CompletionException violation) {
                 report.addViolation(Promise.EVENTS, String.valueOf(violation.getMessage()));
             } catch (HexmoorException e) {

@@ -19,6 +19,7 @@ import com.hexmoor.protocol.model.Transfer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,10 +76,11 @@ public final class EventStream {
     }
 
     /** Throws {@link PromiseViolation} unless the pages match log, the published order from the reader's first position or earlier. */
-    public void checkEvents(Iterable<LogEntry> log) {
+    public void checkEvents(Iterator<LogEntry> log) {
         var lastIndexesByLedger = new HashMap<String, Integer>();
         var unmatchedPositions = new TreeSet<>(indexesByPosition.keySet());
-        for (LogEntry entry : log) {
+        while (log.hasNext()) {
+            LogEntry entry = log.next();
             Set<String> eventLedgers = findEventLedgers(entry);
             Integer index = indexesByPosition.get(entry.position());
             if (eventLedgers.isEmpty()) {

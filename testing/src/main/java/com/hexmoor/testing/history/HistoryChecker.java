@@ -19,6 +19,6 @@ public final class HistoryChecker {
         new SubmissionChecker(serial, history).checkSubmissions();
         log.forEach(history.getAuthorizations()::checkEntry);
         history.getReads().forEach(new ReadChecker(serial)::checkRead);
-        history.getEventStreams().forEach(stream -> stream.checkEvents(log));
+        history.getEventStreams().forEach(stream -> stream.checkEvents(log.iterator()));
     }
 }

@@ -47,7 +47,7 @@ class EventStreamTest {
         var stream = new EventStream(
                 new EventStream.Reader("payee", TokenRole.READ, List.of(new AccountRange("USD", 2, 2)), 0, List.of()));
         stream.recordPage(LOG.size(), new EventPage(List.of(events), "", isCaughtUp, List.of()));
-        stream.checkEvents(LOG);
+        stream.checkEvents(LOG.iterator());
     }
 
     private static LogEntry createEntry(long position, int outcome) {

@@ -257,11 +257,12 @@ final class EventRead {
             LedgerFeed feed = feeds.getFeed(ledger);
             long position = positions[ledger];
             AccountRanges accounts = subscription.accountsByLedger[ledger];
+            EventChunk chunk = history.findChunk(ledger);
             if (position >= subscription.lastMatchPositions[ledger]) {
                 merge.skipLedgerThrough(ledger, feed.getEndPosition());
             } else if (position >= feed.getStartPosition()) {
                 merge.addChunks(ledger, feed.iterateChunksAfter(position), accounts, feed.getEndPosition());
-            } else if (history.findChunk(ledger) instanceof EventChunk chunk) {
+            } else if (chunk != null) {
                 boolean reachesRing = chunk.lastPosition == feed.getStartPosition();
                 merge.addChunks(
                         ledger,
