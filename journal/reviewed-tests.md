@@ -40,3 +40,18 @@ The system was changed first: at a low rate a vote no longer waits for a tick. T
 
 A second review then found the model wrong by its own rule. It gives every hop 1.25 times the mean latency, because a round waits for its slowest message, and the
 vote's hop was added without that factor. The hop now has it, and no allowance for a tick. **That loosens the limit of a link by about 5%.**
+
+## A fence during a poll that a slow store has delayed
+
+A seed wrote a fence 1.6 s after the archive had healed, and the cluster still committed a transfer 3 s later. All three sequencers' polls had started while the store
+was slow and its manifests were damaged, and the simulator charges such calls after the task, so the polls ended 7 s after the healing. The check now
+waits for one new poll before it writes the fence. Its deadline is unchanged.
+
+## Two setups that depended on the schedule
+
+| Test | Cause | Change |
+|---|---|---|
+| `LeafRelayTest.pausedRootMovesNoNodeToAnotherLeaf` | One leaf still had a fourth link from the cluster's start, which closed 1.5 s later without any fault. | It waits for three links before the pause. |
+| `AccountScrubTest` | It found the damage at the first checkpoint, which was probably a full one after the openings. | It takes one more checkpoint before the damage. |
+
+Their assertions are unchanged. Neither change has had a second review.
