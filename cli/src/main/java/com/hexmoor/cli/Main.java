@@ -16,6 +16,7 @@ import com.hexmoor.cli.cluster.VerifyCommand;
 import com.hexmoor.cli.command.ApprovalCommand;
 import com.hexmoor.cli.command.BalanceCommand;
 import com.hexmoor.cli.command.HoldCommand;
+import com.hexmoor.cli.command.EventsCommand;
 import com.hexmoor.cli.command.LogCommand;
 import com.hexmoor.cli.command.LookupCommand;
 import com.hexmoor.cli.command.RootCommand;
@@ -65,6 +66,7 @@ public final class Main implements RootCommand {
             ApprovalCommand.class,
             HoldCommand.class,
             TokenCommand.class,
+            EventsCommand.class,
             LogCommand.class,
             VerifyCommand.class,
             BenchCommand.class);

@@ -54,6 +54,7 @@ final class StallDetector {
                 || request instanceof Request.ReadHold
                 || request instanceof Request.ListHolds
                 || request instanceof Request.ResolveHolds
+                || request instanceof Request.ReadEvents
                 || request instanceof Request.ReadLog;
     }
 

@@ -181,7 +181,8 @@ public final class RecordPage {
             return approvedChecks;
         }
 
-        private ByteReader wrapPayload() {
+        /** Returns a reader that spans the {@link RecordPayload}, and is valid until the next call of this cursor. */
+        public ByteReader wrapPayload() {
             return payload.wrap(in.getArray(), payloadOffset, payloadLength);
         }
     }

@@ -19,6 +19,7 @@ import com.hexmoor.server.gateway.common.TokenLease;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.ClientConnections;
 import com.hexmoor.server.gateway.connection.ClientOutput;
+import com.hexmoor.server.gateway.events.EventService;
 import com.hexmoor.server.gateway.read.ApprovalIssuer;
 import com.hexmoor.server.gateway.read.BalanceReads;
 import com.hexmoor.server.gateway.read.HoldExpirer;
@@ -78,6 +79,7 @@ public final class GatewayNode implements Node {
     private final ReadPositions positions;
     private final BalanceReads balanceReads;
     private final QueryService queryService;
+    private final EventService eventService;
     private final RequestHandler requests;
     private final HoldExpirer expirer;
     private final ClientConnections connections;
@@ -118,6 +120,7 @@ public final class GatewayNode implements Node {
                 resolution -> lookups.mayNeedArchive(TokenTable.SYSTEM_PRINCIPAL, resolution),
                 this::tryAdmitResolution));
         expirer = new HoldExpirer(runtime, sequencer, relayViews, queryService);
+        eventService = new EventService(runtime, sequencer, positions, tokenLease, queryService, timers);
         requests = new RequestHandler(
                 runtime,
                 settings,
@@ -129,7 +132,8 @@ public final class GatewayNode implements Node {
                 queries,
                 tokens,
                 holds,
-                new ApprovalIssuer(runtime, sequencer, positions));
+                new ApprovalIssuer(runtime, sequencer, positions),
+                eventService::readEvents);
         var approvals = new ApprovalFilter(runtime, sequencer, admission, output, requests::runRequest);
         submissions = new SubmissionHandler(
                 runtime, settings, sequencer, admission, window, tracker, retries, approvals, probes, output, ticks);
@@ -188,6 +192,9 @@ public final class GatewayNode implements Node {
         lookups.onClusterChanged();
         submissions.onClusterChanged();
         connections.onClusterChanged(previous);
+        if (runtime.getCluster().ledgers().size() != previous.ledgers().size()) {
+            eventService.discardState();
+        }
     }
 
     @Override
@@ -209,6 +216,7 @@ public final class GatewayNode implements Node {
         deadlineNanos = Math.min(deadlineNanos, Math.min(lookups.doWork(nowNanos), retries.doWork(nowNanos)));
         deadlineNanos = Math.min(deadlineNanos, tracker.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, balanceReads.doWork(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, eventService.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, queryService.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, output.doWork(nowNanos));
         return Math.min(Math.min(deadlineNanos, expiryNanos), timers.getNextDeadline());
@@ -245,6 +253,7 @@ public final class GatewayNode implements Node {
     public void shutDown(Runnable onStopped) {
         isShuttingDown = true;
         admission.refuseAllOperations();
+        eventService.discardState();
         drainWork(runtime.getNanoTime() + DRAIN_TIMEOUT_NANOS, onStopped);
     }
 
@@ -304,6 +313,7 @@ public final class GatewayNode implements Node {
         public void onBranchesChanged() {
             connections.endRolledBackConnections(
                     () -> submissions.refuseUnsentOperations(admission.getSequencerOutageCause()));
+            eventService.discardState();
         }
 
         @Override

@@ -62,6 +62,15 @@ public final class QueryRequests {
                         .setAfterUntilMicros(holds.afterUntilMicros())
                         .setAfterPosition(holds.afterPosition())
                         .setLimit(holds.limit()));
+            case Query.Events events -> {
+                var ranges = new ByteWriter();
+                ScopeRange.encodeList(events.ranges(), ranges);
+                yield request.setEvents(QueryRequest.Events.newBuilder()
+                        .setLastPosition(events.lastPosition())
+                        .setRanges(SchemaMessages.toField(ranges))
+                        .addAllResolverKeys(events.resolverKeys())
+                        .setMaxPartBytes(events.maxPartBytes()));
+            }
             case Query.Log log ->
                 request.setLog(QueryRequest.Log.newBuilder()
                         .setFromPosition(log.fromPosition())
@@ -108,6 +117,15 @@ public final class QueryRequests {
                         search.getTimeMillis(),
                         search.getMinPosition(),
                         SchemaMessages.toLedgerSet(search.getLostLedgersList()));
+            }
+            case EVENTS -> {
+                QueryRequest.Events events = request.getEvents();
+                yield new Query.Events(
+                        position,
+                        events.getLastPosition(),
+                        ScopeRange.decodeList(SchemaMessages.readField(events.getRanges())),
+                        events.getResolverKeysList(),
+                        events.getMaxPartBytes());
             }
             case LOG ->
                 new Query.Log(

@@ -50,16 +50,16 @@ import java.util.stream.LongStream;
  */
 final class HoldTraffic {
     private static final double PROBABILITY = 0.5;
-    private static final long FIRST_ACCOUNT = 4_000_000;
+    static final long FIRST_ACCOUNT = 4_000_000;
 
     /** The payer has all accounts but the last. */
-    private static final int ACCOUNT_COUNT = 4;
+    static final int ACCOUNT_COUNT = 4;
 
     private static final int TIMEOUT_MILLIS = 2000;
     private static final Duration LONG_DURATION = Duration.ofDays(36_500);
     private static final String ADMIN = "admin";
-    private static final String PAYER = "hold-payer";
-    private static final String PAYEE = "hold-payee";
+    static final String PAYER = "hold-payer";
+    static final String PAYEE = "hold-payee";
 
     private final SimulationContext context;
     private final Workload workload;

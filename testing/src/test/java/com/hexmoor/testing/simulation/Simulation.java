@@ -32,6 +32,7 @@ final class Simulation {
     private final TokenCheck tokenCheck;
     private final ApprovalTraffic approvals;
     private final HoldTraffic holds;
+    private final EventTraffic events;
     private final Reconfiguration reconfiguration;
     private final RandomChoices archiveRandom;
     private final ArchiveFaults archiveFaults;
@@ -47,6 +48,7 @@ final class Simulation {
         scenario = Objects.requireNonNullElse(forcedScenario, Scenario.drawScenario(random));
         archiveRandom = ArchiveFaults.createRandom(seed);
         Map<String, String> settings = ArchiveFaults.drawSettings(archiveRandom);
+        settings.putAll(EventTraffic.drawSettings(seed));
         settings.putAll(settingOverrides);
         String forcedDivergence = settings.remove(DivergenceFaults.KINDS_OVERRIDE);
         SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
@@ -62,6 +64,7 @@ final class Simulation {
         tokenCheck = new TokenCheck(context, workload.getAdmin());
         approvals = new ApprovalTraffic(context, workload, seed);
         holds = new HoldTraffic(context, workload, seed);
+        events = new EventTraffic(context, workload, approvals, seed);
         reconfiguration = new Reconfiguration(context, workload, seed);
     }
 
@@ -93,6 +96,7 @@ final class Simulation {
             requireFinished("a healed cluster takes new operations");
             OldRetries.retryWithoutIdObjects(context, workload, archiveRandom);
             requireFinished("retries finish once the archive is intact");
+            events.requireFinished();
             tokenCheck.requireRevocation();
             CommonCheckpointReader.recordCheckpoints(context);
             List<LogEntry> log = new FinalAudit(context, workload.getAdmin()).auditCluster();
@@ -139,6 +143,7 @@ final class Simulation {
         if (random.drawChance(0.2)) {
             tokenCheck.startProbes(trafficNanos);
         }
+        events.scheduleIfDrawn(trafficNanos);
         if (scenario.isOutage()) {
             new Outage(context, supervisor, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {

@@ -17,6 +17,7 @@ import com.hexmoor.server.gateway.connection.PermitKind;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class RequestHandler {
 
     private final ApprovalIssuer approvals;
     private final HoldRequests holds;
+    private final BiConsumer<PendingCall, Request.ReadEvents> readEvents;
     private final ReadPermits permits;
     private final RequestPacer pacer;
     private final LargeReads largeReads;
@@ -49,7 +51,8 @@ public final class RequestHandler {
             ScopedQueries queries,
             TokenAdministration tokens,
             HoldRequests holds,
-            ApprovalIssuer approvals) {
+            ApprovalIssuer approvals,
+            BiConsumer<PendingCall, Request.ReadEvents> readEvents) {
         this.runtime = runtime;
         this.timers = timers;
         this.output = output;
@@ -60,6 +63,7 @@ public final class RequestHandler {
         this.tokens = tokens;
         this.approvals = approvals;
         this.holds = holds;
+        this.readEvents = readEvents;
 
         permits = new ReadPermits(runtime, settings);
         pacer = new RequestPacer(runtime, timers, settings.maxUnplacedBytes() / 4);
@@ -153,6 +157,8 @@ public final class RequestHandler {
             case Request.ListHolds list -> 1 + list.limit() / 500;
             case Request.ResolveHolds resolve -> 1 + resolve.items().size() / 125;
             case Request.ReadLog read -> 1 + read.limit() / 1000;
+            // Most of these wait for a long time, so they have a budget of their own.
+            case Request.ReadEvents _ -> 0;
             default -> 1;
         };
     }
@@ -179,6 +185,7 @@ public final class RequestHandler {
             case Request.ReadTotals read -> queries.readTotals(call, read);
             case Request.FindPosition find -> queries.findPosition(call, find);
             case Request.ReadLog read -> queries.readLog(call, read);
+            case Request.ReadEvents read -> readEvents.accept(call, read);
             case Request.CheckHistory check -> positions.checkHistory(call, check.mark());
             case Request.ListNodes _ -> call.sendReply(listNodes());
             case Request.CreateToken create -> tokens.createToken(call, create);

@@ -110,7 +110,9 @@ public final class ReplicaQueries {
         long ownCount = pendingQueries.stream()
                 .filter(other -> other.principal == principal)
                 .count();
-        if (FairBudget.computeAvailableAmount(ownCount, MAX_PENDING_QUERIES - pendingQueries.size()) > 0
+        // Each gateway has one feed of this ledger, which must not fail because many of its readers ask for history.
+        if ((pending.query instanceof Query.Events events && events.isFeed())
+                || FairBudget.computeAvailableAmount(ownCount, MAX_PENDING_QUERIES - pendingQueries.size()) > 0
                 || evictStalledQuery(ownCount, nowNanos)) {
             pendingQueries.add(pending);
         } else {
@@ -193,7 +195,7 @@ public final class ReplicaQueries {
         boolean isPastDecided = view.getDecidedPosition() < position && position <= view.getExecutedPosition();
         return nowNanos - pending.receivedNanos >= STALL_NANOS
                 && switch (pending.query) {
-                    case Query.Totals _, Query.AccountHolds _ -> isPastDecided;
+                    case Query.Totals _, Query.AccountHolds _, Query.Events _ -> isPastDecided;
                     case Query.Log log -> isPastDecided && view.getDecidedPosition() < log.fromPosition();
                     default -> awaitsOutcome(pending);
                 };
@@ -256,18 +258,9 @@ public final class ReplicaQueries {
             case Query.DueHolds holds ->
                 pending.finish(pending.encodeAnswer(() -> HoldReader.listDueHolds(view, holds)));
             case Query.Statement statement -> startStatement(pending, statement, decidedPosition);
-            case Query.Log log -> {
-                long toPosition = Math.min(position, decidedPosition);
-                new LogPartReader(
-                                runtime,
-                                view,
-                                queues,
-                                pending,
-                                log.fromPosition(),
-                                toPosition,
-                                cause -> failUnavailable(pending, cause))
-                        .startReading();
-            }
+            case Query.Log log -> startPart(pending, PartSelection.forLog(log, view.getLedger(), decidedPosition));
+            case Query.Events events ->
+                startPart(pending, PartSelection.forEvents(events, view.getLedger(), decidedPosition));
             case Query.PositionAt search ->
                 answerInBackground(
                         pending,
@@ -291,6 +284,11 @@ public final class ReplicaQueries {
             }
         }
         return true;
+    }
+
+    private void startPart(PendingQuery pending, PartSelection selection) {
+        new LogPartReader(runtime, view, queues, pending, selection, cause -> failUnavailable(pending, cause))
+                .startReading();
     }
 
     private void startStatement(PendingQuery pending, Query.Statement statement, long decidedPosition) {
@@ -403,6 +401,7 @@ public final class ReplicaQueries {
                     case Query.Lookup _, Query.LogPositionAt _, Query.AccountHolds _, Query.DueHolds _ -> false;
                     case Query.HoldRecords holds -> holds.holdPositions().getFirst() <= localPosition;
                     case Query.Log log -> log.fromPosition() <= localPosition;
+                    case Query.Events _ -> query.position() <= localPosition;
                     case Query.PositionAt _ -> localPosition > 0;
                     case Query.Statement statement ->
                         statement.cursor().position() < localPosition
@@ -432,6 +431,7 @@ public final class ReplicaQueries {
         return switch (pending.query) {
             case Query.Statement _ -> queues.statementPermits;
             case Query.Log _, Query.PositionAt _, Query.HoldRecords _, Query.AccountHolds _ -> queues.logPermits;
+            case Query.Events events -> events.isFeed() ? null : queues.logPermits;
             case Query.Accounts _ -> accountPermits;
             default -> null;
         };
