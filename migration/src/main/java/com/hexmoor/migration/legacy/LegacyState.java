@@ -96,7 +96,7 @@ public record LegacyState(
         // The log's id.
         in.readLong();
         long position = in.readVarint() & ~FENCE_FLAG;
-        Layout layout = Layout.decode(in);
+        Layout layout = Layout.decodePrefix(in);
         String configuration = in.readString();
         TokenTable tokens = TokenTable.decode(in);
         // Later builds append the ledgers' creation bounds, the layout version of the log, and the hashes.

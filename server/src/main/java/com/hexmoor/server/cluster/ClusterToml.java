@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Reads and writes cluster.toml. */
 public final class ClusterToml {
@@ -30,8 +31,18 @@ public final class ClusterToml {
             "nodes",
             "layout_version",
             "moves");
-    private static final Set<String> NODE_KEYS =
-            Set.of("id", "role", "zone", "host", "port", "http_port", "client_port", "ledgers", "removed");
+    private static final Set<String> NODE_KEYS = Set.of(
+            "id",
+            "role",
+            "zone",
+            "host",
+            "port",
+            "http_port",
+            "client_port",
+            "ledgers",
+            "removed",
+            "learner",
+            "leaving");
     private static final Set<String> MOVE_KEYS = Set.of("ledger", "from", "to");
 
     private ClusterToml() {}
@@ -96,7 +107,11 @@ public final class ClusterToml {
             if (node.role() == Role.GATEWAY) {
                 appendValue(text, "client_port", node.clientPort());
             }
-            if (layout.isRemoved(node.index())) {
+            if (layout.sequencerChange().learners().contains(node.index())) {
+                appendValue(text, "learner", true);
+            } else if (layout.sequencerChange().leaving().contains(node.index())) {
+                appendValue(text, "leaving", true);
+            } else if (layout.isRemoved(node.index())) {
                 appendValue(text, "removed", true);
             } else if (node.role().hostsReplicas()) {
                 appendValue(
@@ -139,12 +154,9 @@ public final class ClusterToml {
         List<String> ledgers = LedgerLists.normalize(getStrings(root, "ledgers"));
         Map<String, String> settings = new TreeMap<>();
         root.path("settings").forEachEntry((name, value) -> settings.put(name, value.asText()));
-        List<Integer> removedNodes = new ArrayList<>();
+        List<Integer> removedNodes = findMarkedNodes(root, "removed");
         List<NodeConfig> nodes = new ArrayList<>();
         for (JsonNode node : root.path("nodes")) {
-            if (node.path("removed").booleanValue()) {
-                removedNodes.add(nodes.size());
-            }
             try {
                 nodes.add(parseNode(node, nodes.size(), ledgers));
             } catch (IllegalArgumentException e) {
@@ -159,9 +171,24 @@ public final class ClusterToml {
                 .toList();
         return new ClusterConfig(
                 UUID.fromString(getString(root, "cluster_id")),
-                new Layout(layoutVersion, ledgers, nodes, removedNodes, moves),
+                new Layout(
+                        layoutVersion,
+                        ledgers,
+                        nodes,
+                        removedNodes,
+                        moves,
+                        new SequencerChange(findMarkedNodes(root, "learner"), findMarkedNodes(root, "leaving"))),
                 getString(root, "admin_token_hash"),
                 new Settings(settings));
+    }
+
+    /** Returns the indexes of the nodes for which key is true. */
+    private static List<Integer> findMarkedNodes(JsonNode root, String key) {
+        JsonNode nodes = root.path("nodes");
+        return IntStream.range(0, nodes.size())
+                .filter(index -> nodes.path(index).path(key).booleanValue())
+                .boxed()
+                .toList();
     }
 
     private static Layout.Move parseMove(JsonNode move, Layout layout) {

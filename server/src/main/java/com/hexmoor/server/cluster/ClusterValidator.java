@@ -61,25 +61,19 @@ public final class ClusterValidator {
     }
 
     private static void validateRoles(Layout layout) {
-        for (Role role : List.of(Role.SEQUENCER, Role.RELAY)) {
-            var zones = new ArrayList<Integer>();
-            for (NodeConfig node : layout.nodes()) {
-                if (node.role() == role && (role == Role.SEQUENCER || !zones.contains(node.zone()))) {
-                    zones.add(node.zone());
-                    require(
-                            !layout.isRemoved(node.index()),
-                            "node %s is the first %s of its zone, which is fixed; move it with hexmoor replace",
-                            node.id(),
-                            role.getName());
-                }
+        SequencerPlacement.validateSequencers(layout);
+        var zones = new ArrayList<Integer>();
+        for (NodeConfig node : layout.nodes()) {
+            if (node.role() == Role.RELAY && !zones.contains(node.zone())) {
+                zones.add(node.zone());
+                require(
+                        !layout.isRemoved(node.index()),
+                        "node %s is the first relay of its zone, which is fixed; move it with hexmoor replace",
+                        node.id());
             }
-            Collections.sort(zones);
-            require(
-                    zones.equals(List.of(0, 1, 2)),
-                    "each of the 3 zones needs one %s, but they are in zones %s",
-                    role.getName(),
-                    zones);
         }
+        Collections.sort(zones);
+        require(zones.equals(List.of(0, 1, 2)), "each of the 3 zones needs one relay, but they are in zones %s", zones);
         require(
                 layout.nodes().stream()
                         .anyMatch(node -> node.role() == Role.GATEWAY && !layout.isRemoved(node.index())),

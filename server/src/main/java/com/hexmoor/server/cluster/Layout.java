@@ -16,9 +16,15 @@ import java.util.zip.CRC32C;
  * @param version the number of changes that the sequencers have committed
  * @param removedNodes the indexes of the nodes that have left the cluster
  * @param moves the moves in progress; both nodes of a move host its ledger
+ * @param sequencerChange the sequencers that are joining or leaving
  */
 public record Layout(
-        long version, List<String> ledgers, List<NodeConfig> nodes, List<Integer> removedNodes, List<Move> moves) {
+        long version,
+        List<String> ledgers,
+        List<NodeConfig> nodes,
+        List<Integer> removedNodes,
+        List<Move> moves,
+        SequencerChange sequencerChange) {
     /** The limit on nodes, including the removed ones. */
     public static final int MAX_NODE_COUNT = 4096;
 
@@ -30,6 +36,26 @@ public record Layout(
         nodes = List.copyOf(nodes);
         removedNodes = removedNodes.stream().sorted().toList();
         moves = List.copyOf(moves);
+    }
+
+    /** Creates a layout without a change of the sequencers. */
+    public Layout(
+            long version, List<String> ledgers, List<NodeConfig> nodes, List<Integer> removedNodes, List<Move> moves) {
+        this(version, ledgers, nodes, removedNodes, moves, SequencerChange.NONE);
+    }
+
+    /** Returns the sequencers that are not removed, including the learners, in index order. */
+    public List<NodeConfig> findSequencers() {
+        return nodes.stream()
+                .filter(node -> node.role() == Role.SEQUENCER && !isRemoved(node.index()))
+                .toList();
+    }
+
+    /** Returns the sequencers that count toward a majority, in index order. */
+    public List<NodeConfig> findVoters() {
+        return findSequencers().stream()
+                .filter(node -> !sequencerChange.learners().contains(node.index()))
+                .toList();
     }
 
     /** Returns the node with id, even if it is removed. */
@@ -63,7 +89,11 @@ public record Layout(
     }
 
     public Layout withNodes(List<NodeConfig> newNodes) {
-        return new Layout(version, ledgers, newNodes, removedNodes, moves);
+        return new Layout(version, ledgers, newNodes, removedNodes, moves, sequencerChange);
+    }
+
+    public Layout withSequencerChange(SequencerChange newChange) {
+        return new Layout(version, ledgers, nodes, removedNodes, moves, newChange);
     }
 
     /** Returns this layout with the addresses that local has for its nodes, because `replace` changes only files. */
@@ -112,16 +142,28 @@ public record Layout(
         out.writeVarint(moves.size());
         moves.forEach(
                 move -> out.writeVarint(move.ledger).writeVarint(move.source).writeVarint(move.target));
+        if (!sequencerChange.equals(SequencerChange.NONE)) {
+            encodeIndexes(sequencerChange.learners(), out);
+            encodeIndexes(sequencerChange.leaving(), out);
+        }
         return out;
     }
 
-    /** Decodes a layout without validating it; see {@link ClusterValidator}. */
+    /** Decodes the rest of in as a layout, without validating it; see {@link ClusterValidator}. */
     public static Layout decode(ByteReader in) {
+        Layout prefix = decodePrefix(in);
+        return in.hasRemaining()
+                ? prefix.withSequencerChange(new SequencerChange(decodeIndexes(in), decodeIndexes(in)))
+                : prefix;
+    }
+
+    /** Decodes the fields that every layout has, which is the whole encoding of formats 1 to 3. */
+    public static Layout decodePrefix(ByteReader in) {
         return new Layout(
                 in.readVarint(),
                 decodeList(in, _ -> in.readString()),
                 decodeList(in, index -> decodeNode(in, index)),
-                decodeList(in, _ -> in.readVarintAsInt()),
+                decodeIndexes(in),
                 decodeList(in, _ -> new Move(in.readVarintAsInt(), in.readVarintAsInt(), in.readVarintAsInt())));
     }
 
@@ -132,6 +174,10 @@ public record Layout(
     private static void encodeIndexes(List<Integer> indexes, ByteWriter out) {
         out.writeVarint(indexes.size());
         indexes.forEach(out::writeVarint);
+    }
+
+    private static List<Integer> decodeIndexes(ByteReader in) {
+        return decodeList(in, _ -> in.readVarintAsInt());
     }
 
     private static NodeConfig decodeNode(ByteReader in, int index) {
@@ -145,7 +191,7 @@ public record Layout(
                     in.readVarintAsInt(),
                     in.readVarintAsInt(),
                     in.readVarintAsInt(),
-                    decodeList(in, _ -> in.readVarintAsInt()));
+                    decodeIndexes(in));
         } catch (IllegalArgumentException e) {
             throw new MalformedDataException("node index=" + index + ": " + e.getMessage());
         }

@@ -20,6 +20,7 @@ public final class LayoutChanges {
     private final List<NodeConfig> nodes;
     private final List<Integer> removedNodes;
     private final List<Layout.Move> moves;
+    private SequencerChange sequencerChange;
 
     private LayoutChanges(Layout base) {
         this.base = base;
@@ -27,6 +28,7 @@ public final class LayoutChanges {
         nodes = new ArrayList<>(base.nodes());
         removedNodes = new ArrayList<>(base.removedNodes());
         moves = new ArrayList<>(base.moves());
+        sequencerChange = base.sequencerChange();
     }
 
     /** Adds a ledger on the nodes with nodeIds, and on the least loaded node of each other zone and of the standbys. */
@@ -137,7 +139,41 @@ public final class LayoutChanges {
         return change.build();
     }
 
-    /** Adds a node without replicas, which listens on consecutive ports from firstPort. */
+    /** Makes a learner a voter, or removes a leaving voter. Only the sequencers' leader makes this change. */
+    public static Layout advanceSequencerChange(Layout layout, int nodeIndex) {
+        var change = new LayoutChanges(layout);
+        if (layout.sequencerChange().leaving().contains(nodeIndex)) {
+            change.removedNodes.add(nodeIndex);
+        }
+        change.sequencerChange = layout.sequencerChange().without(nodeIndex);
+        return change.build();
+    }
+
+    /** Like {@link #addNode} for a sequencer that replaces the one with sourceId, in its zone. */
+    public static Layout replaceSequencer(Layout layout, String sourceId, String id, String host, int firstPort) {
+        NodeConfig source = layout.findNode(sourceId).orElseGet(() -> layout.getNode(sourceId));
+        require(source.role() == Role.SEQUENCER, "node %s is not a sequencer", sourceId);
+        if (layout.findNode(id).isPresent()) {
+            require(!id.equals(sourceId), "the replacement of %s needs another id", sourceId);
+            return addNode(layout, id, Role.SEQUENCER, source.zone(), host, firstPort);
+        }
+        require(
+                !layout.isRemoved(source.index())
+                        && !layout.sequencerChange().leaving().contains(source.index()),
+                "sequencer %s already has a replacement; see hexmoor status",
+                sourceId);
+        var change = new LayoutChanges(layout);
+        int target = change.appendNode(id, Role.SEQUENCER, source.zone(), host, firstPort);
+        if (layout.sequencerChange().learners().contains(source.index())) {
+            change.removedNodes.add(source.index());
+            change.sequencerChange = change.sequencerChange.without(source.index());
+        } else {
+            change.sequencerChange = change.sequencerChange.withReplacement(source.index(), target);
+        }
+        return change.buildValidated();
+    }
+
+    /** Adds a node without replicas, which listens on consecutive ports from firstPort. A sequencer starts as a learner. */
     public static Layout addNode(Layout layout, String id, Role role, int zone, String host, int firstPort) {
         NodeConfig existing = layout.findNode(id).orElse(null);
         if (existing != null) {
@@ -151,17 +187,26 @@ public final class LayoutChanges {
             return layout;
         }
         var change = new LayoutChanges(layout);
-        change.nodes.add(new NodeConfig(layout.nodes().size(), id, role, zone, host, 0, 0, 0, List.of())
-                .withAddress(host, firstPort));
+        change.appendNode(id, role, zone, host, firstPort);
         return change.buildValidated();
     }
 
+    /** Removing a learner cancels the replacement of a sequencer in its zone. */
     public static Layout removeNode(Layout layout, String id) {
         if (layout.findNode(id).filter(node -> layout.isRemoved(node.index())).isPresent()) {
             return layout;
         }
         var change = new LayoutChanges(layout);
-        change.removedNodes.add(layout.getNode(id).index());
+        NodeConfig node = layout.getNode(id);
+        change.removedNodes.add(node.index());
+        if (layout.sequencerChange().learners().contains(node.index())) {
+            int cancelled = layout.sequencerChange().leaving().stream()
+                    .filter(index -> layout.nodes().get(index).zone() == node.zone())
+                    .findFirst()
+                    .orElse(node.index());
+            change.sequencerChange =
+                    change.sequencerChange.without(node.index()).without(cancelled);
+        }
         return change.buildValidated();
     }
 
@@ -172,12 +217,10 @@ public final class LayoutChanges {
                 "layout version %d does not extend version %d",
                 next.version(),
                 current.version());
-        for (NodeConfig node : next.nodes()) {
-            boolean isNew = node.index() >= current.nodes().size();
-            require(
-                    node.role() != Role.SEQUENCER || !(isNew || next.isRemoved(node.index())),
-                    "the three sequencers are fixed; move one to another host with hexmoor replace");
-        }
+        require(
+                SequencerPlacement.listIndexes(next.findVoters())
+                        .equals(SequencerPlacement.listIndexes(current.findVoters())),
+                "a sequencer joins only as a learner, and leaves only when another replaces it");
         ClusterValidator.validateLayout(next);
         for (NodeConfig node : next.nodes()) {
             List<Integer> hosted = node.index() < current.nodes().size()
@@ -209,6 +252,14 @@ public final class LayoutChanges {
                 .toList();
     }
 
+    /** Returns the index of the new node. */
+    private int appendNode(String id, Role role, int zone, String host, int firstPort) {
+        int index = nodes.size();
+        nodes.add(new NodeConfig(index, id, role, zone, host, 0, 0, 0, List.of()).withAddress(host, firstPort));
+        sequencerChange = role == Role.SEQUENCER ? sequencerChange.withLearner(index) : sequencerChange;
+        return index;
+    }
+
     private void setHosted(int nodeIndex, int ledger, boolean isHosted) {
         var hosted = new TreeSet<>(nodes.get(nodeIndex).ledgers());
         if (isHosted) {
@@ -220,7 +271,7 @@ public final class LayoutChanges {
     }
 
     private Layout build() {
-        return new Layout(base.version() + 1, ledgers, nodes, removedNodes, moves);
+        return new Layout(base.version() + 1, ledgers, nodes, removedNodes, moves, sequencerChange);
     }
 
     private Layout buildValidated() {

@@ -16,6 +16,7 @@ import java.util.UUID;
  * @param standbyNodeCount the nodes that share the standby replicas, or 0 for none; capped likewise
  * @param leafRelaysPerZone see {@link RelayTree}
  * @param standbysPerLedger 1 or 2; a single standby node has only one
+ * @param sequencerCount 3 or 5
  */
 public record Topology(
         List<String> ledgers,
@@ -23,7 +24,8 @@ public record Topology(
         int gatewayCount,
         int standbyNodeCount,
         int leafRelaysPerZone,
-        int standbysPerLedger) {
+        int standbysPerLedger,
+        int sequencerCount) {
     public static final String LOOPBACK_HOST = "127.0.0.1";
 
     public Topology {
@@ -32,6 +34,25 @@ public record Topology(
         requireAtLeast("the gateway count", gatewayCount, 1);
         requireAtLeast("the standby node count", standbyNodeCount, 0);
         requireAtLeast("the leaf relay count", leafRelaysPerZone, 0);
+        SequencerPlacement.validateGroupSize(sequencerCount);
+    }
+
+    /** Creates a topology with three sequencers. */
+    public Topology(
+            List<String> ledgers,
+            int ledgerNodesPerZone,
+            int gatewayCount,
+            int standbyNodeCount,
+            int leafRelaysPerZone,
+            int standbysPerLedger) {
+        this(
+                ledgers,
+                ledgerNodesPerZone,
+                gatewayCount,
+                standbyNodeCount,
+                leafRelaysPerZone,
+                standbysPerLedger,
+                ZONE_COUNT);
     }
 
     /** Creates a topology with at most one standby for each ledger. */
@@ -49,9 +70,20 @@ public record Topology(
         this(ledgers, ledgerNodesPerZone, gatewayCount, standbyNodeCount, 0);
     }
 
+    public Topology withSequencerCount(int count) {
+        return new Topology(
+                ledgers,
+                ledgerNodesPerZone,
+                gatewayCount,
+                standbyNodeCount,
+                leafRelaysPerZone,
+                standbysPerLedger,
+                count);
+    }
+
     /**
-     * Returns the sequencers (indexes 0 to 2), relays (3 to 5), gateways, ledger nodes, standbys and leaf relays, in
-     * that order, on the loopback address with all ports 0.
+     * Returns three sequencers (indexes 0 to 2), relays (3 to 5), gateways, ledger nodes, standbys, leaf relays and further
+     * sequencers, in that order, on the loopback address with all ports 0.
      */
     public ClusterConfig createCluster(UUID clusterId, String adminTokenHash, Settings settings) {
         List<NodeConfig> nodes = new ArrayList<>();
@@ -77,6 +109,9 @@ public record Topology(
         }
         for (int number = ZONE_COUNT; number < ZONE_COUNT * (1 + leafRelaysPerZone); number++) {
             addNode(nodes, "relay-" + number, Role.RELAY, number % ZONE_COUNT, List.of());
+        }
+        for (int number = ZONE_COUNT; number < sequencerCount; number++) {
+            addNode(nodes, "sequencer-" + number, Role.SEQUENCER, number % ZONE_COUNT, List.of());
         }
         List<NodeConfig> placed = LedgerPlacement.addSecondStandbys(
                 nodes, LedgerPlacement.listLedgers(ledgers.size()), _ -> standbysPerLedger == 2 ? 1 : 0);

@@ -62,7 +62,11 @@ public record AdminCommand(long callerTokenId, long knownRevocationCount, int en
             return findTokenRefusal(tokens, maxTokenTableBytes);
         }
         try {
-            LayoutChanges.validateSuccessor(layout, Layout.decode(new ByteReader(payload)));
+            Layout next = Layout.decode(new ByteReader(payload));
+            if (next.findSequencers().size() != layout.findSequencers().size()) {
+                throw new IllegalArgumentException("the sequencers are fixed; move one with hexmoor replace");
+            }
+            LayoutChanges.validateSuccessor(layout, next);
             return null;
         } catch (IllegalArgumentException e) {
             return new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));

@@ -39,7 +39,7 @@ class ClusterTomlTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             format_version = 1 | format_version = 2 | format_version is 2
-            zone = 1           | zone = 0           | each of the 3 zones needs one sequencer
+            zone = 1           | zone = 0           | with one or two in each zone
             zone = 1           | zones = 1          | nodes[1]: unknown key "zones"
             zone = 1           | zone = "b"         | zone must be an integer
             host1              | host0              | address host0:7400 is used twice

@@ -103,8 +103,7 @@ class LayoutChangesTest {
                         "still has a replica of USD", () -> LayoutChanges.removeNode(MOVING, "ledger-usd-0"),
                         "needs a gateway", () -> LayoutChanges.removeNode(LAYOUT, "gateway-0"),
                         "first relay", () -> LayoutChanges.removeNode(LAYOUT, "relay-0"),
-                        "sequencers are fixed",
-                                () -> LayoutChanges.addNode(LAYOUT, "new", Role.SEQUENCER, 0, "host", 2000),
+                        "leaves only when another replaces it", () -> LayoutChanges.removeNode(LAYOUT, "sequencer-0"),
                         "host:1001 is used twice",
                                 () -> LayoutChanges.addNode(LAYOUT, "new", Role.GATEWAY, 0, "host", 1001),
                         "has 2 replicas in zone 0",
@@ -123,6 +122,7 @@ class LayoutChangesTest {
     void changedLayoutSurvivesBothEncodings(@TempDir Path directory) {
         Layout layout = LayoutChanges.addNode(MOVING, "old", Role.LEDGER, 0, "host", 2000);
         layout = LayoutChanges.addNode(LayoutChanges.removeNode(layout, "old"), "new", Role.LEDGER, 0, "host", 2000);
+        layout = LayoutChanges.replaceSequencer(layout, "sequencer-1", "sequencer-3", "host", 3000);
         Path file = directory.resolve("cluster.toml");
         ClusterToml.write(file, CLUSTER.withLayout(layout));
 

@@ -1,0 +1,89 @@
+package com.hexmoor.server.cluster;
+
+import static com.hexmoor.server.cluster.ClusterConfig.ZONE_COUNT;
+import static com.hexmoor.server.cluster.ClusterValidator.require;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The rules for the sequencers of a layout, and the order of the steps of a {@link SequencerChange}. A group has three or five
+ * voters, with one or two in each zone, so that no zone has a majority. A fourth sequencer stays a learner until there is a fifth.
+ */
+public final class SequencerPlacement {
+    public static final int SMALL_GROUP_SIZE = 3;
+    public static final int LARGE_GROUP_SIZE = 5;
+
+    private SequencerPlacement() {}
+
+    public static void validateGroupSize(int sequencerCount) {
+        require(
+                sequencerCount == SMALL_GROUP_SIZE || sequencerCount == LARGE_GROUP_SIZE,
+                "the sequencer count is %d but must be 3 or 5",
+                sequencerCount);
+    }
+
+    /** Returns the leaving voter to remove next, if the group has more voters than it keeps. */
+    public static Optional<NodeConfig> findSurplusVoter(Layout layout) {
+        List<NodeConfig> voters = layout.findVoters();
+        List<NodeConfig> remaining = excludeLeaving(layout, voters);
+        return voters.stream()
+                .filter(_ -> voters.size() > computeFinalSize(layout))
+                .filter(voter -> !remaining.contains(voter))
+                .max(Comparator.<NodeConfig>comparingLong(voter -> countInZone(voters, voter.zone()))
+                        .thenComparingLong(voter -> countInZone(remaining, voter.zone())));
+    }
+
+    /** Returns the learners of which one may become a voter next. */
+    public static List<NodeConfig> findPromotableLearners(Layout layout) {
+        List<NodeConfig> remaining = excludeLeaving(layout, layout.findVoters());
+        return layout.sequencerChange().learners().stream()
+                .filter(_ -> findSurplusVoter(layout).isEmpty())
+                .map(layout.nodes()::get)
+                .filter(learner ->
+                        computeFinalSize(layout) == LARGE_GROUP_SIZE || countInZone(remaining, learner.zone()) == 0)
+                .toList();
+    }
+
+    static void validateSequencers(Layout layout) {
+        SequencerChange change = layout.sequencerChange();
+        require(
+                listIndexes(layout.findSequencers()).containsAll(change.learners())
+                        && listIndexes(layout.findVoters()).containsAll(change.leaving()),
+                "only a sequencer can be a learner, and only a voting sequencer can be leaving");
+        List<NodeConfig> remaining = excludeLeaving(layout, layout.findSequencers());
+        require(
+                remaining.size() <= LARGE_GROUP_SIZE
+                        && excludeLeaving(layout, layout.findVoters()).size() <= computeFinalSize(layout)
+                        && IntStream.range(0, ZONE_COUNT)
+                                .mapToLong(zone -> countInZone(remaining, zone))
+                                .allMatch(count -> count == 1 || count == 2),
+                "a cluster needs 3 or 5 sequencers, with one or two in each zone, but they would be in zones %s",
+                remaining.stream().map(NodeConfig::zone).sorted().toList());
+        require(
+                layout.findVoters().size() >= SMALL_GROUP_SIZE,
+                "a cluster needs at least 3 sequencers that are not learners");
+    }
+
+    private static int computeFinalSize(Layout layout) {
+        return excludeLeaving(layout, layout.findSequencers()).size() < LARGE_GROUP_SIZE
+                ? SMALL_GROUP_SIZE
+                : LARGE_GROUP_SIZE;
+    }
+
+    private static List<NodeConfig> excludeLeaving(Layout layout, List<NodeConfig> sequencers) {
+        return sequencers.stream()
+                .filter(node -> !layout.sequencerChange().leaving().contains(node.index()))
+                .toList();
+    }
+
+    private static long countInZone(List<NodeConfig> nodes, int zone) {
+        return nodes.stream().filter(node -> node.zone() == zone).count();
+    }
+
+    static List<Integer> listIndexes(List<NodeConfig> nodes) {
+        return nodes.stream().map(NodeConfig::index).toList();
+    }
+}
