@@ -26,7 +26,6 @@ public final class LogCommand {
         @Nullable
         String last;
 
-
         Export() {
             super("the published order");
         }

@@ -96,7 +96,8 @@ public sealed interface Query {
      * The decided operations from position through at most lastPosition that change an account in ranges or have one of
      * resolverKeys, without duplicates. The answer's position says how far it is complete. It ends with the record that reaches maxPartBytes.
      */
-    record Events(long position, long lastPosition, List<ScopeRange> ranges, List<Long> resolverKeys, int maxPartBytes) implements Query {
+    record Events(long position, long lastPosition, List<ScopeRange> ranges, List<Long> resolverKeys, int maxPartBytes)
+            implements Query {
         /** Returns whether a gateway follows the end of the ledger with this query, for all of its readers. */
         public boolean isFeed() {
             return lastPosition == Long.MAX_VALUE;

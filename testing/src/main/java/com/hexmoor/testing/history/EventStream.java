@@ -1,8 +1,5 @@
 package com.hexmoor.testing.history;
 
-import com.hexmoor.protocol.model.LedgerOperation;
-import com.hexmoor.protocol.model.HoldResolution;
-import com.hexmoor.protocol.model.Hold;
 import static com.hexmoor.testing.history.PromiseViolation.require;
 import static com.hexmoor.testing.history.PromiseViolation.requireEqual;
 
@@ -14,7 +11,10 @@ import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.Duplicate;
 import com.hexmoor.protocol.model.Event;
 import com.hexmoor.protocol.model.EventPage;
+import com.hexmoor.protocol.model.Hold;
+import com.hexmoor.protocol.model.HoldResolution;
 import com.hexmoor.protocol.model.LedgerCreation;
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Status;
@@ -144,8 +144,14 @@ public final class EventStream {
         LedgerOperation redacted = switch (entry.operation()) {
             case Transfer transfer when !maySeeWholeEntry(entry, transfer) -> redactTransfer(transfer);
             case Hold hold when !maySeeWholeEntry(entry, hold.transfer()) -> redactHold(hold);
-            case HoldResolution resolution when !reader.scope.isEmpty() -> new HoldResolution(
-                    redactHold(resolution.hold()), resolution.holdPosition(), resolution.requestedState(), resolution.partialAmount(), resolution.isOverdue());
+            case HoldResolution resolution
+            when !reader.scope.isEmpty() ->
+                new HoldResolution(
+                        redactHold(resolution.hold()),
+                        resolution.holdPosition(),
+                        resolution.requestedState(),
+                        resolution.partialAmount(),
+                        resolution.isOverdue());
             default -> null;
         };
         return redacted == null
@@ -154,7 +160,9 @@ public final class EventStream {
     }
 
     private static List<AccountKey> listAccounts(Transfer transfer) {
-        return transfer.legs().stream().map(leg -> new AccountKey(leg.ledger(), leg.account())).toList();
+        return transfer.legs().stream()
+                .map(leg -> new AccountKey(leg.ledger(), leg.account()))
+                .toList();
     }
 
     private Hold redactHold(Hold hold) {

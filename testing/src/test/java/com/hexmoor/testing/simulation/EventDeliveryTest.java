@@ -1,9 +1,5 @@
 package com.hexmoor.testing.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.hexmoor.protocol.model.Hold;
-import java.time.Instant;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +13,7 @@ import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.Event;
 import com.hexmoor.protocol.model.EventPage;
+import com.hexmoor.protocol.model.Hold;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.Transfer;
@@ -24,11 +21,14 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When events arrive, and what stops them. The member has the payee's account on USD and EUR. */
 class EventDeliveryTest {
@@ -132,7 +132,8 @@ class EventDeliveryTest {
     @ValueSource(ints = {0, 150})
     void resolverSeesAHoldOutsideItsScopeWithoutItsLegs(int laterTransferCount) {
         var scope = List.of(new ScopeRange(USD, 1L << 50, 1L << 50));
-        Connection resolver = connect((Reply.CreatedToken) sendAsAdmin(new Request.CreateToken("Aa", TokenRole.READ, scope)));
+        Connection resolver =
+                connect((Reply.CreatedToken) sendAsAdmin(new Request.CreateToken("Aa", TokenRole.READ, scope)));
         Instant until = Instant.parse("2200-01-01T00:00:00Z");
         long otherPosition = submitOperation(createPayment("EUR").withHold(until, "BB"));
         Hold hold = createPayment("EUR").withHold(until, "Aa");

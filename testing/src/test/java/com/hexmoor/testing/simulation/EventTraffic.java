@@ -69,8 +69,14 @@ final class EventTraffic {
 
     private EventStream.Reader drawReader() {
         AccountUniverse accounts = workload.getAccounts();
-        String principal = random.pickElement(
-                List.of("admin", "member", "payee", ExchangeGenerator.PAYER, ExchangeGenerator.MAKER, HoldTraffic.PAYER, HoldTraffic.PAYEE));
+        String principal = random.pickElement(List.of(
+                "admin",
+                "member",
+                "payee",
+                ExchangeGenerator.PAYER,
+                ExchangeGenerator.MAKER,
+                HoldTraffic.PAYER,
+                HoldTraffic.PAYEE));
         var scope = new ArrayList<AccountRange>();
         if (principal.equals(ExchangeGenerator.PAYER) || principal.equals(ExchangeGenerator.MAKER)) {
             approvals

@@ -1,12 +1,12 @@
 package com.hexmoor.server.gateway.events;
 
-import com.hexmoor.server.messages.ResolverKeys;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.messages.AccountRanges;
+import com.hexmoor.server.messages.ResolverKeys;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongConsumer;

@@ -1,13 +1,11 @@
 package com.hexmoor.server.gateway.events;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** The feeds of all ledgers, while there is a subscription. Their rings share one limit, at which the oldest chunk is removed. */
 final class EventFeeds {

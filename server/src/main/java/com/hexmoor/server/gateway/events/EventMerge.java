@@ -1,7 +1,6 @@
 package com.hexmoor.server.gateway.events;
 
 import com.hexmoor.protocol.frame.FrameLimits;
-import com.hexmoor.server.messages.AccountRanges;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;

@@ -1,9 +1,9 @@
 package com.hexmoor.server.gateway.events;
 
-import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.effect.Effects;
@@ -77,12 +77,14 @@ final class EventPageWriter {
         approvers = RecordPayload.decodeApprovers(wrapPayload(source), operation);
         outcome = source.getChunk().getOutcome(source.getIndex());
         isResolver = operation.type == OperationKind.HOLD
-                && (operation.resolver.isEmpty() ? submitter == token.principalNumber() : operation.resolver.equals(token.principal()));
+                && (operation.resolver.isEmpty()
+                        ? submitter == token.principalNumber()
+                        : operation.resolver.equals(token.principal()));
         // Another resolver's name can have the same key.
         return (operation.type != OperationKind.HOLD || isEventLedger(source.ledger))
                 && (outcome == Outcome.COMMITTED
-                || submitter == token.principalNumber()
-                || Arrays.stream(approvers).anyMatch(approver -> approver == token.principalNumber()));
+                        || submitter == token.principalNumber()
+                        || Arrays.stream(approvers).anyMatch(approver -> approver == token.principalNumber()));
     }
 
     /** Returns whether the gateway knows the ledgers and principals of the loaded record, which can arrive before them. */
@@ -137,7 +139,8 @@ final class EventPageWriter {
         if (token.scope().isUnrestricted() || operation.administersAccount()) {
             return true;
         }
-        return !operation.resolvesHold() && (submitter == token.principalNumber() || token.role().includes(TokenRole.ADMIN))
+        return !operation.resolvesHold()
+                && (submitter == token.principalNumber() || token.role().includes(TokenRole.ADMIN))
                 && policy.mayLookUp(
                         token,
                         submitter,

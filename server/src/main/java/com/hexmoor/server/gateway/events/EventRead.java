@@ -5,7 +5,6 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.read.PendingCall;
-import com.hexmoor.server.messages.AccountRanges;
 import com.hexmoor.server.rpc.FairQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -211,12 +210,8 @@ final class EventRead {
                 .filter(this::isPartMissing)
                 .boxed()
                 .sorted(Comparator.comparingLong(ledger -> positions[ledger]))
-                .allMatch(ledger -> history.requestPart(
-                        ledger,
-                        feeds.getFeed(ledger),
-                        subscription,
-                        positions[ledger],
-                        partBytes));
+                .allMatch(ledger ->
+                        history.requestPart(ledger, feeds.getFeed(ledger), subscription, positions[ledger], partBytes));
     }
 
     private int countMissingParts() {

@@ -1,6 +1,5 @@
 package com.hexmoor.server.gateway.events;
 
-import com.hexmoor.server.messages.AccountRanges;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.Objects;

@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.gateway.read.PendingCall;
 import com.hexmoor.server.gateway.read.QueryCaller;
-import com.hexmoor.server.messages.AccountRanges;
 import com.hexmoor.server.messages.Query;
 import java.util.Map;
 import java.util.TreeMap;
@@ -128,7 +127,11 @@ final class HistoryParts {
                 .readEvents(
                         ledger,
                         new Query.Events(
-                                afterPosition + 1, feed.getStartPosition(), subscription.accountsByLedger[ledger].toScope(ledger, 0), subscription.resolverKeys, partBytes),
+                                afterPosition + 1,
+                                feed.getStartPosition(),
+                                subscription.accountsByLedger[ledger].toScope(ledger, 0),
+                                subscription.resolverKeys,
+                                partBytes),
                         new QueryCaller(getPrincipal(), call.getDeadlineNanos(), call::isAnswered),
                         reply -> onReply(ledger, afterPosition, part, reply));
         return true;

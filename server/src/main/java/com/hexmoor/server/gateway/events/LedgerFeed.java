@@ -110,7 +110,11 @@ final class LedgerFeed {
                 .readEvents(
                         ledger,
                         new Query.Events(
-                                endPosition + 1, Long.MAX_VALUE, AccountRanges.ALL.toScope(ledger, 0), List.of(), MAX_PART_BYTES),
+                                endPosition + 1,
+                                Long.MAX_VALUE,
+                                AccountRanges.ALL.toScope(ledger, 0),
+                                List.of(),
+                                MAX_PART_BYTES),
                         new QueryCaller(
                                 TokenTable.SYSTEM_PRINCIPAL,
                                 context.runtime().getNanoTime() + QUERY_TIMEOUT_NANOS,

@@ -1,13 +1,12 @@
 package com.hexmoor.server.gateway.events;
 
-import com.hexmoor.server.messages.ResolverKeys;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.messages.AccountRanges;
+import com.hexmoor.server.messages.ResolverKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** What a gateway caches for a token that has recently read events: its scope by ledger, and where that last matched. */
 final class Subscription {

@@ -1,6 +1,5 @@
 package com.hexmoor.server.ledger.query;
 
-import com.hexmoor.server.messages.ResolverKeys;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
@@ -8,6 +7,7 @@ import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.AccountRanges;
 import com.hexmoor.server.messages.Query;
+import com.hexmoor.server.messages.ResolverKeys;
 import java.util.function.Predicate;
 
 /**
@@ -43,7 +43,8 @@ record PartSelection(
 
     static PartSelection forEvents(Query.Events events, int ledger, long decidedPosition) {
         var decoder = new RecordDecoder();
-        AccountRanges accounts = events.ranges().isEmpty() ? AccountRanges.NONE : AccountRanges.fromScope(events.ranges(), ledger);
+        AccountRanges accounts =
+                events.ranges().isEmpty() ? AccountRanges.NONE : AccountRanges.fromScope(events.ranges(), ledger);
         var in = new ByteReader();
         return new PartSelection(
                 events.position(),
@@ -57,7 +58,11 @@ record PartSelection(
                     // the original.
                     return (record.outcome != Outcome.REPEAT || operation.participantCount > 1)
                             && (accounts.isChangedBy(operation, ledger)
- || events.resolverKeys().contains(ResolverKeys.findKey(operation, record.wrapPayload(in).readVarint(), ledger)));
+                                    || events.resolverKeys()
+                                            .contains(ResolverKeys.findKey(
+                                                    operation,
+                                                    record.wrapPayload(in).readVarint(),
+                                                    ledger)));
                 });
     }
 }
