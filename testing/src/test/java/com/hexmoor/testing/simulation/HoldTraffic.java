@@ -43,12 +43,16 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A payer with a scoped token, whose holds it, a payee and the admin race to resolve before they expire. Transfers, conditions, updates and reads
  * compete for the same few accounts. Each call goes to a random gateway. Some holds stay open, for the procedures that end a run.
  */
 final class HoldTraffic {
+    /** The name of a setting override, true or false, that replaces the draw of whether a run has holds. */
+    static final String ENABLED_OVERRIDE = "hold_traffic";
+
     private static final double PROBABILITY = 0.5;
     private static final long FIRST_ACCOUNT = 4_000_000;
 
@@ -69,18 +73,21 @@ final class HoldTraffic {
     private final Map<String, String> secretsByPrincipal = new TreeMap<>(Map.of(ADMIN, ClusterGenerator.ADMIN_TOKEN));
     private final Map<String, Connection> connections = new LinkedHashMap<>();
     private final List<Runnable> finalCalls = new ArrayList<>();
+    private final boolean isEnabled;
     private int pendingCount;
 
     /** It has its own random source, so that a run without holds is unchanged. */
-    HoldTraffic(SimulationContext context, Workload workload, long seed) {
+    HoldTraffic(SimulationContext context, Workload workload, long seed, @Nullable String enabledOverride) {
         this.context = context;
         this.workload = workload;
         random = new RandomChoices(new SplittableRandom(~seed * 131).split());
         ledgers = workload.getAccounts().getLedgers();
+        boolean isDrawn = random.drawChance(PROBABILITY);
+        isEnabled = enabledOverride == null ? isDrawn : Boolean.parseBoolean(enabledOverride);
     }
 
     void scheduleIfDrawn(long durationNanos) {
-        if (!random.drawChance(PROBABILITY)) {
+        if (!isEnabled) {
             return;
         }
         listAccounts(FIRST_ACCOUNT, ACCOUNT_COUNT)

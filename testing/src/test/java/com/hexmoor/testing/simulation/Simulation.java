@@ -49,6 +49,7 @@ final class Simulation {
         Map<String, String> settings = ArchiveFaults.drawSettings(archiveRandom);
         settings.putAll(settingOverrides);
         String forcedDivergence = settings.remove(DivergenceFaults.KINDS_OVERRIDE);
+        String forcedHolds = settings.remove(HoldTraffic.ENABLED_OVERRIDE);
         SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
         context = new SimulationContext(cluster, scenario, random);
         context.setForcedDivergence(forcedDivergence);
@@ -61,7 +62,7 @@ final class Simulation {
         congestion = new CongestionFaults(context, workload, seed);
         tokenCheck = new TokenCheck(context, workload.getAdmin());
         approvals = new ApprovalTraffic(context, workload, seed);
-        holds = new HoldTraffic(context, workload, seed);
+        holds = new HoldTraffic(context, workload, seed, forcedHolds);
         reconfiguration = new Reconfiguration(context, workload, seed);
     }
 

@@ -29,7 +29,7 @@ class SimulationTest {
 
     /**
      * Seeds that have failed. A change to a node shifts their delays, but they keep their topology, settings and bursts.
-     * Each cause also has a scripted test, which docs/internals/testing.md lists.
+     * Each cause also has a scripted test, which docs/internals/testing.md lists. They failed without holds, so they draw none.
      */
     @ParameterizedTest
     @ValueSource(
@@ -39,7 +39,8 @@ class SimulationTest {
                 91004830, 91014569, 92003707, 92039191
             })
     void formerlyFailingSeedKeepsEveryPromise(long seed) {
-        assertThatCode(new Simulation(seed, null, Map.of())::run).doesNotThrowAnyException();
+        assertThatCode(new Simulation(seed, null, Map.of(HoldTraffic.ENABLED_OVERRIDE, "false"))::run)
+                .doesNotThrowAnyException();
     }
 
     @Test
