@@ -17,6 +17,9 @@ class QueryRequestsTest {
                 new Query.Totals(1, true),
                 new Query.PositionAt(1, -2, 3),
                 new Query.LogPositionAt(1, 2, 3, BitSet.valueOf(new long[] {5})),
+                new Query.HoldRecords(2, List.of(1L, 2L)),
+                new Query.AccountHolds(1, 2, 3, 4),
+                new Query.DueHolds(1, -2, 3, 4),
                 new Query.Events(1, 2, List.of(new ScopeRange(3, 4, 5)), List.of(-7L), 6),
                 new Query.Log(1, 2, 3));
 

@@ -14,9 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Readers with random scopes, who follow their events through random gateways. The history checker checks their pages. */
 final class EventTraffic {
+    /** The name of a setting override, true or false, that replaces the draw of whether a run has readers. */
+    static final String ENABLED_OVERRIDE = "event_traffic";
+
     private static final double PROBABILITY = 0.3;
     private static final int MAX_FINAL_LIMIT = 1000;
 
@@ -24,15 +28,23 @@ final class EventTraffic {
     private final Workload workload;
     private final ApprovalTraffic approvals;
     private final RandomChoices random;
+    private final boolean isEnabled;
     private int unfinishedCount;
     private boolean isFinishing;
 
     /** It has its own random source, so that a run without events is unchanged. */
-    EventTraffic(SimulationContext context, Workload workload, ApprovalTraffic approvals, long seed) {
+    EventTraffic(
+            SimulationContext context,
+            Workload workload,
+            ApprovalTraffic approvals,
+            long seed,
+            @Nullable String enabledOverride) {
         this.context = context;
         this.workload = workload;
         this.approvals = approvals;
         random = new RandomChoices(new SplittableRandom(~seed * 37).split());
+        boolean isDrawn = random.drawChance(PROBABILITY);
+        isEnabled = enabledOverride == null ? isDrawn : Boolean.parseBoolean(enabledOverride);
     }
 
     /** Returns limits at which readers fall behind the ring, and share the memory for their history. */
@@ -44,7 +56,7 @@ final class EventTraffic {
     }
 
     void scheduleIfDrawn(long durationNanos) {
-        unfinishedCount = random.drawChance(PROBABILITY) ? random.drawInt(1, 6) : 0;
+        unfinishedCount = isEnabled ? random.drawInt(1, 6) : 0;
         for (int index = 0; index < unfinishedCount; index++) {
             context.getScheduler().schedule(random.drawLogUniform(1, durationNanos), this::startReader);
         }

@@ -51,6 +51,8 @@ final class Simulation {
         settings.putAll(EventTraffic.drawSettings(seed));
         settings.putAll(settingOverrides);
         String forcedDivergence = settings.remove(DivergenceFaults.KINDS_OVERRIDE);
+        String forcedHolds = settings.remove(HoldTraffic.ENABLED_OVERRIDE);
+        String forcedEvents = settings.remove(EventTraffic.ENABLED_OVERRIDE);
         SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
         context = new SimulationContext(cluster, scenario, random);
         context.setForcedDivergence(forcedDivergence);
@@ -63,8 +65,8 @@ final class Simulation {
         congestion = new CongestionFaults(context, workload, seed);
         tokenCheck = new TokenCheck(context, workload.getAdmin());
         approvals = new ApprovalTraffic(context, workload, seed);
-        holds = new HoldTraffic(context, workload, seed);
-        events = new EventTraffic(context, workload, approvals, seed);
+        holds = new HoldTraffic(context, workload, seed, forcedHolds);
+        events = new EventTraffic(context, workload, approvals, seed, forcedEvents);
         reconfiguration = new Reconfiguration(context, workload, seed);
     }
 
