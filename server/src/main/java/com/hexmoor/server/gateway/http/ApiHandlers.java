@@ -87,7 +87,7 @@ final class ApiHandlers {
                     request -> request.handleBody(body -> HoldHandlers.resolveHolds(request, body))),
             new Route(GET, "/v1/ledgers/{ledger}/holds/{position}", HoldHandlers::readHold),
             new Route(GET, "/v1/ledgers/{ledger}/accounts/{account}/holds", HoldHandlers::listHolds, "cursor", "limit"),
-            new Route(GET, "/v1/events", EventHandler::readEvents, "cursor", "from", "wait_ms", "limit", "ledgers"),
+            new Route(GET, "/v1/events", EventHandler::readEvents, "cursor", "from", "wait_ms", "ledgers", "limit"),
             new Route(GET, "/v1/log", ApiHandlers::readLog, "from", "limit"),
             new Route(POST, "/v1/tokens", request -> request.handleBody(body -> createToken(request, body))),
             new Route(POST, "/v1/approvals", request -> request.handleBody(body -> createApproval(request, body))),
