@@ -1,7 +1,7 @@
 package com.hexmoor.server.messages;
 
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationKind;
+import com.hexmoor.protocol.effect.HoldEffect;
 import java.util.List;
 
 /**
@@ -20,7 +20,7 @@ public final class ResolverKeys {
 
     /** Returns the key of operation if it is a hold with a leg on ledger, and otherwise NO_KEY. */
     public static long findKey(Operation operation, long submitter, int ledger) {
-        if (operation.type != OperationKind.HOLD || !operation.hasLegOn(ledger)) {
+        if (operation.getHoldEffect() != HoldEffect.RESERVE || !operation.hasLegOn(ledger)) {
             return NO_KEY;
         }
         return operation.resolver.isEmpty() ? computeNumberKey(submitter) : computeNameKey(operation.resolver);

@@ -3,10 +3,10 @@ package com.hexmoor.server.gateway.events;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.effect.Effects;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.TokenRole;
@@ -76,12 +76,13 @@ final class EventPageWriter {
         submitter = wrapPayload(source).readVarint();
         approvers = RecordPayload.decodeApprovers(wrapPayload(source), operation);
         outcome = source.getChunk().getOutcome(source.getIndex());
-        isResolver = operation.type == OperationKind.HOLD
+        boolean isHold = operation.getHoldEffect() == HoldEffect.RESERVE;
+        isResolver = isHold
                 && (operation.resolver.isEmpty()
                         ? submitter == token.principalNumber()
                         : operation.resolver.equals(token.principal()));
         // Another resolver's name can have the same key.
-        return (operation.type != OperationKind.HOLD || isEventLedger(source.ledger))
+        return (!isHold || isEventLedger(source.ledger))
                 && (outcome == Outcome.COMMITTED
                         || submitter == token.principalNumber()
                         || Arrays.stream(approvers).anyMatch(approver -> approver == token.principalNumber()));
