@@ -12,11 +12,14 @@ public final class NodeFactory {
     private NodeFactory() {}
 
     public static Node createNode(NodeRuntime runtime) {
-        return switch (runtime.getSelf().role()) {
+        return switch (runtime.getCluster()
+                .layout()
+                .getRunningRole(runtime.getSelf().index())) {
             case SEQUENCER -> new SequencerNode(runtime);
             case RELAY -> new RelayNode(runtime);
             case LEDGER, STANDBY -> new LedgerNode(runtime);
             case GATEWAY -> new GatewayNode(runtime);
+            case SPARE -> new IdleNode();
         };
     }
 }

@@ -159,6 +159,7 @@ final class ZoneLayout {
             case SEQUENCER -> 1;
             case RELAY -> 1 + RelayTree.recommendLeafCount(countNodes(LEDGER));
             case GATEWAY -> Integer.MAX_VALUE;
+            case SPARE -> 0;
             case LEDGER -> ledgerCount;
             case STANDBY -> Math.ceilDiv(ledgerCount - zone, ClusterConfig.ZONE_COUNT);
         };

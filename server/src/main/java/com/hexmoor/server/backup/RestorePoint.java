@@ -84,7 +84,7 @@ public record RestorePoint(
         return numbers.build().sorted().distinct().count();
     }
 
-    /** Returns the old nodes that are not removed, with new indexes, and as if no unfinished move had started. */
+    /** Returns the old nodes that are neither removed nor idle after their replacement, with new indexes, and as if no unfinished move had started. */
     public List<NodeConfig> listSettledNodes() {
         ClusterConfig old = Backup.parseConfiguration(source);
         var nodes = new ArrayList<NodeConfig>();
@@ -92,6 +92,9 @@ public record RestorePoint(
             List<Integer> ledgers = node.ledgers().stream()
                     .filter(ledger -> ledger < trees.size() && !old.layout().isMoveTarget(node.index(), ledger))
                     .toList();
+            if (ledgers.isEmpty() && old.layout().repair().isReplaced(node.index())) {
+                continue;
+            }
             nodes.add(new NodeConfig(
                     nodes.size(),
                     node.id(),
@@ -101,7 +104,8 @@ public record RestorePoint(
                     node.port(),
                     node.httpPort(),
                     node.clientPort(),
-                    ledgers));
+                    ledgers,
+                    node.site()));
         }
         return nodes;
     }

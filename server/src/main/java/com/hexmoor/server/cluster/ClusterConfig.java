@@ -55,11 +55,9 @@ public record ClusterConfig(UUID clusterId, Layout layout, String adminTokenHash
         return nodes().stream().filter(node -> !layout.isRemoved(node.index())).toList();
     }
 
-    /** Returns the nodes that have role and are not removed, in index order. */
+    /** See {@link Layout#findNodes}. */
     public List<NodeConfig> findNodes(Role role) {
-        return nodes().stream()
-                .filter(node -> node.role() == role && !layout.isRemoved(node.index()))
-                .toList();
+        return layout.findNodes(role);
     }
 
     /** Returns the nodes that host ledger, including its standby and the target of a move, in index order. */

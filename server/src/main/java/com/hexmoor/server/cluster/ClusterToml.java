@@ -30,6 +30,7 @@ public final class ClusterToml {
             "settings",
             "nodes",
             "layout_version",
+            "repair_paused",
             "moves");
     private static final Set<String> NODE_KEYS = Set.of(
             "id",
@@ -42,7 +43,11 @@ public final class ClusterToml {
             "ledgers",
             "removed",
             "learner",
-            "leaving");
+            "leaving",
+            "site",
+            "drained",
+            "replaced",
+            "substitute");
     private static final Set<String> MOVE_KEYS = Set.of("ledger", "from", "to");
 
     private ClusterToml() {}
@@ -93,6 +98,9 @@ public final class ClusterToml {
         if (layout.version() > 0) {
             appendValue(text, "layout_version", layout.version());
         }
+        if (layout.repair().isPaused()) {
+            appendValue(text, "repair_paused", true);
+        }
         appendValue(text, "ledgers", quoteAll(cluster.ledgers()));
         text.append("\n[settings]\n");
         new TreeMap<>(cluster.settings().values()).forEach((name, value) -> appendValue(text, name, quote(value)));
@@ -104,9 +112,10 @@ public final class ClusterToml {
             appendValue(text, "host", quote(node.host()));
             appendValue(text, "port", node.port());
             appendValue(text, "http_port", node.httpPort());
-            if (node.role() == Role.GATEWAY) {
+            if (node.role().hasClientPort()) {
                 appendValue(text, "client_port", node.clientPort());
             }
+            appendRepairValues(text, layout, node);
             if (layout.sequencerChange().learners().contains(node.index())) {
                 appendValue(text, "learner", true);
             } else if (layout.sequencerChange().leaving().contains(node.index())) {
@@ -129,6 +138,22 @@ public final class ClusterToml {
             appendValue(text, "to", quote(layout.nodes().get(move.target()).id()));
         }
         return text.toString();
+    }
+
+    private static void appendRepairValues(StringBuilder text, Layout layout, NodeConfig node) {
+        if (node.site() != node.zone()) {
+            appendValue(text, "site", node.site());
+        }
+        if (layout.repair().isDrained(node.index())) {
+            appendValue(text, "drained", true);
+        }
+        if (layout.repair().isReplaced(node.index())) {
+            appendValue(text, "replaced", true);
+        }
+        int substitute = layout.repair().getSubstitute(node.index());
+        if (substitute != RepairState.NO_SUBSTITUTE) {
+            appendValue(text, "substitute", quote(layout.nodes().get(substitute).id()));
+        }
     }
 
     /** Returns value as a TOML basic string, whose escapes include those of JSON. */
@@ -177,9 +202,27 @@ public final class ClusterToml {
                         nodes,
                         removedNodes,
                         moves,
-                        new SequencerChange(findMarkedNodes(root, "learner"), findMarkedNodes(root, "leaving"))),
+                        new SequencerChange(findMarkedNodes(root, "learner"), findMarkedNodes(root, "leaving")),
+                        parseRepairState(root, placement)),
                 getString(root, "admin_token_hash"),
                 new Settings(settings));
+    }
+
+    private static RepairState parseRepairState(JsonNode root, Layout layout) {
+        var substitutes = new TreeMap<Integer, Integer>();
+        for (int index : findMarkedNodes(root, "replaced")) {
+            JsonNode node = root.path("nodes").path(index);
+            int substitute = RepairState.NO_SUBSTITUTE;
+            if (node.has("substitute")) {
+                String id = getString(node, "substitute");
+                substitute = layout.findNode(id)
+                        .orElseThrow(() -> new IllegalArgumentException("substitute " + quote(id) + " is not a node"))
+                        .index();
+            }
+            substitutes.put(index, substitute);
+        }
+        return new RepairState(
+                root.path("repair_paused").booleanValue(), findMarkedNodes(root, "drained"), substitutes);
     }
 
     /** Returns the indexes of the nodes for which key is true. */
@@ -211,8 +254,9 @@ public final class ClusterToml {
                 getString(node, "host"),
                 getInt(node, "port"),
                 getInt(node, "http_port"),
-                role == Role.GATEWAY ? getInt(node, "client_port") : 0,
-                LedgerLists.findIndexes(getStrings(node, "ledgers"), ledgers));
+                role.hasClientPort() ? getInt(node, "client_port") : 0,
+                LedgerLists.findIndexes(getStrings(node, "ledgers"), ledgers),
+                getInt(node, node.has("site") ? "site" : "zone"));
     }
 
     private static void checkKeys(JsonNode table, Set<String> knownKeys) {

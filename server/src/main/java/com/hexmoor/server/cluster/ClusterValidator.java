@@ -2,8 +2,6 @@ package com.hexmoor.server.cluster;
 
 import static com.hexmoor.server.cluster.ClusterConfig.ZONE_COUNT;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +35,7 @@ public final class ClusterValidator {
             validateNode(layout, node);
             require(ids.add(node.id()), "node id %s is used twice", node.id());
         }
+        validateRepair(layout);
         validateRoles(layout);
         layout.moves().forEach(move -> validateMove(layout, move));
         validatePlacement(layout);
@@ -62,22 +61,38 @@ public final class ClusterValidator {
 
     private static void validateRoles(Layout layout) {
         SequencerPlacement.validateSequencers(layout);
-        var zones = new ArrayList<Integer>();
-        for (NodeConfig node : layout.nodes()) {
-            if (node.role() == Role.RELAY && !zones.contains(node.zone())) {
-                zones.add(node.zone());
-                require(
-                        !layout.isRemoved(node.index()),
-                        "node %s is the first relay of its zone, which is fixed; move it with hexmoor replace",
-                        node.id());
-            }
-        }
-        Collections.sort(zones);
+        List<Integer> zones = layout.findNodes(Role.RELAY).stream()
+                .map(NodeConfig::zone)
+                .distinct()
+                .sorted()
+                .toList();
         require(zones.equals(List.of(0, 1, 2)), "each of the 3 zones needs one relay, but they are in zones %s", zones);
+        require(!layout.findNodes(Role.GATEWAY).isEmpty(), "the cluster needs a gateway");
+    }
+
+    private static void validateRepair(Layout layout) {
+        List<NodeConfig> nodes = layout.nodes();
         require(
-                layout.nodes().stream()
-                        .anyMatch(node -> node.role() == Role.GATEWAY && !layout.isRemoved(node.index())),
-                "the cluster needs a gateway");
+                layout.repair().drainedNodes().stream().allMatch(index -> index < nodes.size()),
+                "a drained node does not exist");
+        layout.repair().substitutes().forEach((index, substitute) -> {
+            require(
+                    index < nodes.size() && substitute < nodes.size(),
+                    "a replaced node or its substitute does not exist");
+            NodeConfig node = nodes.get(index);
+            require(
+                    node.role() != Role.SEQUENCER && node.role() != Role.SPARE,
+                    "%s node %s cannot have a substitute",
+                    node.role().getName(),
+                    node.id());
+            require(
+                    substitute == RepairState.NO_SUBSTITUTE
+                            || (!substitute.equals(index)
+                                    && nodes.get(substitute).role() == node.role()
+                                    && nodes.get(substitute).getReplicaSlot() == node.getReplicaSlot()),
+                    "the substitute of node %s must be another node with its role and zone",
+                    node.id());
+        });
     }
 
     private static void validateMove(Layout layout, Layout.Move move) {
@@ -140,6 +155,11 @@ public final class ClusterValidator {
                 "node %s has zone %d, which must be 0, 1 or 2",
                 id,
                 node.zone());
+        require(
+                node.site() >= 0 && node.site() < ZONE_COUNT,
+                "node %s has site %d, which must be 0, 1 or 2",
+                id,
+                node.site());
         require(
                 node.role().hostsReplicas() || node.ledgers().isEmpty(),
                 "%s node %s must have no ledger",

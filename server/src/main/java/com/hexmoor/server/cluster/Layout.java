@@ -4,7 +4,10 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -17,6 +20,7 @@ import java.util.zip.CRC32C;
  * @param removedNodes the indexes of the nodes that have left the cluster
  * @param moves the moves in progress; both nodes of a move host its ledger
  * @param sequencerChange the sequencers that are joining or leaving
+ * @param repair the nodes that are drained or replaced
  */
 public record Layout(
         long version,
@@ -24,7 +28,8 @@ public record Layout(
         List<NodeConfig> nodes,
         List<Integer> removedNodes,
         List<Move> moves,
-        SequencerChange sequencerChange) {
+        SequencerChange sequencerChange,
+        RepairState repair) {
     /** The limit on nodes, including the removed ones. */
     public static final int MAX_NODE_COUNT = 4096;
 
@@ -38,17 +43,15 @@ public record Layout(
         moves = List.copyOf(moves);
     }
 
-    /** Creates a layout without a change of the sequencers. */
+    /** Creates a layout without a change of the sequencers or a repair. */
     public Layout(
             long version, List<String> ledgers, List<NodeConfig> nodes, List<Integer> removedNodes, List<Move> moves) {
-        this(version, ledgers, nodes, removedNodes, moves, SequencerChange.NONE);
+        this(version, ledgers, nodes, removedNodes, moves, SequencerChange.NONE, RepairState.NONE);
     }
 
     /** Returns the sequencers that are not removed, including the learners, in index order. */
     public List<NodeConfig> findSequencers() {
-        return nodes.stream()
-                .filter(node -> node.role() == Role.SEQUENCER && !isRemoved(node.index()))
-                .toList();
+        return findNodes(Role.SEQUENCER);
     }
 
     /** Returns the sequencers that count toward a majority, in index order. */
@@ -77,6 +80,19 @@ public record Layout(
         return removedNodes.contains(nodeIndex);
     }
 
+    /** Returns the role whose logic the node runs: its own, or SPARE while it is a replaced relay or gateway. */
+    public Role getRunningRole(int nodeIndex) {
+        Role role = nodes.get(nodeIndex).role();
+        return !role.hostsReplicas() && repair.isReplaced(nodeIndex) ? Role.SPARE : role;
+    }
+
+    /** Returns the nodes that are not removed and run the logic of role, in index order. */
+    public List<NodeConfig> findNodes(Role role) {
+        return nodes.stream()
+                .filter(node -> getRunningRole(node.index()) == role && !isRemoved(node.index()))
+                .toList();
+    }
+
     /** Returns the move of one of ledger's replicas; a ledger has at most one. */
     public Optional<Move> findMove(int ledger) {
         return moves.isEmpty()
@@ -89,23 +105,35 @@ public record Layout(
     }
 
     public Layout withNodes(List<NodeConfig> newNodes) {
-        return new Layout(version, ledgers, newNodes, removedNodes, moves, sequencerChange);
+        return new Layout(version, ledgers, newNodes, removedNodes, moves, sequencerChange, repair);
     }
 
     public Layout withSequencerChange(SequencerChange newChange) {
-        return new Layout(version, ledgers, nodes, removedNodes, moves, newChange);
+        return new Layout(version, ledgers, nodes, removedNodes, moves, newChange, repair);
+    }
+
+    Layout withRepair(RepairState newRepair) {
+        return new Layout(version, ledgers, nodes, removedNodes, moves, sequencerChange, newRepair);
+    }
+
+    public Layout withVersion(long newVersion) {
+        return new Layout(newVersion, ledgers, nodes, removedNodes, moves, sequencerChange, repair);
     }
 
     /** Returns this layout with the addresses that local has for its nodes, because `replace` changes only files. */
     public Layout withAddressesOf(Layout local) {
         return withNodes(nodes.stream()
-                .map(node -> node.index() < local.nodes.size() && isSameNode(node, local.nodes.get(node.index()))
-                        ? local.nodes.get(node.index()).withLedgers(node.ledgers())
+                .map(node -> node.index() < local.nodes.size()
+                                && local.nodes.get(node.index()).id().equals(node.id())
+                        ? node.withAddressOf(local.nodes.get(node.index()))
                         : node)
                 .toList());
     }
 
-    /** Returns whether this layout gives every ledger and node of earlier the same index, and revives no removed node. */
+    /**
+     * Returns whether this layout gives every ledger and node of earlier the same index, and revives no removed node. Only a
+     * spare changes its role and zone, so no node ever belongs to two computations.
+     */
     public boolean isExtensionOf(Layout earlier) {
         return ledgers.size() >= earlier.ledgers.size()
                 && ledgers.subList(0, earlier.ledgers.size()).equals(earlier.ledgers)
@@ -142,9 +170,17 @@ public record Layout(
         out.writeVarint(moves.size());
         moves.forEach(
                 move -> out.writeVarint(move.ledger).writeVarint(move.source).writeVarint(move.target));
-        if (!sequencerChange.equals(SequencerChange.NONE)) {
+        List<NodeConfig> displaced =
+                nodes.stream().filter(node -> node.site() != node.zone()).toList();
+        if (!sequencerChange.equals(SequencerChange.NONE) || !repair.equals(RepairState.NONE) || !displaced.isEmpty()) {
             encodeIndexes(sequencerChange.learners(), out);
             encodeIndexes(sequencerChange.leaving(), out);
+            encodeIndexes(repair.drainedNodes(), out.writeBoolean(repair.isPaused()));
+            out.writeVarint(repair.substitutes().size());
+            repair.substitutes()
+                    .forEach((node, substitute) -> out.writeVarint(node).writeVarint(substitute + 1L));
+            out.writeVarint(displaced.size());
+            displaced.forEach(node -> out.writeVarint(node.index()).writeVarint(node.site()));
         }
         return out;
     }
@@ -152,9 +188,20 @@ public record Layout(
     /** Decodes the rest of in as a layout, without validating it; see {@link ClusterValidator}. */
     public static Layout decode(ByteReader in) {
         Layout prefix = decodePrefix(in);
-        return in.hasRemaining()
-                ? prefix.withSequencerChange(new SequencerChange(decodeIndexes(in), decodeIndexes(in)))
-                : prefix;
+        if (!in.hasRemaining()) {
+            return prefix;
+        }
+        var sequencerChange = new SequencerChange(decodeIndexes(in), decodeIndexes(in));
+        boolean isPaused = in.readBoolean();
+        List<Integer> drainedNodes = decodeIndexes(in);
+        SortedMap<Integer, Integer> substitutes = decodeIndexMap(in);
+        substitutes.replaceAll((_, substitute) -> substitute - 1);
+        SortedMap<Integer, Integer> sites = decodeIndexMap(in);
+        return prefix.withNodes(prefix.nodes.stream()
+                        .map(node -> node.withSite(sites.getOrDefault(node.index(), node.zone())))
+                        .toList())
+                .withSequencerChange(sequencerChange)
+                .withRepair(new RepairState(isPaused, drainedNodes, substitutes));
     }
 
     /** Decodes the fields that every layout has, which is the whole encoding of formats 1 to 3. */
@@ -167,8 +214,10 @@ public record Layout(
                 decodeList(in, _ -> new Move(in.readVarintAsInt(), in.readVarintAsInt(), in.readVarintAsInt())));
     }
 
-    private static boolean isSameNode(NodeConfig first, NodeConfig second) {
-        return first.id().equals(second.id()) && first.role() == second.role() && first.zone() == second.zone();
+    private static boolean isSameNode(NodeConfig earlier, NodeConfig later) {
+        return earlier.id().equals(later.id())
+                && earlier.site() == later.site()
+                && (earlier.role() == Role.SPARE || (earlier.role() == later.role() && earlier.zone() == later.zone()));
     }
 
     private static void encodeIndexes(List<Integer> indexes, ByteWriter out) {
@@ -178,6 +227,13 @@ public record Layout(
 
     private static List<Integer> decodeIndexes(ByteReader in) {
         return decodeList(in, _ -> in.readVarintAsInt());
+    }
+
+    private static SortedMap<Integer, Integer> decodeIndexMap(ByteReader in) {
+        var values = new TreeMap<Integer, Integer>();
+        decodeList(in, _ -> Map.entry(in.readVarintAsInt(), in.readVarintAsInt()))
+                .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
+        return values;
     }
 
     private static NodeConfig decodeNode(ByteReader in, int index) {

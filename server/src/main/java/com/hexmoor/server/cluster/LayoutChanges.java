@@ -21,6 +21,7 @@ public final class LayoutChanges {
     private final List<Integer> removedNodes;
     private final List<Layout.Move> moves;
     private SequencerChange sequencerChange;
+    private RepairState repair;
 
     private LayoutChanges(Layout base) {
         this.base = base;
@@ -29,6 +30,7 @@ public final class LayoutChanges {
         removedNodes = new ArrayList<>(base.removedNodes());
         moves = new ArrayList<>(base.moves());
         sequencerChange = base.sequencerChange();
+        repair = base.repair();
     }
 
     /** Adds a ledger on the nodes with nodeIds, and on the least loaded node of each other zone and of the standbys. */
@@ -45,7 +47,7 @@ public final class LayoutChanges {
         Set<Integer> filledSlots =
                 hosts.stream().map(NodeConfig::getReplicaSlot).collect(Collectors.toCollection(HashSet::new));
         List<NodeConfig> candidates = layout.nodes().stream()
-                .filter(node -> node.role().hostsReplicas() && !layout.isRemoved(node.index()))
+                .filter(node -> node.role().hostsReplicas() && isInService(layout, node.index()))
                 .sorted(Comparator.comparingDouble(node -> LedgerPlacement.estimateShare(node.ledgers(), ledger)))
                 .toList();
         for (NodeConfig candidate : candidates) {
@@ -62,7 +64,7 @@ public final class LayoutChanges {
                         .count()
                 == 2;
         LedgerPlacement.addSecondStandbys(
-                        change.nodes, List.of(ledger), index -> hasSecondStandbys && !layout.isRemoved(index) ? 1 : 0)
+                        change.nodes, List.of(ledger), index -> hasSecondStandbys && isInService(layout, index) ? 1 : 0)
                 .forEach(node -> change.nodes.set(node.index(), node));
         return change.buildValidated();
     }
@@ -198,7 +200,15 @@ public final class LayoutChanges {
         }
         var change = new LayoutChanges(layout);
         NodeConfig node = layout.getNode(id);
+        require(
+                layout.findNodes(Role.RELAY).stream()
+                        .filter(relay -> relay.zone() == node.zone())
+                        .limit(1)
+                        .noneMatch(node::equals),
+                "node %s is the first relay of its zone; replace it first with hexmoor cluster drain",
+                id);
         change.removedNodes.add(node.index());
+        change.repair = change.repair.without(node.index());
         if (layout.sequencerChange().learners().contains(node.index())) {
             int cancelled = layout.sequencerChange().leaving().stream()
                     .filter(index -> layout.nodes().get(index).zone() == node.zone())
@@ -260,9 +270,21 @@ public final class LayoutChanges {
         return index;
     }
 
+    private static boolean isInService(Layout layout, int nodeIndex) {
+        return !layout.isRemoved(nodeIndex)
+                && !layout.repair().isDrained(nodeIndex)
+                && !layout.repair().isReplaced(nodeIndex);
+    }
+
+    /** A replaced node that gets a replica is in service again. */
     private void setHosted(int nodeIndex, int ledger, boolean isHosted) {
         var hosted = new TreeSet<>(nodes.get(nodeIndex).ledgers());
         if (isHosted) {
+            require(
+                    !repair.isDrained(nodeIndex),
+                    "node %s is drained; return it to service with hexmoor cluster drain --cancel",
+                    nodes.get(nodeIndex).id());
+            repair = repair.without(nodeIndex);
             hosted.add(ledger);
         } else {
             hosted.remove(ledger);
@@ -271,7 +293,7 @@ public final class LayoutChanges {
     }
 
     private Layout build() {
-        return new Layout(base.version() + 1, ledgers, nodes, removedNodes, moves, sequencerChange);
+        return new Layout(base.version() + 1, ledgers, nodes, removedNodes, moves, sequencerChange, repair);
     }
 
     private Layout buildValidated() {

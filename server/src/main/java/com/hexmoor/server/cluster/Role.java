@@ -8,7 +8,10 @@ public enum Role {
     RELAY,
     LEDGER,
     STANDBY,
-    GATEWAY;
+    GATEWAY,
+
+    /** An idle node, to which repair can give any other role. */
+    SPARE;
 
     /** Returns the name used in files and output. */
     public String getName() {
@@ -19,6 +22,11 @@ public enum Role {
         return this == LEDGER || this == STANDBY;
     }
 
+    /** A spare reserves a client port, because it may become a gateway. */
+    public boolean hasClientPort() {
+        return this == GATEWAY || this == SPARE;
+    }
+
     public static Role parse(String name) {
         for (Role role : values()) {
             if (role.getName().equalsIgnoreCase(name)) {
@@ -26,6 +34,6 @@ public enum Role {
             }
         }
         throw new IllegalArgumentException(
-                "role \"" + name + "\" must be sequencer, relay, ledger, standby or gateway");
+                "role \"" + name + "\" must be sequencer, relay, ledger, standby, gateway or spare");
     }
 }

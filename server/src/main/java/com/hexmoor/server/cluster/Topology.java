@@ -17,6 +17,7 @@ import java.util.UUID;
  * @param leafRelaysPerZone see {@link RelayTree}
  * @param standbysPerLedger 1 or 2; a single standby node has only one
  * @param sequencerCount 3 or 5
+ * @param sparesPerZone the idle nodes of each zone
  */
 public record Topology(
         List<String> ledgers,
@@ -25,7 +26,8 @@ public record Topology(
         int standbyNodeCount,
         int leafRelaysPerZone,
         int standbysPerLedger,
-        int sequencerCount) {
+        int sequencerCount,
+        int sparesPerZone) {
     public static final String LOOPBACK_HOST = "127.0.0.1";
 
     public Topology {
@@ -34,10 +36,11 @@ public record Topology(
         requireAtLeast("the gateway count", gatewayCount, 1);
         requireAtLeast("the standby node count", standbyNodeCount, 0);
         requireAtLeast("the leaf relay count", leafRelaysPerZone, 0);
+        requireAtLeast("the spare node count", sparesPerZone, 0);
         SequencerPlacement.validateGroupSize(sequencerCount);
     }
 
-    /** Creates a topology with three sequencers. */
+    /** Creates a topology with three sequencers and no spare. */
     public Topology(
             List<String> ledgers,
             int ledgerNodesPerZone,
@@ -52,7 +55,8 @@ public record Topology(
                 standbyNodeCount,
                 leafRelaysPerZone,
                 standbysPerLedger,
-                ZONE_COUNT);
+                ZONE_COUNT,
+                0);
     }
 
     /** Creates a topology with at most one standby for each ledger. */
@@ -78,12 +82,25 @@ public record Topology(
                 standbyNodeCount,
                 leafRelaysPerZone,
                 standbysPerLedger,
+                count,
+                sparesPerZone);
+    }
+
+    public Topology withSparesPerZone(int count) {
+        return new Topology(
+                ledgers,
+                ledgerNodesPerZone,
+                gatewayCount,
+                standbyNodeCount,
+                leafRelaysPerZone,
+                standbysPerLedger,
+                sequencerCount,
                 count);
     }
 
     /**
-     * Returns three sequencers (indexes 0 to 2), relays (3 to 5), gateways, ledger nodes, standbys, leaf relays and further
-     * sequencers, in that order, on the loopback address with all ports 0.
+     * Returns three sequencers (indexes 0 to 2), relays (3 to 5), gateways, ledger nodes, standbys, leaf relays, further
+     * sequencers and spares, in that order, on the loopback address with all ports 0.
      */
     public ClusterConfig createCluster(UUID clusterId, String adminTokenHash, Settings settings) {
         List<NodeConfig> nodes = new ArrayList<>();
@@ -112,6 +129,9 @@ public record Topology(
         }
         for (int number = ZONE_COUNT; number < sequencerCount; number++) {
             addNode(nodes, "sequencer-" + number, Role.SEQUENCER, number % ZONE_COUNT, List.of());
+        }
+        for (int number = 0; number < ZONE_COUNT * sparesPerZone; number++) {
+            addNode(nodes, "spare-" + number, Role.SPARE, number % ZONE_COUNT, List.of());
         }
         List<NodeConfig> placed = LedgerPlacement.addSecondStandbys(
                 nodes, LedgerPlacement.listLedgers(ledgers.size()), _ -> standbysPerLedger == 2 ? 1 : 0);

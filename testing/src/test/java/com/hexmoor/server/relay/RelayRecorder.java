@@ -133,6 +133,7 @@ public final class RelayRecorder implements ResultStream.Handler {
                     }
                 });
             case GATEWAY -> createGateway(runtime);
+            case SPARE -> new ScriptedNode((_, _) -> {});
             case RELAY -> measureNode(runtime, new RelayNode(runtime));
             case LEDGER, STANDBY -> measureNode(runtime, new LedgerNode(runtime));
         };

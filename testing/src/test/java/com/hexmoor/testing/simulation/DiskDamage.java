@@ -128,7 +128,7 @@ final class DiskDamage {
 
     boolean isDamageable(NodeConfig node) {
         return switch (node.role()) {
-            case RELAY, GATEWAY -> false;
+            case RELAY, GATEWAY, SPARE -> false;
             case STANDBY -> true;
             case SEQUENCER, LEDGER ->
                 damagedZones.getOrDefault(node.role(), node.zone()) == node.zone() || hasRecovered(node.role());

@@ -90,9 +90,10 @@ final class NodeLayout {
         return true;
     }
 
-    /** A node that restarted with an older layout could delete a replica that it has gained since, so that case blocks. */
+    /** A node that restarted with an older layout could delete a replica that it has gained since, or run in its earlier role, so those cases block. */
     private void saveLayout(Layout next) {
         if (next.isRemoved(selfIndex)
+                || next.getRunningRole(selfIndex) != cluster.layout().getRunningRole(selfIndex)
                 || !next.nodes().get(selfIndex).ledgers().equals(getSelf().ledgers())) {
             store.saveLayout(next);
             return;
