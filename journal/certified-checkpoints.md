@@ -65,7 +65,13 @@ during a capture and right again before the comparison, and the wrong checkpoint
 | Check each checkpoint against the previous one and the history | It decodes every record once more on every copy. Not built. |
 | Check the checkpoint against the matched hash and the history between them | Chosen. The account hash is a sum, so `DecidedAccounts` adds the terms of the operations that committed in between, normally for under a second of traffic. Its cost is not measured. |
 
-The same gap remains for the stored amounts and intervals of undecided operations. It ends if a load derives them from the history's records.
+The stored amounts, intervals and verdicts of undecided operations had the same gap: the compared hash came from the live graph.
+
+| Option | Result |
+|---|---|
+| A load derives them from the records | An interval depends on the account's terms at that position, and a later update may have replaced those. Not built. |
+| Decode the bytes into a second graph, and let it follow the first | It doubles the heap of a backlog. Not built. |
+| One pass over the stored bytes, given the confirmed verdicts and outcomes | Chosen, as `StoredGraphCheck`. With all verdicts known, each queue is independent. It runs in the background, and its cost is not measured. |
 
 ## Replaced tests
 

@@ -234,7 +234,7 @@ public final class Decision extends ReadSet {
         hasAwaitedChecks = false;
     }
 
-    private boolean hasOwnRead(int rank) {
+    boolean hasOwnRead(int rank) {
         return ((rank < Long.SIZE ? ownLow >>> rank : ownHigh >>> (rank - Long.SIZE)) & 1) != 0;
     }
 }

@@ -14,9 +14,9 @@ import org.agrona.collections.LongHashSet;
  * its account's queue, but takes no entry or queue in memory, neither during encoding nor after decoding. */
 public final class GraphCodec {
     // The flags of an entry.
-    private static final int IS_UPDATE = 1;
-    private static final int HAS_RESERVED_BOUNDS = 2;
-    private static final int HAS_HOLD_CHANGE = 4;
+    static final int IS_UPDATE = 1;
+    static final int HAS_RESERVED_BOUNDS = 2;
+    static final int HAS_HOLD_CHANGE = 4;
 
     private GraphCodec() {}
 
@@ -71,7 +71,7 @@ public final class GraphCodec {
         return positions;
     }
 
-    private static void decodeDecision(ByteReader in, Decision decision, int[] participants) {
+    static void decodeDecision(ByteReader in, Decision decision, int[] participants) {
         decision.pendingIdRank = (byte) in.readSignedVarint();
         decision.opensAccount = in.readBoolean();
         decision.knownOutcome = in.readVarintAsInt();
@@ -142,46 +142,35 @@ public final class GraphCodec {
     }
 
     private static void decodeQueue(ByteReader in, AccountQueue queue, long[] positions, LegLists checksByOperation) {
-        while (true) {
-            long position = in.readVarint();
-            queue.addCommitted(in.readSignedVarint());
-            if (position == 0) {
-                if (queue.isEmpty()) {
-                    queue.pool.owner.onEmpty(queue);
-                } else {
-                    queue.pool.markDirty(queue);
-                }
-                return;
-            }
-            long amount = in.readSignedVarint();
-            int rank = in.readByte();
-            int code = in.readByte();
-            long minimum = in.readSignedVarint();
-            long maximum = in.readSignedVarint();
-            int flags = in.readByte();
+        var entry = new StoredEntry();
+        while (entry.readNext(in)) {
+            queue.addCommitted(entry.delta);
             int handle;
-            if ((flags & IS_UPDATE) != 0) {
+            if (entry.isUpdate) {
                 handle = queue.appendUpdate(
-                        position, code, minimum, maximum, in.readSignedVarint(), (int) in.readSignedVarint());
-            } else if (code == Entry.SETTLED && flags == 0) {
-                handle = requireNonNull(queue.pool.sums).addPassedLeg(queue.tag, 0, position, rank, amount);
+                        entry.position, entry.code, entry.minimum, entry.maximum, entry.overdraftLimit, entry.state);
+            } else if (entry.code == Entry.SETTLED && entry.holdChange == null) {
+                handle = requireNonNull(queue.pool.sums)
+                        .addPassedLeg(queue.tag, 0, entry.position, entry.rank, entry.amount);
             } else {
-                handle = queue.append(position, amount, rank, code, minimum, maximum);
+                handle = queue.append(
+                        entry.position, entry.amount, entry.rank, entry.code, entry.minimum, entry.maximum);
             }
-            decodeHolds(in, flags, queue);
-            checksByOperation.addLeg(Arrays.binarySearch(positions, position), handle, rank, amount);
+            if (entry.hasReservedBounds) {
+                var bounds = new ReservedBounds(queue, 0, entry.addedReservedAmount);
+                bounds.addCommitted(entry.lowestReservedAmount - bounds.getLow());
+                queue.addReservedBounds(bounds);
+            }
+            if (entry.holdChange != null) {
+                queue.addHoldChange(entry.holdChange);
+            }
+            checksByOperation.addLeg(Arrays.binarySearch(positions, entry.position), handle, entry.rank, entry.amount);
         }
-    }
-
-    private static void decodeHolds(ByteReader in, int flags, AccountQueue queue) {
-        if ((flags & HAS_RESERVED_BOUNDS) != 0) {
-            long low = in.readSignedVarint();
-            var bounds = new ReservedBounds(queue, 0, in.readVarint());
-            bounds.addCommitted(low - bounds.getLow());
-            queue.addReservedBounds(bounds);
-        }
-        if ((flags & HAS_HOLD_CHANGE) != 0) {
-            queue.addHoldChange(HoldChange.decode(in));
+        queue.addCommitted(entry.delta);
+        if (queue.isEmpty()) {
+            queue.pool.owner.onEmpty(queue);
+        } else {
+            queue.pool.markDirty(queue);
         }
     }
 }

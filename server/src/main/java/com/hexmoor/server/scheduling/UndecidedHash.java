@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes what a checkpoint stores about its undecided operations, which no replay computes again: their verdicts, amounts and
@@ -35,7 +36,8 @@ public final class UndecidedHash {
     }
 
     private void addOperation(Decision decision) {
-        addTerm(decision.position, decision.getFailure(), decision.getOwnPassedLow(), decision.getOwnPassedHigh());
+        hash += hashTerm(
+                decision.position, decision.getFailure(), decision.getOwnPassedLow(), decision.getOwnPassedHigh());
         for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
             if (isWaitingCheck(entry) && hashedQueues.add(entry.queue)) {
                 addWaitingChecks(entry.queue);
@@ -49,10 +51,10 @@ public final class UndecidedHash {
 
     private void addEffects(Decision decision) {
         for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
-            addAmount(decision, entry.queue.account, entry.amount);
-            addHoldChange(decision, entry);
+            hash += hashAmount(decision.position, entry.queue.account, entry.amount)
+                    + hashHoldChange(decision.position, entry.queue.account, entry.holdChange);
             if (entry.isUpdate) {
-                addTerm(
+                hash += hashTerm(
                         decision.position,
                         entry.queue.account,
                         entry.getDetail().overdraftLimit,
@@ -70,10 +72,11 @@ public final class UndecidedHash {
                 long account = handle < 0
                         ? requireNonNull(graph.pool.sums).getAccount(~handle)
                         : graph.pool.getEntry(handle).queue.account;
-                addAmount(decision, account, log.getAmount(check));
+                hash += hashAmount(decision.position, account, log.getAmount(check));
             }
             if (handle > 0) {
-                addHoldChange(decision, graph.pool.getEntry(handle));
+                Entry entry = graph.pool.getEntry(handle);
+                hash += hashHoldChange(decision.position, entry.queue.account, entry.holdChange);
             }
         }
     }
@@ -83,16 +86,15 @@ public final class UndecidedHash {
         for (Entry entry = queue.sentinel.next; !entry.isSentinel(); entry = entry.next) {
             decidedBalance += entry.delta;
             if (isWaitingCheck(entry) && entry.position <= lastPosition) {
-                addTerm(entry.position, queue.account, entry.rank, entry.getCode());
-                addTerm(mix(entry.position) + entry.rank, decidedBalance, entry.getMinimum(), entry.getMaximum());
-                ReservedBounds reserved = entry.reservedBounds;
-                if (reserved != null) {
-                    addTerm(
-                            mix(entry.position) - entry.rank,
-                            reserved.getLow(),
-                            reserved.getHigh(),
-                            reserved.addedAmount);
-                }
+                hash += hashWaitingCheck(
+                                entry.position,
+                                queue.account,
+                                entry.rank,
+                                entry.getCode(),
+                                decidedBalance,
+                                entry.getMinimum(),
+                                entry.getMaximum())
+                        + hashReservedBounds(entry.position, entry.rank, entry.reservedBounds);
             }
         }
     }
@@ -104,18 +106,28 @@ public final class UndecidedHash {
                 && entry.rank < entry.decision.getFailedRank();
     }
 
+    static long hashWaitingCheck(
+            long position, long account, int rank, int code, long decidedBalance, long minimum, long maximum) {
+        return hashTerm(position, account, rank, code)
+                + hashTerm(mix(position) + rank, decidedBalance, minimum, maximum);
+    }
+
     /** The term is linear in amount, because replicas can divide one account's amount differently among its legs. */
-    private void addAmount(Decision decision, long account, long amount) {
-        hash += amount * (mix(mix(decision.position) + account) | 1);
+    static long hashAmount(long position, long account, long amount) {
+        return amount * (mix(mix(position) + account) | 1);
     }
 
-    private void addTerm(long first, long second, long third, long fourth) {
-        hash += mix(mix(mix(mix(first) + second) + third) + fourth);
+    static long hashTerm(long first, long second, long third, long fourth) {
+        return mix(mix(mix(mix(first) + second) + third) + fourth);
     }
 
-    private void addHoldChange(Decision decision, Entry entry) {
-        if (entry.holdChange != null) {
-            hash += mix(mix(decision.position) + entry.holdChange.computeHash(entry.queue.account));
-        }
+    static long hashHoldChange(long position, long account, @Nullable HoldChange change) {
+        return change == null ? 0 : mix(mix(position) + change.computeHash(account));
+    }
+
+    static long hashReservedBounds(long position, int rank, @Nullable ReservedBounds bounds) {
+        return bounds == null
+                ? 0
+                : hashTerm(mix(position) - rank, bounds.getLow(), bounds.getHigh(), bounds.addedAmount);
     }
 }

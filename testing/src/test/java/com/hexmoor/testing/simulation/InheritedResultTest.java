@@ -117,6 +117,33 @@ class InheritedResultTest {
         copyAndRequireOutcome(copy, dependent, ResultCode.INSUFFICIENT_FUNDS);
     }
 
+    /** The checkpoint is captured with the wrong interval, and the replica has the right one again before a sibling agrees. */
+    @ParameterizedTest
+    @EnumSource
+    void intervalThatIsWrongOnlyDuringTheCaptureIsNotCertified(Copy copy) {
+        var dependent = Transfer.of(
+                TransferId.of(EXCHANGE_ID + 1), new Leg("USD", PAYEE, BALANCE), new Leg("USD", ACCOUNT, -BALANCE));
+        prepareLedgers();
+        eurReplicas.forEach(SimulatedMachine::pause);
+        submitOperation(FUNDED);
+        submitOperation(dependent);
+        ReplicaMemory memory = ReplicaMemory.findReplica(diverged, 0).orElseThrow();
+        cluster.waitUntil(
+                "both transfers wait",
+                () -> AdoptedOutcomeTest.getEngine(diverged).getUndecidedCount() == 2);
+        Entry entry = memory.getEntryOfSecondUndecided();
+        entry.setCheck(Outcome.INSUFFICIENT_FUNDS, 0, BALANCE / 2);
+        cluster.runFor(5);
+        entry.setCheck(Outcome.INSUFFICIENT_FUNDS, BALANCE, Long.MAX_VALUE);
+        cluster.runFor(10);
+        startCopy(copy);
+        requireOutcome(ResultCode.COMMITTED);
+        assertThat(workload.getCalls())
+                .filteredOn(call -> dependent.equals(call.getOperation()))
+                .extracting(call -> call.getLastResult().code())
+                .containsExactly(ResultCode.INSUFFICIENT_FUNDS);
+    }
+
     /** The close would commit, whereas the diverged replica would leave the account open. */
     @ParameterizedTest
     @EnumSource

@@ -38,7 +38,9 @@ import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.GraphCodec;
 import com.hexmoor.server.scheduling.Scheduling;
+import com.hexmoor.server.scheduling.StoredGraph;
 import com.hexmoor.server.scheduling.UndecidedHash;
+import com.hexmoor.server.scheduling.Verdicts;
 import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -318,6 +320,17 @@ public final class LedgerEngine {
         return UndecidedHash.computeHash(graph, lastPosition);
     }
 
+    /** Returns the verdicts of the undecided operations through lastPosition. */
+    public Verdicts captureVerdicts(long lastPosition) {
+        graph.drain();
+        return new Verdicts(graph, lastPosition);
+    }
+
+    /** engineState must be the output of {@link #encodeState} for the present state. */
+    public StoredGraph wrapStoredGraph(byte[] engineState) {
+        return new StoredGraph(skipToGraph(new ByteReader(engineState)), graph);
+    }
+
     /** Applies other replicas' reads and outcomes. */
     public void applyResults(ByteReader results) {
         inputs.applyResults(results);
@@ -442,10 +455,14 @@ public final class LedgerEngine {
 
     /** Returns the positions of the undecided operations in the output of {@link #encodeState}. Any thread may call it. */
     public static LongHashSet decodeUndecidedPositions(ByteReader in) {
+        return GraphCodec.decodePositions(skipToGraph(in));
+    }
+
+    private static ByteReader skipToGraph(ByteReader in) {
         LogCursor.decodeWithInputHash(in);
         in.readSizedBytes();
         new OutcomeHash(0).decode(in);
-        return GraphCodec.decodePositions(in);
+        return in;
     }
 
     public void restoreState(ByteReader in) {

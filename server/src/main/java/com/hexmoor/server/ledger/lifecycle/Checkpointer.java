@@ -178,7 +178,7 @@ public final class Checkpointer {
         /** What the files have; null until they are read, and empty if they are not. */
         private @Nullable OptionalLong storedDigest;
 
-        private final ByteWriter engineState = new ByteWriter();
+        private final byte[] engineState;
         private byte @Nullable [] idManifest;
         private boolean historyDurable;
         private boolean scanned;
@@ -191,11 +191,13 @@ public final class Checkpointer {
             checkpointedOperationPosition = engine.getLastOperationPosition();
             engine.markCursor();
             historyPosition = history.getEndPosition();
-            engine.encodeState(engineState);
+            var encodedState = new ByteWriter();
+            engine.encodeState(encodedState);
+            engineState = encodedState.toByteArray();
             historyDigest = engine.getHistoryDigest();
             history.computeDigest(
                     decidedPosition,
-                    LedgerEngine.decodeUndecidedPositions(new ByteReader(engineState.toByteArray()))::contains,
+                    LedgerEngine.decodeUndecidedPositions(new ByteReader(engineState))::contains,
                     digest -> storedDigest = digest);
             boolean full = store.needsFullCheckpoint();
             CheckpointStore.Writer started = store.startCheckpoint(full, engine.getAccountCount());
@@ -207,7 +209,7 @@ public final class Checkpointer {
             }
             history.sync(() -> historyDurable = true);
             idIndex.checkpoint(manifest -> idManifest = manifest);
-            certifier.certifyState(() -> certified = true);
+            certifier.certifyState(engineState, () -> certified = true);
         }
 
         boolean isCertificationOverdue() {
@@ -239,7 +241,7 @@ public final class Checkpointer {
                                         historyDigest,
                                         isCertifying,
                                         idManifest,
-                                        engineState.toByteArray())
+                                        engineState)
                                 .encode(),
                         () -> {
                             idIndex.confirmCheckpoint();

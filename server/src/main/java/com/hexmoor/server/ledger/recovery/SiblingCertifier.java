@@ -4,14 +4,21 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.checkpoint.Certifier;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.engine.state.DecidedAccounts;
+import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.StoredGraph;
+import com.hexmoor.server.scheduling.StoredGraphCheck.RecordResult;
+import com.hexmoor.server.scheduling.StoredGraphCheck.Result;
+import com.hexmoor.server.scheduling.Verdicts;
 import com.hexmoor.server.schema.CompareState;
 import com.hexmoor.server.schema.StateMatch;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,11 +31,20 @@ import org.jspecify.annotations.Nullable;
  * outcomes, but an account could be wrong in the state and right again in the later hash. The history between the two must therefore lead from
  * the state's accounts to those that the sibling has confirmed.
  * The state also has the checks and effects of its undecided operations, which no replay computes again. The sibling must therefore
- * have the same ones for those that are still undecided.
+ * have the same ones for those that are still undecided, and the stored bytes must lead to them and to the outcomes of the others.
  */
 public final class SiblingCertifier implements Certifier {
     private static final long MIN_POLL_INTERVAL_NANOS = 100_000_000;
     private static final long MAX_POLL_INTERVAL_NANOS = 1_000_000_000;
+
+    /** The reply to the request before the last may be late. */
+    private static final int MAX_OFFER_COUNT = 2;
+
+    /** What the checkpoint stores. */
+    private record State(DecidedAccounts accounts, StoredGraph graph) {}
+
+    /** The verdicts of a request, and the accounts behind each of its state hashes. */
+    private record Offer(Verdicts verdicts, Map<Long, DecidedAccounts> accountsByHash) {}
 
     private final NodeRuntime runtime;
     private final int ledger;
@@ -40,12 +56,11 @@ public final class SiblingCertifier implements Certifier {
     private long startNanos;
 
     /** The state to certify; null while there is none, and while the history is read for it. */
-    private @Nullable DecidedAccounts state;
+    private @Nullable State state;
 
-    /** The accounts behind each hash of the last request, and of the one before, whose reply may be late. */
-    private Map<Long, DecidedAccounts> offeredAccounts = Map.of();
+    /** The newest comes first. */
+    private final ArrayDeque<Offer> offers = new ArrayDeque<>();
 
-    private Map<Long, DecidedAccounts> previousOfferedAccounts = Map.of();
     private @Nullable CorruptDataException failure;
 
     private long undecidedHash;
@@ -61,12 +76,13 @@ public final class SiblingCertifier implements Certifier {
     }
 
     @Override
-    public void certifyState(Runnable onCertified) {
+    public void certifyState(byte[] engineState, Runnable onCertified) {
         this.onCertified = onCertified;
         startNanos = runtime.getNanoTime();
         nextPollNanos = startNanos;
-        state = engine.captureAccounts();
-        undecidedHash = engine.hashUndecided(state.getPosition());
+        state = new State(engine.captureAccounts(), engine.wrapStoredGraph(engineState));
+        offers.clear();
+        undecidedHash = engine.hashUndecided(state.accounts().getPosition());
         engine.getCommonHashes().setKeepsAccounts(true);
         earlierCaptureCount = engine.getCommonHashes().getCaptureCount();
     }
@@ -87,19 +103,24 @@ public final class SiblingCertifier implements Certifier {
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos
                     + Math.clamp((nowNanos - startNanos) / 2, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
-            updateUndecidedHash(state.getPosition());
+            Verdicts verdicts = engine.captureVerdicts(state.accounts().getPosition());
+            updateUndecidedHash(verdicts.getHash());
             DecidedAccounts present = engine.captureAccounts();
             long cursorHash = engine.computeHash(present);
-            previousOfferedAccounts = offeredAccounts;
-            offeredAccounts = engine.getCommonHashes().collectAccountsSince(earlierCaptureCount);
+            Map<Long, DecidedAccounts> offeredAccounts =
+                    engine.getCommonHashes().collectAccountsSince(earlierCaptureCount);
             var request = CompareState.newBuilder()
                     .setRequestId(startNanos)
-                    .setPosition(state.getPosition())
+                    .setPosition(state.accounts().getPosition())
                     .setVerdictHash(undecidedHash)
                     .setInputHash(engine.getCursor().inputHash())
                     .setCursorHash(cursorHash)
                     .addAllCommonHashes(offeredAccounts.keySet());
             offeredAccounts.put(cursorHash, present);
+            if (offers.size() == MAX_OFFER_COUNT) {
+                offers.removeLast();
+            }
+            offers.addFirst(new Offer(verdicts, offeredAccounts));
             siblings.sendToAll(siblings.listReplicas(ledger), SchemaMessages.encodeMessage(ledger, request.build()));
         }
         return nextPollNanos;
@@ -122,6 +143,7 @@ public final class SiblingCertifier implements Certifier {
                     StateMatch.newBuilder()
                             .setRequestId(request.getRequestId())
                             .setHash(matchedHash.get())
+                            .setVerdictHash(request.getVerdictHash())
                             .build()));
         }
     }
@@ -129,30 +151,53 @@ public final class SiblingCertifier implements Certifier {
     /** Handles STATE_MATCH, after its ledger. It must be called between inputs. */
     public void onStateMatch(ByteReader reply) {
         StateMatch match = SchemaMessages.parseBody(StateMatch.parser(), reply);
-        DecidedAccounts earlier = state;
+        State stored = state;
+        Offer offer = offers.stream()
+                .filter(candidate -> candidate.verdicts().getHash() == match.getVerdictHash()
+                        && candidate.accountsByHash().containsKey(match.getHash()))
+                .findFirst()
+                .orElse(null);
         DecidedAccounts confirmed =
-                offeredAccounts.getOrDefault(match.getHash(), previousOfferedAccounts.get(match.getHash()));
-        if (earlier == null || confirmed == null || match.getRequestId() != startNanos) {
+                offer == null ? null : offer.accountsByHash().get(match.getHash());
+        if (stored == null || offer == null || confirmed == null || match.getRequestId() != startNanos) {
             return;
         }
         state = null;
-        offeredAccounts = Map.of();
-        previousOfferedAccounts = Map.of();
+        offers.clear();
         engine.markHistory()
                 .scanThrough(
                         confirmed.getPosition(),
                         queue,
-                        scanner -> earlier.leadsTo(confirmed, scanner, ledger),
-                        isConsistent -> finishCertification(match.getRequestId(), earlier, isConsistent),
-                        _ -> state = match.getRequestId() == startNanos ? earlier : state);
+                        scanner -> verifyState(stored, confirmed, offer.verdicts(), scanner),
+                        result -> finishCertification(match.getRequestId(), stored, result),
+                        _ -> finishCertification(match.getRequestId(), stored, Result.INCONCLUSIVE));
     }
 
-    private void finishCertification(long requestId, DecidedAccounts checked, boolean isConsistent) {
+    /** It blocks. */
+    private Result verifyState(State stored, DecidedAccounts confirmed, Verdicts verdicts, HistoryScanner scanner) {
+        if (!stored.accounts().leadsTo(confirmed, scanner, ledger)) {
+            return Result.INCONSISTENT;
+        }
+        return stored.graph()
+                .verifyAgainst(
+                        verdicts,
+                        (position, operation) -> {
+                            HistoryRecord record = scanner.readRecord(position);
+                            record.decodeOperation(operation);
+                            return new RecordResult(record.outcome, record.originalPosition != 0);
+                        },
+                        ledger);
+    }
+
+    private void finishCertification(long requestId, State checked, Result result) {
         Runnable callback = onCertified;
-        if (!isConsistent) {
-            failure = new CorruptDataException("the accounts at position=" + checked.getPosition()
-                    + " and the later history do not lead to the accounts that a sibling has confirmed");
-        } else if (callback != null && requestId == startNanos) {
+        if (result == Result.INCONSISTENT) {
+            failure = new CorruptDataException("the accounts and undecided operations at position="
+                    + checked.accounts().getPosition()
+                    + " and the later history do not lead to the state that a sibling has confirmed");
+        } else if (requestId == startNanos && result == Result.INCONCLUSIVE) {
+            state = checked;
+        } else if (requestId == startNanos && callback != null) {
             onCertified = null;
             engine.getCommonHashes().setKeepsAccounts(false);
             callback.run();
@@ -160,10 +205,9 @@ public final class SiblingCertifier implements Certifier {
     }
 
     /** An operation that has been decided leaves undecidedHash, so only the state hashes that have its outcome may match. */
-    private void updateUndecidedHash(long statePosition) {
-        long previousHash = undecidedHash;
-        undecidedHash = engine.hashUndecided(statePosition);
-        if (undecidedHash != previousHash) {
+    private void updateUndecidedHash(long newHash) {
+        if (newHash != undecidedHash) {
+            undecidedHash = newHash;
             earlierCaptureCount =
                     Math.max(earlierCaptureCount, engine.getCommonHashes().countUnfollowedCaptures());
         }
