@@ -57,3 +57,17 @@ comparisons in a row, unless the present gateway is silent. That leaves at most 
 ## Cost
 
 More results have `duplicate` set although the caller submitted once. Commands print such counts, so they use a threshold of 1 s.
+
+## A move while a ledger fails
+
+With three replicas of a ledger paused under `tight-makers` at 200,000/s, 7,039 transfers timed out, and 28,213 and 44,178 on a busy machine. Another run had none.
+
+| Guess | Result |
+|---|---|
+| The standbys' chains stay undecided. | Wrong: both had no undecided operation 1.5 s after the pause. |
+| The gateways' fetches get no answer. | Wrong: they ended within 2 s, and almost no operation expired on a gateway. |
+| The client resends after a move, and the new gateway refuses the ledger. | `previousConnectionAnswersOperationsThatTheNewGatewayRefuses` reproduces it. |
+
+The fault's burst of work slows the probes, so a client moves. It closed the previous connection after 500 ms, before the standbys took over, and ignored its outcomes for operations that
+waited for a retry. It also ignored its refusals, so those operations stayed unknown. The connection now stays open until each of its operations has a result, and both kinds count.
+An operation on a connection that fails, or that a second move closes, still ends as `timeout` while its ledger is unavailable.

@@ -207,13 +207,32 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         ResultFrame.decode(body, new ResultFrame.Handler() {
             @Override
             public void onOutcome(long operationNumber, int outcome, long position, long timeMillis) {
-                ClientSession.this.onOutcome(operationNumber, outcome, position, timeMillis);
+                PendingBatch batch = calls.findBatch(operationNumber >>> PendingBatch.INDEX_BITS);
+                if (batch != null) {
+                    completeOperation(batch, batch.findDraining(operationNumber), outcome, position, timeMillis);
+                }
             }
 
             @Override
-            public void onError(long operationNumber, ErrorCode code, String message) {}
+            public void onError(long operationNumber, ErrorCode code, String message) {
+                PendingBatch batch = calls.findBatch(operationNumber >>> PendingBatch.INDEX_BITS);
+                int index = batch == null ? -1 : batch.findDraining(operationNumber);
+                if (batch != null && index >= 0) {
+                    batch.endDraining(index, code == ErrorCode.TIMEOUT);
+                }
+            }
         });
         flush();
+    }
+
+    @Override
+    public void onDrainStarted() {
+        calls.startDraining();
+    }
+
+    @Override
+    public boolean hasDrainingOperations() {
+        return calls.hasDrainingOperations();
     }
 
     @Override
@@ -265,8 +284,14 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     @Override
     public void onOutcome(long operationNumber, int outcome, long position, long timeMillis) {
         PendingBatch batch = calls.findBatch(operationNumber >>> PendingBatch.INDEX_BITS);
-        int index = batch == null ? -1 : batch.findInFlight(operationNumber);
-        if (batch != null && index >= 0) {
+        if (batch != null) {
+            completeOperation(batch, batch.findInFlight(operationNumber), outcome, position, timeMillis);
+        }
+    }
+
+    /** Does nothing if index is negative. */
+    private void completeOperation(PendingBatch batch, int index, int outcome, long position, long timeMillis) {
+        if (index >= 0) {
             recordProgress(stalls.operations, position);
             isSequencerUnreachable = false;
             if (batch.wasRefused(index)) {

@@ -25,8 +25,6 @@ final class GatewayConnector implements GatewayConnection.Owner {
     private static final int RECONNECT_TICKS = 100 / TICK_MILLIS;
     private static final int HANDSHAKE_TICKS = 10_000 / TICK_MILLIS;
 
-    private static final int DRAIN_TICKS = 500 / TICK_MILLIS;
-
     /** With no other gateway to use, a new connection helps only if the old one was silently dropped. */
     private static final int SOLE_GATEWAY_TIMEOUT_FACTOR = 10;
 
@@ -44,13 +42,15 @@ final class GatewayConnector implements GatewayConnection.Owner {
 
     private @Nullable GatewayConnection current;
 
-    /** The connection before a move. Its outcomes arrive sooner than those of the resent operations, and as no duplicates. */
+    /**
+     * The connection before a move, until its operations are answered. Its outcomes arrive sooner than those of the resent
+     * operations, and are the only ones if their ledger has become unavailable.
+     */
     private @Nullable GatewayConnection draining;
 
     /** The connections left for silence since the last answer to a call. Each doubles the timeout, for a slow uplink. */
     private int silentConnectionCount;
 
-    private int drainTicks;
     private Refusal latestFailure =
             new Refusal(ResultCode.GATEWAY_UNAVAILABLE, "no gateway answered before the deadline");
     private int ledgerCount;
@@ -65,6 +65,12 @@ final class GatewayConnector implements GatewayConnection.Owner {
         void onWelcome(Welcome welcome);
 
         void onFrame(int type, ByteReader body);
+
+        /** Precedes {@link #onDisconnected} if the connection stays open for the results of the operations in flight. */
+        void onDrainStarted();
+
+        /** Returns whether an operation still awaits a result of the previous connection. */
+        boolean hasDrainingOperations();
 
         /** Handles a RESULTS frame of the previous connection. */
         void onDrainedResults(ByteReader body);
@@ -166,7 +172,7 @@ final class GatewayConnector implements GatewayConnection.Owner {
                 disconnect("no answer for " + silentTicks * TICK_MILLIS + " ms");
             }
         }
-        if (draining != null && ++drainTicks >= DRAIN_TICKS) {
+        if (draining != null && (draining.isClosed() || !handler.hasDrainingOperations())) {
             closeDraining();
         }
         GatewayConnection replacement = current == null ? null : selector.onTick(current);
@@ -263,7 +269,7 @@ final class GatewayConnector implements GatewayConnection.Owner {
         }
         closeDraining();
         draining = current;
-        drainTicks = 0;
+        handler.onDrainStarted();
         current = replacement;
         handler.onDisconnected();
         adoptConnection(replacement, Objects.requireNonNull(replacement.getWelcome()));

@@ -30,6 +30,9 @@ final class PendingBatch extends PendingCall {
     private static final int DONE = 2;
     private static final int MAYBE_SEQUENCED = 4;
 
+    /** The attempt on the connection before the last move is unanswered, and so may be sequenced too. */
+    private static final int DRAINING = 8;
+
     private final ResultListener listener;
     private OperationBatch operations;
     private byte[] states;
@@ -40,6 +43,7 @@ final class PendingBatch extends PendingCall {
 
     private int remainingCount;
     private int inFlightCount;
+    private int drainingCount;
     private long completedBytes;
     private boolean hasUnknownAttempt;
     private boolean isCompactionPending;
@@ -96,9 +100,37 @@ final class PendingBatch extends PendingCall {
 
     /** Returns the current index of an operation that awaits its result, or -1. */
     int findInFlight(long operationNumber) {
-        int originalIndex = (int) operationNumber & ((1 << INDEX_BITS) - 1);
-        int index = originalIndexes == null ? originalIndex : Arrays.binarySearch(originalIndexes, originalIndex);
-        return index >= 0 && index < states.length && (states[index] & IN_FLIGHT) != 0 ? index : -1;
+        return findOperation(operationNumber, IN_FLIGHT);
+    }
+
+    /** Returns the current index of an operation that awaits a result of the previous connection, or -1. */
+    int findDraining(long operationNumber) {
+        return findOperation(operationNumber, DRAINING);
+    }
+
+    boolean hasDraining() {
+        return drainingCount > 0;
+    }
+
+    /** Like {@link #abandonAttempt} for a connection that still answers. It replaces any earlier such connection. */
+    void startDraining() {
+        hasUnknownAttempt |= hasInFlight();
+        for (int index = 0; index < states.length; index++) {
+            if ((states[index] & DRAINING) != 0) {
+                endDraining(index, true);
+            }
+            if ((states[index] & IN_FLIGHT) != 0) {
+                states[index] ^= IN_FLIGHT | DRAINING;
+            }
+        }
+        drainingCount = inFlightCount;
+        inFlightCount = 0;
+    }
+
+    /** Ends the previous connection's attempt of the operation at index, without an outcome. */
+    void endDraining(int index, boolean mayBeSequenced) {
+        states[index] = (byte) ((states[index] & ~DRAINING) | (mayBeSequenced ? MAYBE_SEQUENCED : 0));
+        drainingCount--;
     }
 
     /** Completes the waiting operations whose attempt check throws, and returns whether there were any. */
@@ -153,7 +185,7 @@ final class PendingBatch extends PendingCall {
         hasUnknownAttempt |= hasInFlight();
         for (int index = 0; inFlightCount > 0; index++) {
             if ((states[index] & IN_FLIGHT) != 0) {
-                states[index] = MAYBE_SEQUENCED;
+                states[index] = (byte) ((states[index] & DRAINING) | MAYBE_SEQUENCED);
                 inFlightCount--;
             }
         }
@@ -176,9 +208,12 @@ final class PendingBatch extends PendingCall {
             hasUnknownAttempt = true;
         } else if (code == ResultCode.INVALID_TRANSFER || code == ResultCode.UNBALANCED_LEGS) {
             // These depend on the content alone, so every earlier attempt was refused too.
+            if ((states[index] & DRAINING) != 0) {
+                endDraining(index, false);
+            }
             states[index] &= ~MAYBE_SEQUENCED;
         }
-        boolean needsRetry = retryRefusals || (states[index] & MAYBE_SEQUENCED) != 0;
+        boolean needsRetry = retryRefusals || mayBeSequenced(index);
         if (!code.isRetryable() || !needsRetry || !schedule.allowsRetryAt(nowNanos + Backoff.FIRST_DELAY_NANOS)) {
             completeWithRefusal(index, refusal);
             return false;
@@ -236,7 +271,7 @@ final class PendingBatch extends PendingCall {
     }
 
     private void completeWithRefusal(int index, Refusal refusal) {
-        boolean becomesUnknown = (states[index] & MAYBE_SEQUENCED) != 0 && refusal.code() != ResultCode.TIMEOUT;
+        boolean becomesUnknown = mayBeSequenced(index) && refusal.code() != ResultCode.TIMEOUT;
         markDone(index);
         try {
             listener.onFailure(
@@ -252,9 +287,20 @@ final class PendingBatch extends PendingCall {
 
     private void markDone(int index) {
         inFlightCount -= states[index] & IN_FLIGHT;
+        drainingCount -= (states[index] & DRAINING) / DRAINING;
         states[index] = DONE;
         remainingCount--;
         completedBytes += operations.getByteCount(index, index + 1) + OPERATION_OVERHEAD_BYTES;
+    }
+
+    private int findOperation(long operationNumber, int state) {
+        int originalIndex = (int) operationNumber & ((1 << INDEX_BITS) - 1);
+        int index = originalIndexes == null ? originalIndex : Arrays.binarySearch(originalIndexes, originalIndex);
+        return index >= 0 && index < states.length && (states[index] & state) != 0 ? index : -1;
+    }
+
+    private boolean mayBeSequenced(int index) {
+        return (states[index] & (MAYBE_SEQUENCED | DRAINING)) != 0;
     }
 
     private boolean isUnsent(int index) {

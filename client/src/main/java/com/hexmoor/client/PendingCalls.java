@@ -123,6 +123,15 @@ final class PendingCalls {
         }
     }
 
+    /** Marks the operations in flight as awaiting results of the connection that the session leaves. */
+    void startDraining() {
+        batches.values().forEach(PendingBatch::startDraining);
+    }
+
+    boolean hasDrainingOperations() {
+        return batches.values().stream().anyMatch(PendingBatch::hasDraining);
+    }
+
     /** Makes the calls in flight wait for another connection, and fails the requests that may not be repeated. */
     void abandonAttempts() {
         batches.values().forEach(PendingBatch::abandonAttempt);

@@ -86,6 +86,36 @@ class ClientSessionTest implements ResultListener {
     }
 
     @Test
+    void previousConnectionAnswersOperationsThatTheNewGatewayRefuses() {
+        FakeGateways.Link slow = connect(3, false);
+        runTraffic(150, 0);
+        FakeGateways.Link fast = gateways.getLastLink();
+        for (long id : fast.receivedIds) {
+            if (id <= 3) {
+                fast.sendError(id, ErrorCode.LEDGER_UNAVAILABLE);
+            } else {
+                fast.sendCommit(id);
+            }
+        }
+        advanceTime(1000, true);
+        assertThat(slow.isClosed).isFalse();
+
+        LongStream.rangeClosed(1, 3).forEach(id -> fast.sendError(id, ErrorCode.LEDGER_UNAVAILABLE));
+        slow.sendCommit(1);
+        slow.sendError(2, ErrorCode.LEDGER_UNAVAILABLE);
+        slow.sendError(3, ErrorCode.TIMEOUT);
+        advanceTime(400, true);
+        LongStream.rangeClosed(2, 3).forEach(id -> fast.sendError(id, ErrorCode.LEDGER_UNAVAILABLE));
+        assertThat(slow.isClosed).isTrue();
+        advanceTime(TIMEOUT_MILLIS, true);
+
+        assertThat(results)
+                .containsEntry(1L, ResultCode.COMMITTED)
+                .containsEntry(2L, ResultCode.LEDGER_UNAVAILABLE)
+                .containsEntry(3L, ResultCode.TIMEOUT);
+    }
+
+    @Test
     void triesAnotherCandidateIfOneIsSilent() {
         for (int silentGateway : List.of(1, 2)) {
             nowNanos = 0;
