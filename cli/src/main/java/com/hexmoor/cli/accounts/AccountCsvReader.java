@@ -31,7 +31,8 @@ final class AccountCsvReader {
     private static final Pattern LIMIT_NAME = Pattern.compile("limit(?!ed)|overdraft|credit_?line");
     private static final Pattern STATE_NAME = Pattern.compile(
             "status|(?<!e)state(?!ment)|frozen|freeze|closed|locked|suspend|active|disabled|enabled|dormant");
-    private static final List<AccountState> RESTRICTED_STATES = List.of(AccountState.FROZEN, AccountState.CLOSED);
+    private static final List<AccountState> RESTRICTED_STATES =
+            List.of(AccountState.FROZEN, AccountState.BLOCKED, AccountState.CLOSED);
 
     private final LedgerCodes ledgers;
     private final List<String> columnNames;

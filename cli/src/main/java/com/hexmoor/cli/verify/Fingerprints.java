@@ -62,7 +62,7 @@ public final class Fingerprints {
     private static long hashTransfer(long idHash, Operation transfer) {
         long hash = appendValue(
                 idHash, (long) transfer.textLength << 16 | transfer.conditionCount << 8 | transfer.legCount);
-        hash = hashLegs(hash, transfer);
+        hash = hashLegs(transfer.overridesState ? mixBits(hash) : hash, transfer);
         for (int index = 0; index < transfer.conditionCount; index++) {
             hash = appendValue(appendValue(hash, transfer.conditionLedgers[index]), transfer.conditionAccounts[index]);
             hash = appendValue(appendValue(hash, transfer.conditionMinimums[index]), transfer.conditionMaximums[index]);

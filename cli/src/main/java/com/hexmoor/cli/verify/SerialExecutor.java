@@ -194,8 +194,11 @@ public final class SerialExecutor {
         if (account.state() == Operation.STATE_CLOSED) {
             return Outcome.ACCOUNT_CLOSED;
         }
+        if (account.state() == Operation.STATE_BLOCKED && !transfer.overridesState) {
+            return Outcome.ACCOUNT_BLOCKED;
+        }
         long netAmount = sumLegs(transfer, transfer.legLedgers[leg], transfer.legAccounts[leg]);
-        if (netAmount < 0 && account.state() == Operation.STATE_FROZEN) {
+        if (netAmount < 0 && account.state() == Operation.STATE_FROZEN && !transfer.overridesState) {
             return Outcome.ACCOUNT_FROZEN;
         }
         if (transfer.type == OperationKind.HOLD

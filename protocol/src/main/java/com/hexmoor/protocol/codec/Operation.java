@@ -4,6 +4,7 @@ import com.hexmoor.protocol.effect.ClaimedKey;
 import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.protocol.effect.HoldEffect;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,7 @@ public final class Operation extends Effects {
         expiresAtMicros = NO_EXPIRY;
         textLength = NO_REFERENCE;
         hasData = false;
+        overridesState = false;
         approvalCount = 0;
         return this;
     }
@@ -70,10 +72,19 @@ public final class Operation extends Effects {
     }
 
     public Operation addLeg(int legLedger, long legAccount, long amount) {
+        if (legCount == legLedgers.length) {
+            growLegs();
+        }
         legLedgers[legCount] = legLedger;
         legAccounts[legCount] = legAccount;
         legAmounts[legCount++] = amount;
         return this;
+    }
+
+    private void growLegs() {
+        legLedgers = Arrays.copyOf(legLedgers, MAX_WIDE_LEGS);
+        legAccounts = Arrays.copyOf(legAccounts, MAX_WIDE_LEGS);
+        legAmounts = Arrays.copyOf(legAmounts, MAX_WIDE_LEGS);
     }
 
     public Operation addCondition(int conditionLedger, long conditionAccount, long minimum, long maximum) {
@@ -143,6 +154,7 @@ public final class Operation extends Effects {
         expiresAtMicros = NO_EXPIRY;
         approvalCount = 0;
         hasData = false;
+        overridesState = false;
         isOverdue = false;
         return this;
     }

@@ -6,7 +6,10 @@ package com.hexmoor.protocol.codec;
  */
 public final class OperationCodec {
     /** An upper bound on the encoded size of any operation. */
-    public static final int MAX_ENCODED_BYTES = 3600;
+    public static final int MAX_ENCODED_BYTES = 24_000;
+
+    /** The same for an operation that is not wide. */
+    public static final int MAX_NARROW_BYTES = 3600;
 
     private OperationCodec() {}
 
@@ -27,9 +30,12 @@ public final class OperationCodec {
         return OperationKind.decode(tag).definition.decodeParticipants(tag, in, participants);
     }
 
-    /** Returns the counts of an operation's participants, legs and conditions, packed into an int. */
+    /** Returns the counts of an operation's participants, legs and conditions, packed into an int. A wide one has MAX_LEGS + 1 legs. */
     public static int getShape(Operation operation) {
-        return packShape(operation.participantCount, operation.legCount, operation.conditionCount);
+        return packShape(
+                operation.participantCount,
+                Math.min(operation.legCount, Operation.MAX_LEGS + 1),
+                operation.conditionCount);
     }
 
     public static int packShape(int participantCount, int legCount, int conditionCount) {

@@ -30,8 +30,9 @@ final class OperationFields {
         if (operation.overdraftLimit < lowestValue) {
             return "overdraft_limit=" + operation.overdraftLimit + " is negative";
         }
-        if (operation.state < lowestValue || operation.state > Operation.STATE_CLOSED) {
-            return "state=" + operation.state + " is not open, frozen or closed";
+        if (operation.state < lowestValue
+                || (operation.state > Operation.STATE_CLOSED && operation.state != Operation.STATE_BLOCKED)) {
+            return "state=" + operation.state + " is not open, frozen, blocked or closed";
         }
         return null;
     }

@@ -18,6 +18,7 @@ public enum OperationKind {
 
     static {
         KINDS_BY_TAG[TransferDefinition.PAIR_TAG] = TRANSFER;
+        KINDS_BY_TAG[TransferDefinition.EXTENDED_TAG] = TRANSFER;
         for (OperationKind kind : values()) {
             if (KINDS_BY_TAG[kind.getTag()] != null) {
                 throw new IllegalStateException("two kinds of operation have tag=" + kind.getTag());

@@ -30,6 +30,8 @@ public final class Outcome {
     /** An update tried to close an account whose balance is not zero. */
     public static final int BALANCE_NOT_ZERO = 11;
 
+    public static final int ACCOUNT_BLOCKED = 12;
+
     public static final int CODE_BITS = 8;
     public static final int CODE_MASK = (1 << CODE_BITS) - 1;
     /** The scheduler reserves the value above this one. */

@@ -18,14 +18,18 @@ public final class RecordPayload {
     public static final int MAX_APPROVERS = 4;
 
     private static final int MAX_PRINCIPAL_BYTES = 10;
-    private static final int MAX_APPROVED_CHECKS_BYTES =
-            3 + (Operation.MAX_LEGS + Operation.MAX_CONDITIONS) / Byte.SIZE;
+
+    /** The principals, the approver count, and the approved checks without those of the legs. */
+    private static final int MAX_OTHER_BYTES =
+            (1 + MAX_APPROVERS) * MAX_PRINCIPAL_BYTES + 4 + Operation.MAX_CONDITIONS / Byte.SIZE;
 
     /** An upper bound on the size of any payload. */
-    public static final int MAX_BYTES = OperationCodec.MAX_ENCODED_BYTES
-            + 1
-            + (1 + MAX_APPROVERS) * MAX_PRINCIPAL_BYTES
-            + MAX_APPROVED_CHECKS_BYTES;
+    public static final int MAX_BYTES =
+            OperationCodec.MAX_ENCODED_BYTES + MAX_OTHER_BYTES + Operation.MAX_WIDE_LEGS / Byte.SIZE;
+
+    /** The same for an operation that is not wide. */
+    public static final int MAX_NARROW_BYTES =
+            OperationCodec.MAX_NARROW_BYTES + MAX_OTHER_BYTES + Operation.MAX_LEGS / Byte.SIZE;
 
     private static final long[] NO_APPROVERS = {};
 

@@ -11,17 +11,21 @@ import org.jspecify.annotations.Nullable;
  * pair:    tag, ledger, id, account, account, first amount      (two opposite legs on one ledger and nothing else)
  * general: tag, participant count, ledgers, id, leg count, flags, legs, conditions, [expiry], [reference], [extension flags, [data]]
  * </pre>
+ *
+ * A wide or overriding transfer has the general form with a tag of its own, which the fast path does not decode.
  */
 public final class TransferDefinition extends OperationDefinition {
     public static final int TAG = 1;
     public static final int PAIR_TAG = 5;
+    static final int EXTENDED_TAG = 10;
     public static final int CONDITION_COUNT_MASK = 0x1F;
     public static final int HAS_EXPIRY = 0x20;
     private static final int HAS_REFERENCE = 0x40;
     private static final int HAS_EXTENSION = 0x80;
 
-    /** An extension flag. */
+    // The extension flags.
     private static final int HAS_DATA = 0x01;
+    private static final int OVERRIDES_STATE = 0x02;
 
     public static final int NEGATES_PREVIOUS = 0x80;
 
@@ -42,7 +46,8 @@ public final class TransferDefinition extends OperationDefinition {
             out.writeSignedVarint(amounts[0]);
             return;
         }
-        encodeGeneralForm(operation, out.writeByte(TAG));
+        encodeGeneralForm(
+                operation, out.writeByte(operation.isWide() || operation.overridesState ? EXTENDED_TAG : TAG));
     }
 
     /** Writes what follows the tag. */
@@ -54,7 +59,7 @@ public final class TransferDefinition extends OperationDefinition {
             out.writeVarint(operation.participants[index]);
         }
         out.writeLong(operation.idHigh).writeLong(operation.idLow);
-        out.writeByte(operation.legCount).writeByte(flags);
+        out.writeVarint(operation.legCount).writeByte(flags);
         for (int leg = 0; leg < operation.legCount; leg++) {
             boolean negatesPrevious = leg > 0 && amounts[leg] == -amounts[leg - 1];
             out.writeByte(
@@ -76,14 +81,17 @@ public final class TransferDefinition extends OperationDefinition {
         if ((flags & HAS_REFERENCE) != 0) {
             OperationFields.writeText(operation, out);
         }
+        if ((flags & HAS_EXTENSION) != 0) {
+            out.writeByte((operation.hasData ? HAS_DATA : 0) | (operation.overridesState ? OVERRIDES_STATE : 0));
+        }
         if (operation.hasData) {
-            out.writeByte(HAS_DATA).writeSizedBytes(operation.data);
+            out.writeSizedBytes(operation.data);
         }
     }
 
     @Override
     void decode(int encodedTag, ByteReader in, Operation operation) {
-        if (encodedTag == TAG) {
+        if (encodedTag != PAIR_TAG) {
             decodeGeneralForm(in, operation);
             return;
         }
@@ -119,14 +127,23 @@ public final class TransferDefinition extends OperationDefinition {
     @Override
     @Nullable
     String findInvalidValue(Operation operation) {
+        if (operation.isWide() && operation.participantCount > 1) {
+            return describeWideLedgers(operation.legCount);
+        }
         return operation.legCount < 2 ? "legs has " + operation.legCount + " elements; the minimum is 2" : null;
+    }
+
+    /** Returns the message for a wide transfer that names several ledgers. */
+    public static String describeWideLedgers(int legCount) {
+        return "legs has " + legCount + " elements; above " + Operation.MAX_LEGS
+                + ", all legs and conditions must be on one ledger";
     }
 
     private static int computeFlags(Operation operation) {
         return operation.conditionCount
                 | (operation.expiresAtMicros == Operation.NO_EXPIRY ? 0 : HAS_EXPIRY)
                 | (operation.textLength == Operation.NO_REFERENCE ? 0 : HAS_REFERENCE)
-                | (operation.hasData ? HAS_EXTENSION : 0);
+                | (operation.hasData || operation.overridesState ? HAS_EXTENSION : 0);
     }
 
     static void decodeGeneralForm(ByteReader in, Operation operation) {
@@ -135,7 +152,7 @@ public final class TransferDefinition extends OperationDefinition {
             operation.participants[index] = in.readVarintAsInt();
         }
         operation.resetTransfer(in.readLong(), in.readLong());
-        int legCount = OperationFields.checkCount(in.readByte(), Operation.MAX_LEGS);
+        int legCount = OperationFields.checkCount(in.readVarintAsInt(), Operation.MAX_WIDE_LEGS);
         int flags = in.readByte();
         long amount = 0;
         for (int leg = 0; leg < legCount; leg++) {
@@ -163,12 +180,15 @@ public final class TransferDefinition extends OperationDefinition {
 
     private static void decodeExtension(ByteReader in, Operation operation) {
         int extensionFlags = in.readByte();
-        if (extensionFlags != HAS_DATA) {
+        if (extensionFlags == 0 || extensionFlags > (HAS_DATA | OVERRIDES_STATE)) {
             throw new MalformedDataException("unknown extension flags=" + extensionFlags);
         }
-        int length = OperationFields.checkCount(in.readCount(), Operation.MAX_DATA_BYTES);
-        int offset = in.skip(length);
-        operation.setData(Arrays.copyOfRange(in.getArray(), offset, offset + length));
+        operation.overridesState = (extensionFlags & OVERRIDES_STATE) != 0;
+        if ((extensionFlags & HAS_DATA) != 0) {
+            int length = OperationFields.checkCount(in.readCount(), Operation.MAX_DATA_BYTES);
+            int offset = in.skip(length);
+            operation.setData(Arrays.copyOfRange(in.getArray(), offset, offset + length));
+        }
     }
 
     private static int getParticipant(Operation operation, int index) {

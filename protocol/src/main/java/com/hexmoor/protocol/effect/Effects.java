@@ -14,7 +14,7 @@ public abstract class Effects {
     public static final int STATE_FROZEN = 1;
     public static final int STATE_CLOSED = 2;
 
-    /** Every store and reply can represent it, but no operation may set it yet. Replies use 3 for a missing account. */
+    /** Replies use 3 for a missing account. */
     public static final int STATE_BLOCKED = 4;
 
     /** In an update, the value of overdraftLimit or state that leaves the field as it is. */
@@ -25,6 +25,10 @@ public abstract class Effects {
     public static final long NO_ACCOUNT = -1;
 
     public static final int MAX_LEGS = 64;
+
+    /** The limit for a <i>wide</i> transfer, which has more than MAX_LEGS legs and only one ledger. */
+    public static final int MAX_WIDE_LEGS = 1024;
+
     public static final int MAX_LEG_LEDGERS = 16;
     public static final int MAX_CONDITIONS = 16;
     public static final int MAX_PARTICIPANTS = MAX_LEG_LEDGERS + MAX_CONDITIONS;
@@ -44,9 +48,11 @@ public abstract class Effects {
     public long idLow;
 
     public int legCount;
-    public final int[] legLedgers = new int[MAX_LEGS];
-    public final long[] legAccounts = new long[MAX_LEGS];
-    public final long[] legAmounts = new long[MAX_LEGS];
+
+    // These grow for a wide transfer.
+    public int[] legLedgers = new int[MAX_LEGS];
+    public long[] legAccounts = new long[MAX_LEGS];
+    public long[] legAmounts = new long[MAX_LEGS];
     public int conditionCount;
     public final int[] conditionLedgers = new int[MAX_CONDITIONS];
     public final long[] conditionAccounts = new long[MAX_CONDITIONS];
@@ -56,6 +62,9 @@ public abstract class Effects {
     public final long[] conditionMaximums = new long[MAX_CONDITIONS];
     /** The operation is expired when its batch's time is at or after this many microseconds since the epoch. */
     public long expiresAtMicros = NO_EXPIRY;
+
+    /** Whether the legs treat frozen and blocked accounts as open. */
+    public boolean overridesState;
 
     /** The ledger that is created, or whose account is opened or updated. */
     public int ledger;
@@ -77,6 +86,10 @@ public abstract class Effects {
     public abstract ClaimedKey getClaimedKey();
 
     public abstract HoldEffect getHoldEffect();
+
+    public final boolean isWide() {
+        return legCount > MAX_LEGS;
+    }
 
     public final boolean resolvesHold() {
         return getClaimedKey() == ClaimedKey.HOLD;

@@ -64,7 +64,7 @@ public final class SubmitFrame {
         operation.approvalCount = approvalCount;
     }
 
-    /** Reserves the length prefix of an item of fewer than 16,384 bytes, and returns the prefix's offset. */
+    /** Reserves the length prefix of an item of less than 2 MiB, and returns the prefix's offset. */
     public static int startItem(ByteWriter out) {
         return out.reserve(1);
     }
@@ -76,10 +76,12 @@ public final class SubmitFrame {
             out.getArray()[prefixOffset] = (byte) length;
             return;
         }
-        out.reserve(1);
+        int addedCount = length < 1 << 14 ? 1 : 2;
+        out.reserve(addedCount);
         byte[] bytes = out.getArray();
-        System.arraycopy(bytes, prefixOffset + 1, bytes, prefixOffset + 2, length);
-        bytes[prefixOffset] = (byte) (length | 0x80);
-        bytes[prefixOffset + 1] = (byte) (length >>> 7);
+        System.arraycopy(bytes, prefixOffset + 1, bytes, prefixOffset + 1 + addedCount, length);
+        for (int index = 0; index <= addedCount; index++) {
+            bytes[prefixOffset + index] = (byte) (length >>> (7 * index) | (index < addedCount ? 0x80 : 0));
+        }
     }
 }

@@ -331,6 +331,9 @@ public final class JsonOutput implements Closeable, Flushable {
         }
         writeOptionalField("reference", transfer.reference());
         writeOptionalField("data", transfer.data());
+        if (transfer.override()) {
+            out.writeBooleanField("override", true);
+        }
         if (transfer.expiresAt() != null) {
             out.writeStringField("expires_at", formatExpiry(transfer.expiresAt()));
         }

@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses operations. A document that is wrong as a whole throws {@link HexmoorException} with invalid_request. */
 public final class OperationJson {
-    private static final Schema TRANSFER =
-            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "hold", "data");
-    private static final Schema PACED_TRANSFER =
-            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "hold", "data", "at_us");
+    private static final Schema TRANSFER = new Schema(
+            2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "hold", "data", "override");
+    private static final Schema PACED_TRANSFER = new Schema(
+            2, "id", "legs", "conditions", "reference", "expires_at", "approvals", "hold", "data", "override", "at_us");
     private static final Schema LEG = new Schema(3, "ledger", "account", "amount");
     private static final Schema CONDITION = new Schema(2, "ledger", "account", "min_balance", "max_balance");
     private static final Schema OPENING =
@@ -91,7 +91,14 @@ public final class OperationJson {
         }
         TransferId id = Objects.requireNonNull(fields.id);
         var transfer = new Transfer(
-                id, fields.legs, fields.conditions, fields.reference, fields.expiresAt, fields.approvals, fields.data);
+                id,
+                fields.legs,
+                fields.conditions,
+                fields.reference,
+                fields.expiresAt,
+                fields.approvals,
+                fields.data,
+                fields.override);
         return new ParsedOperation.Valid(
                 fields.hold == null ? transfer : transfer.withHold(fields.hold.until(), fields.hold.resolver()),
                 fields.atMicros);
@@ -148,6 +155,7 @@ public final class OperationJson {
         @Nullable
         HoldTerms hold;
 
+        boolean override;
         long atMicros = -1;
         String ledger = "";
         long account;
@@ -165,12 +173,13 @@ public final class OperationJson {
         public void readField(String name, JsonInput in) throws IOException {
             switch (name) {
                 case "id" -> id = in.readId();
-                case "legs" -> legs = in.readArray(Operation.MAX_LEGS, OperationJson::readLeg);
+                case "legs" -> legs = in.readArray(Operation.MAX_WIDE_LEGS, OperationJson::readLeg);
                 case "conditions" -> conditions = in.readArray(Operation.MAX_CONDITIONS, OperationJson::readCondition);
                 case "reference" -> reference = in.readString();
                 case "expires_at" -> expiresAt = in.readTime();
                 case "approvals" -> approvals = in.readArray(RecordPayload.MAX_APPROVERS, JsonInput::readString);
                 case "data" -> data = in.readString();
+                case "override" -> override = in.readBoolean();
                 case "hold" -> hold = HoldJson.readTerms(in);
                 case "at_us" -> atMicros = in.readNonNegativeLong();
                 case "ledger" -> ledger = in.readString();

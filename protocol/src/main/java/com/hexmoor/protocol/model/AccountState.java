@@ -11,9 +11,11 @@ public enum AccountState {
     /** Accepts no debits. */
     FROZEN(1),
     /** Accepts nothing; final. */
-    CLOSED(2);
+    CLOSED(2),
+    /** Accepts no debits and no credits. */
+    BLOCKED(4);
 
-    private static final List<AccountState> BY_NUMBER = List.of(values());
+    private static final List<AccountState> STATES = List.of(values());
 
     private final int number;
     private final String externalName = name().toLowerCase(Locale.ROOT);
@@ -24,20 +26,23 @@ public enum AccountState {
 
     /** Returns the state for one of Operation's STATE constants. Throws MalformedDataException if it is newer than this library. */
     public static AccountState fromNumber(int number) {
-        if (number < 0 || number >= BY_NUMBER.size()) {
-            throw new MalformedDataException("unknown account state=" + number);
+        for (AccountState state : STATES) {
+            if (state.number == number) {
+                return state;
+            }
         }
-        return BY_NUMBER.get(number);
+        throw new MalformedDataException("unknown account state=" + number);
     }
 
     /** Parses a name in any letter case. */
     public static AccountState parse(String text) {
-        for (AccountState state : BY_NUMBER) {
+        for (AccountState state : STATES) {
             if (state.externalName.equalsIgnoreCase(text)) {
                 return state;
             }
         }
-        throw new IllegalArgumentException("state must be open, frozen or closed, but is " + Texts.quote(text));
+        throw new IllegalArgumentException(
+                "state must be open, frozen, blocked or closed, but is " + Texts.quote(text));
     }
 
     public int getNumber() {

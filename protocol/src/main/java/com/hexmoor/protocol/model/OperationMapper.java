@@ -1,6 +1,7 @@
 package com.hexmoor.protocol.model;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.TransferDefinition;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -80,7 +81,16 @@ public final class OperationMapper {
     }
 
     private static void fillTransfer(Transfer transfer, LedgerCodes ledgers, Operation target) {
-        checkCount("legs", transfer.legs().size(), Operation.MAX_LEGS, "elements");
+        checkCount("legs", transfer.legs().size(), Operation.MAX_WIDE_LEGS, "elements");
+        if (transfer.legs().size() > Operation.MAX_LEGS
+                && listLedgerCodes(transfer).stream()
+                                .map(ledgers::getIndex)
+                                .distinct()
+                                .count()
+                        > 1) {
+            throw createInvalid(
+                    TransferDefinition.describeWideLedgers(transfer.legs().size()));
+        }
         checkCount("conditions", transfer.conditions().size(), Operation.MAX_CONDITIONS, "elements");
         target.resetTransfer(transfer.id().high(), transfer.id().low());
         for (Leg leg : transfer.legs()) {
@@ -90,6 +100,7 @@ public final class OperationMapper {
             int ledger = ledgers.getIndex(condition.ledger());
             target.addCondition(ledger, condition.account(), condition.minBalance(), condition.maxBalance());
         }
+        target.overridesState = transfer.override();
         ApprovalMapper.fillApprovals(transfer.approvals(), target);
         if (transfer.expiresAt() != null) {
             target.expiresAtMicros = convertToMicros(transfer.expiresAt());
@@ -150,7 +161,8 @@ public final class OperationMapper {
                         ? null
                         : Instant.EPOCH.plus(source.expiresAtMicros, ChronoUnit.MICROS),
                 List.of(),
-                source.hasData ? new String(source.data, StandardCharsets.UTF_8) : null);
+                source.hasData ? new String(source.data, StandardCharsets.UTF_8) : null,
+                source.overridesState);
     }
 
     /** Rounds up, so that the comparison with a batch's time has the same answer as for the exact time. */

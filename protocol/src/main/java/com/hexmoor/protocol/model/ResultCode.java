@@ -12,6 +12,7 @@ public enum ResultCode {
     EXPIRED(Status.REJECTED),
     ACCOUNT_NOT_FOUND(Status.REJECTED),
     ACCOUNT_FROZEN(Status.REJECTED),
+    ACCOUNT_BLOCKED(Status.REJECTED),
     ACCOUNT_CLOSED(Status.REJECTED),
     INSUFFICIENT_FUNDS(Status.REJECTED),
     BALANCE_OVERFLOW(Status.REJECTED),
@@ -54,6 +55,7 @@ public enum ResultCode {
             case Outcome.EXPIRED -> EXPIRED;
             case Outcome.ACCOUNT_NOT_FOUND -> ACCOUNT_NOT_FOUND;
             case Outcome.ACCOUNT_FROZEN -> ACCOUNT_FROZEN;
+            case Outcome.ACCOUNT_BLOCKED -> ACCOUNT_BLOCKED;
             case Outcome.ACCOUNT_CLOSED -> ACCOUNT_CLOSED;
             case Outcome.INSUFFICIENT_FUNDS -> INSUFFICIENT_FUNDS;
             case Outcome.BALANCE_OVERFLOW -> BALANCE_OVERFLOW;

@@ -5,12 +5,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An atomic movement of money. The legs on each ledger must sum to zero.
+ * An atomic movement of money. The legs on each ledger must sum to zero. It has up to 64 legs, or 1,024 if it names only one ledger.
  *
  * @param reference at most 140 bytes of UTF-8
  * @param expiresAt the transfer is rejected if its batch's time is at or after this; kept to the microsecond
  * @param approvals up to 4 opaque approvals of other members' debits; they are not part of the id's content, and the log omits them
  * @param data at most 1,024 bytes of UTF-8, such as remittance information; unlike reference, it is not in statements
+ * @param override whether the legs treat frozen and blocked accounts as open; it needs an unscoped admin token
  */
 public record Transfer(
         TransferId id,
@@ -19,7 +20,8 @@ public record Transfer(
         @Nullable String reference,
         @Nullable Instant expiresAt,
         List<String> approvals,
-        @Nullable String data)
+        @Nullable String data,
+        boolean override)
         implements LedgerOperation {
     public Transfer {
         legs = List.copyOf(legs);
@@ -33,7 +35,7 @@ public record Transfer(
             List<Condition> conditions,
             @Nullable String reference,
             @Nullable Instant expiresAt) {
-        this(id, legs, conditions, reference, expiresAt, List.of(), null);
+        this(id, legs, conditions, reference, expiresAt, List.of(), null, false);
     }
 
     public static Transfer of(TransferId id, Leg... legs) {
@@ -49,23 +51,27 @@ public record Transfer(
     }
 
     public Transfer withConditions(Condition... newConditions) {
-        return new Transfer(id, legs, List.of(newConditions), reference, expiresAt, approvals, data);
+        return new Transfer(id, legs, List.of(newConditions), reference, expiresAt, approvals, data, override);
     }
 
     public Transfer withReference(String newReference) {
-        return new Transfer(id, legs, conditions, newReference, expiresAt, approvals, data);
+        return new Transfer(id, legs, conditions, newReference, expiresAt, approvals, data, override);
     }
 
     public Transfer withExpiry(Instant newExpiresAt) {
-        return new Transfer(id, legs, conditions, reference, newExpiresAt, approvals, data);
+        return new Transfer(id, legs, conditions, reference, newExpiresAt, approvals, data, override);
     }
 
     public Transfer withApprovals(String... newApprovals) {
-        return new Transfer(id, legs, conditions, reference, expiresAt, List.of(newApprovals), data);
+        return new Transfer(id, legs, conditions, reference, expiresAt, List.of(newApprovals), data, override);
     }
 
     public Transfer withData(@Nullable String newData) {
-        return new Transfer(id, legs, conditions, reference, expiresAt, approvals, newData);
+        return new Transfer(id, legs, conditions, reference, expiresAt, approvals, newData, override);
+    }
+
+    public Transfer withOverride(boolean newOverride) {
+        return new Transfer(id, legs, conditions, reference, expiresAt, approvals, data, newOverride);
     }
 
     /** Returns a hold of this transfer. A null resolver stands for the submitter. */

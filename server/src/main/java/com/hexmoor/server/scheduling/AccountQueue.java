@@ -152,8 +152,8 @@ public final class AccountQueue extends Bounds {
     }
 
     /** Appends a leg of checkedAmount behind an undecided update. amount is 0 if its operation cannot commit. */
-    public int appendUnboundLeg(long position, long amount, int rank, long checkedAmount) {
-        return append(position, amount, rank, Entry.UNBOUND, checkedAmount, 0);
+    public int appendUnboundLeg(long position, long amount, int rank, long checkedAmount, boolean overridesState) {
+        return append(position, amount, rank, Entry.UNBOUND, checkedAmount, overridesState ? 1 : 0);
     }
 
     /** Like {@link #append}, for an update to overdraftLimit and state. code is UNBOUND behind an undecided update. */
@@ -346,7 +346,7 @@ public final class AccountQueue extends Bounds {
                 entry.bindReservedAmount();
                 return;
             } else if (entry.getCode() == Entry.UNBOUND) {
-                terms.bindLeg(account, entry.minimum, entry);
+                terms.bindLeg(account, entry.minimum, entry.maximum != 0, entry);
                 entry.bindReservedAmount();
             }
         }
@@ -356,7 +356,7 @@ public final class AccountQueue extends Bounds {
         Entry entry = pool.takeEntry(this);
         entry.position = position;
         entry.amount = amount;
-        entry.rank = (byte) rank;
+        entry.rank = (short) rank;
         entry.isUpdate = false;
         entry.isBalanceRead = false;
         entry.setCheck(code, minimum, maximum);

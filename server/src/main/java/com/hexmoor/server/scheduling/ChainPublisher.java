@@ -102,8 +102,8 @@ public final class ChainPublisher {
                         queue.account,
                         tracker.linkCorrection,
                         entry.amount,
-                        entry.rank,
-                        entry.getCode(),
+                        Rank.getSharedRank(entry.rank),
+                        entry.rank < Rank.FIRST_LOCAL ? entry.getCode() : Entry.SETTLED,
                         entry.getMinimum(),
                         entry.getMaximum());
                 tracker.linkCorrection = 0;

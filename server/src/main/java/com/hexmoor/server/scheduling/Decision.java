@@ -194,6 +194,16 @@ public final class Decision extends ReadSet {
         return false;
     }
 
+    /** Completes the reads of a wide transfer's local checks, unless one that precedes the first failure is unsettled. */
+    void combineLocalReads() {
+        for (Entry entry = firstEntry; entry != null; entry = entry.nextInDecision) {
+            if (entry.getCode() != Entry.SETTLED && entry.rank >= Rank.FIRST_LOCAL && entry.rank < getFailedRank()) {
+                return;
+            }
+        }
+        pendingHigh &= getMaskBelow(Rank.FIRST_CONDITION - Long.SIZE);
+    }
+
     void addEntry(Entry entry) {
         entry.decision = this;
         entry.nextInDecision = firstEntry;
@@ -202,13 +212,13 @@ public final class Decision extends ReadSet {
 
     /** Returns false if the reads so far neither decide the operation nor release its amounts. */
     boolean needsUpdate() {
-        return failure != NO_FAILURE || (pendingLow | pendingHigh) == 0;
+        return failure != NO_FAILURE || (pendingLow | pendingHigh) == 0 || Rank.isWide(shape);
     }
 
     void addOwnRead(int rank, long read) {
         if (rank < Long.SIZE) {
             ownLow |= 1L << rank;
-        } else {
+        } else if (rank < Rank.FIRST_LOCAL) {
             ownHigh |= 1L << (rank - Long.SIZE);
         }
         if (read < 0) {

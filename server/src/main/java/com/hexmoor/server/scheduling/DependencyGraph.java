@@ -174,7 +174,7 @@ public final class DependencyGraph {
         if (handle > 0) {
             attach(decision, handle);
         } else {
-            log.appendCheck(rank, handle, amount);
+            log.appendCheck(Rank.getSharedRank(rank), handle, amount);
             decision.hasLoggedChecks = true;
         }
     }
@@ -194,7 +194,9 @@ public final class DependencyGraph {
         if (decision.needsUpdate()) {
             markReady(decision);
         }
-        Decision.writeRead(unpublishedReads.continueRecord(decision.position), rank, read);
+        if (rank < Rank.FIRST_LOCAL) {
+            Decision.writeRead(unpublishedReads.continueRecord(decision.position), rank, read);
+        }
     }
 
     /** Adds the body of a reads record. Repeated reads, from any replica, change nothing. */
@@ -396,6 +398,9 @@ public final class DependencyGraph {
         boolean dependsOnChecks = !hasKnownOutcome || Outcome.isFirstUse(decision.knownOutcome);
         if (dependsOnChecks) {
             settleChecksAtCursors(decision);
+        }
+        if (dependsOnChecks && Rank.isWide(decision.shape)) {
+            decision.combineLocalReads();
         }
         decision.ready = false;
         if (hasKnownOutcome && dependsOnChecks && !decision.hasAwaitedChecks && decision.hasUnsettledCheck()) {

@@ -54,13 +54,13 @@ public final class Entry {
     /** The committed amounts between the previous entry and this one; for the head, the exact balance before it. */
     long delta;
 
-    /** The check: the balance before the entry must lie in [minimum, maximum], or it fails with the code. An unbound leg keeps its amount in minimum, which an early release leaves intact. */
+    /** The check: the balance before the entry must lie in [minimum, maximum], or it fails with the code. An unbound leg keeps its amount in minimum, which an early release leaves intact, and in maximum 1 if it overrides the state. */
     long minimum;
 
     long maximum;
 
     private byte code;
-    byte rank;
+    short rank;
 
     /** Whether the operation may change the account's limit or state, so that later entries cannot know them. */
     boolean isUpdate;

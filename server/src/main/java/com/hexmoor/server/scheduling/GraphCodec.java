@@ -121,7 +121,7 @@ public final class GraphCodec {
             delta += entry.delta;
             if (!entry.isBalanceRead) {
                 out.writeVarint(entry.position).writeSignedVarint(delta);
-                out.writeSignedVarint(entry.amount).writeByte(entry.rank).writeByte(entry.getCode());
+                out.writeSignedVarint(entry.amount).writeVarint(entry.rank).writeByte(entry.getCode());
                 out.writeSignedVarint(entry.getMinimum()).writeSignedVarint(entry.getMaximum());
                 out.writeByte((entry.isUpdate ? IS_UPDATE : 0)
                         | (entry.reservedBounds != null ? HAS_RESERVED_BOUNDS : 0)
@@ -164,7 +164,11 @@ public final class GraphCodec {
             if (entry.holdChange != null) {
                 queue.addHoldChange(entry.holdChange);
             }
-            checksByOperation.addLeg(Arrays.binarySearch(positions, entry.position), handle, entry.rank, entry.amount);
+            checksByOperation.addLeg(
+                    Arrays.binarySearch(positions, entry.position),
+                    handle,
+                    Rank.getSharedRank(entry.rank),
+                    entry.amount);
         }
         queue.addCommitted(entry.delta);
         if (queue.isEmpty()) {

@@ -26,17 +26,9 @@ public class ReadSet {
 
     /** Returns the outcome of an operation whose first failure is failure. */
     public static int toOutcome(int failure) {
-        if (failure == NO_FAILURE) {
-            return Outcome.COMMITTED;
-        }
-        int rank = failure >> Outcome.CODE_BITS;
-        int code = getFailureCode(failure);
-        if (rank < Rank.FIRST_LEG || rank >= Rank.ACCOUNT) {
-            return Outcome.encodeFailure(code);
-        }
-        return rank < Rank.FIRST_CONDITION
-                ? Outcome.encodeLegFailure(code, rank - Rank.FIRST_LEG)
-                : Outcome.encodeConditionFailure(code, rank - Rank.FIRST_CONDITION);
+        return failure == NO_FAILURE
+                ? Outcome.COMMITTED
+                : Rank.encodeOutcome(failure >> Outcome.CODE_BITS, getFailureCode(failure));
     }
 
     /**
@@ -82,7 +74,8 @@ public class ReadSet {
     }
 
     public boolean lacksRead(int rank) {
-        return ((rank < Long.SIZE ? pendingLow >>> rank : pendingHigh >>> (rank - Long.SIZE)) & 1) != 0;
+        return ((rank < Long.SIZE ? pendingLow >>> rank : pendingHigh >>> (Rank.getSharedRank(rank) - Long.SIZE)) & 1)
+                != 0;
     }
 
     public long getPendingLow() {
@@ -126,6 +119,8 @@ public class ReadSet {
         if (first.failure == second.failure) {
             failure = Math.min(failure, first.failure);
             rankLimit++;
+        } else {
+            rankLimit = Rank.getSharedRank(rankLimit);
         }
         addPassedRanks(
                 ~(first.pendingLow | second.pendingLow) & getMaskBelow(rankLimit),
@@ -173,7 +168,7 @@ public class ReadSet {
         }
         if (rank < Long.SIZE) {
             pendingLow &= ~(1L << rank);
-        } else {
+        } else if (rank < Rank.FIRST_LOCAL) {
             pendingHigh &= ~(1L << (rank - Long.SIZE));
         }
         if (read < 0) {

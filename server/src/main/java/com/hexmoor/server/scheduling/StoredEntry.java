@@ -30,7 +30,7 @@ final class StoredEntry {
             return false;
         }
         amount = in.readSignedVarint();
-        rank = in.readByte();
+        rank = in.readVarintAsInt();
         code = in.readByte();
         minimum = in.readSignedVarint();
         maximum = in.readSignedVarint();

@@ -56,6 +56,9 @@ public final class StoredGraphCheck {
     /** The hash of the committed operations' stored effects, less that of their records' effects. */
     private long effectDifference;
 
+    /** The local checks that have failed since they were stored, and whose entries have not been read. */
+    private int missingLocalCheckCount;
+
     private boolean isContradicted;
     private boolean isInconclusive;
 
@@ -79,7 +82,10 @@ public final class StoredGraphCheck {
         while (!isContradicted && in.readBoolean()) {
             new QueueCheck(in.readVarint()).verifyEntries(in);
         }
-        if (isContradicted || effectDifference != 0 || undecidedHash != confirmed.getHash()) {
+        if (isContradicted
+                || effectDifference != 0
+                || missingLocalCheckCount != 0
+                || undecidedHash != confirmed.getHash()) {
             return Result.INCONSISTENT;
         }
         return isInconclusive ? Result.INCONCLUSIVE : Result.CONSISTENT;
@@ -95,13 +101,19 @@ public final class StoredGraphCheck {
         } else if (Outcome.isFirstUse(outcome)) {
             var implied = new ReadSet();
             implied.setOutcome(outcome);
-            failures[index] = implied.failure;
+            int conditionIndex = Outcome.getConditionIndex(outcome);
+            failures[index] = conditionIndex < 0
+                    ? implied.failure
+                    : ReadSet.encodeFailure(
+                            Rank.getConditionRank(conditionIndex, operation.isWide()),
+                            LegRead.encodeFailure(Outcome.getCode(outcome)));
             effectDifference -= outcome == Outcome.COMMITTED ? hashRecordEffects(stored.position) : 0;
         }
         if (outcome == Outcome.UNDECIDED || Outcome.isFirstUse(outcome)) {
             int failedRank = failures[index] >> Outcome.CODE_BITS;
             checkCondition(stored.failure == failures[index]
                     || (stored.failure > failures[index] && stored.lacksRead(failedRank)));
+            missingLocalCheckCount += stored.failure > failures[index] && failedRank >= Rank.FIRST_LOCAL ? 1 : 0;
             checkCondition(!stored.hasKnownOutcome() || stored.knownOutcome == outcome);
         } else {
             failures[index] = REUSED_ID;
@@ -146,12 +158,6 @@ public final class StoredGraphCheck {
             }
         }
         return sum;
-    }
-
-    private boolean isWaiting(int confirmedIndex, int rank) {
-        return confirmedIndex >= 0
-                && ((rank < Long.SIZE ? confirmed.ownPassedLow : confirmed.ownPassedHigh)[confirmedIndex] >>> rank & 1)
-                        == 0;
     }
 
     private void checkCondition(boolean condition) {
@@ -222,7 +228,7 @@ public final class StoredGraphCheck {
             if (entry.isUpdate) {
                 rule.setForUpdate(terms.state(), entry.state);
             } else {
-                rule.setForLeg(terms.overdraftLimit(), terms.state(), entry.minimum);
+                rule.setForLeg(terms.overdraftLimit(), terms.state(), entry.minimum, entry.maximum != 0);
             }
             entry.setCheck(rule.code, rule.minimum, rule.maximum);
         }
@@ -244,7 +250,9 @@ public final class StoredGraphCheck {
 
         private void verifyCheck(int index, @Nullable ReservedBounds reserved) {
             int failedRank = failures[index] >> Outcome.CODE_BITS;
-            if (entry.rank < failedRank && isWaiting(confirmedIndexes[index], entry.rank)) {
+            if (entry.rank < failedRank
+                    && confirmedIndexes[index] >= 0
+                    && confirmed.isWaiting(confirmedIndexes[index], entry.rank)) {
                 undecidedHash += UndecidedHash.hashWaitingCheck(
                                 entry.position,
                                 account,
@@ -255,6 +263,7 @@ public final class StoredGraphCheck {
                                 entry.maximum)
                         + UndecidedHash.hashReservedBounds(entry.position, entry.rank, reserved);
             } else if (entry.rank <= failedRank) {
+                missingLocalCheckCount -= entry.rank == failedRank && failedRank >= Rank.FIRST_LOCAL ? 1 : 0;
                 long read = evaluateCheck(reserved);
                 int expectedFailure = entry.rank == failedRank ? failures[index] : ReadSet.NO_FAILURE;
                 isInconclusive |= read == LegRead.UNSETTLED;

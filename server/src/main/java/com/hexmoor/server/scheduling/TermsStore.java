@@ -16,7 +16,7 @@ public interface TermsStore {
     void applyHoldChange(long account, HoldChange change);
 
     /** Gives entry the check of a leg of amount. */
-    void bindLeg(long account, long amount, Entry entry);
+    void bindLeg(long account, long amount, boolean overridesState, Entry entry);
 
     /** Gives entry the check of an update to newState. */
     void bindUpdate(long account, int newState, Entry entry);

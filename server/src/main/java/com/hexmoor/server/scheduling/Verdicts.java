@@ -1,6 +1,8 @@
 package com.hexmoor.server.scheduling;
 
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 /** The verdicts of the operations that are undecided at one moment, with their {@link UndecidedHash}. Immutable. */
 public final class Verdicts {
@@ -12,6 +14,10 @@ public final class Verdicts {
     final long[] ownPassedLow;
     final long[] ownPassedHigh;
     private final long hash;
+
+    private record LocalCheck(int index, int rank) {}
+
+    private final Set<LocalCheck> waitingLocalChecks = new HashSet<>();
 
     /** Captures the operations through lastPosition. graph must be drained. */
     public Verdicts(DependencyGraph graph, long lastPosition) {
@@ -26,12 +32,24 @@ public final class Verdicts {
         for (Decision decision = graph.getOldest();
                 decision != null && index < positions.length;
                 decision = graph.getNewer(decision)) {
+            for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
+                if (entry.rank >= Rank.FIRST_LOCAL && entry.getCode() != Entry.SETTLED) {
+                    waitingLocalChecks.add(new LocalCheck(index, entry.rank));
+                }
+            }
             failures[index] = decision.getFailure();
             knownOutcomes[index] = decision.knownOutcome;
             ownPassedLow[index] = decision.getOwnPassedLow();
             ownPassedHigh[index++] = decision.getOwnPassedHigh();
         }
         hash = UndecidedHash.computeHash(graph, lastPosition);
+    }
+
+    /** Returns whether the check at rank of the operation at index has not passed. */
+    boolean isWaiting(int index, int rank) {
+        return rank >= Rank.FIRST_LOCAL
+                ? waitingLocalChecks.contains(new LocalCheck(index, rank))
+                : ((rank < Long.SIZE ? ownPassedLow : ownPassedHigh)[index] >>> rank & 1) == 0;
     }
 
     public long getHash() {

@@ -96,6 +96,9 @@ final class HttpSubmitter {
                 .put("reference", transfer.reference())
                 .put("data", transfer.data())
                 .put("expires_at", Objects.toString(transfer.expiresAt(), null));
+        if (transfer.override()) {
+            json.put("override", true);
+        }
         for (Leg leg : transfer.legs()) {
             json.withArrayProperty("legs")
                     .addObject()

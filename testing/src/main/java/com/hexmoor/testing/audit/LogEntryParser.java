@@ -124,6 +124,7 @@ final class LogEntryParser {
                         json.has("expires_at")
                                 ? Instant.parse(json.required("expires_at").asText())
                                 : null)
-                .withData(json.path("data").textValue());
+                .withData(json.path("data").textValue())
+                .withOverride(json.path("override").asBoolean());
     }
 }

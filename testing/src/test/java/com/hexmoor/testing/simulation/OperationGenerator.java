@@ -43,6 +43,7 @@ final class OperationGenerator {
     private final double invalidRate;
     private AccountKey chainEnd;
     private long nextId;
+    private UnaryOperator<LedgerOperation> addControls = UnaryOperator.identity();
 
     OperationGenerator(
             RandomChoices random, AccountUniverse accounts, Scheduler scheduler, UnaryOperator<TransferId> replaceId) {
@@ -64,16 +65,21 @@ final class OperationGenerator {
         chainEnd = new AccountKey(accounts.drawLedger(), accounts.drawAccount());
     }
 
+    /** newAddControls maps each new operation to the one that is sent. */
+    void setControls(UnaryOperator<LedgerOperation> newAddControls) {
+        addControls = newAddControls;
+    }
+
     LedgerOperation createOperation() {
         LedgerOperation operation;
         if (!generated.isEmpty() && random.drawChance(repeatRate)) {
             operation = pickEarlierOperation();
         } else if (random.drawChance(updateRate)) {
-            operation = createUpdate();
+            operation = addControls.apply(createUpdate());
         } else if (random.drawChance(openingRate)) {
-            operation = createOpening();
+            operation = addControls.apply(createOpening());
         } else {
-            operation = addOptions(new Transfer(drawId(), createLegs(), List.of(), null, null));
+            operation = addControls.apply(addOptions(new Transfer(drawId(), createLegs(), List.of(), null, null)));
         }
         generated.add(operation);
         return operation;

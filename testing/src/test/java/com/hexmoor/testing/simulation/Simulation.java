@@ -52,6 +52,7 @@ final class Simulation {
         settings.putAll(settingOverrides);
         String forcedDivergence = settings.remove(DivergenceFaults.KINDS_OVERRIDE);
         String forcedHolds = settings.remove(HoldTraffic.ENABLED_OVERRIDE);
+        String forcedControls = settings.remove(ControlOptions.ENABLED_OVERRIDE);
         String forcedEvents = settings.remove(EventTraffic.ENABLED_OVERRIDE);
         SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
         context = new SimulationContext(cluster, scenario, random);
@@ -61,6 +62,9 @@ final class Simulation {
         supervisor = new Supervisor(context);
         ids = new IdGenerator(seed);
         workload = new Workload(context, ids::createId);
+        workload.getGenerator()
+                .setControls(new ControlOptions(
+                        seed, forcedControls, cluster.getNetwork().getMaxMessageBytes()));
         archiveFaults = new ArchiveFaults(context, cluster.getArchive(), archiveRandom);
         congestion = new CongestionFaults(context, workload, seed);
         tokenCheck = new TokenCheck(context, workload.getAdmin());

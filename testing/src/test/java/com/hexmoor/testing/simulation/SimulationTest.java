@@ -42,7 +42,13 @@ class SimulationTest {
         assertThatCode(new Simulation(
                         seed,
                         null,
-                        Map.of(HoldTraffic.ENABLED_OVERRIDE, "false", EventTraffic.ENABLED_OVERRIDE, "false"))::run)
+                        Map.of(
+                                HoldTraffic.ENABLED_OVERRIDE,
+                                "false",
+                                EventTraffic.ENABLED_OVERRIDE,
+                                "false",
+                                ControlOptions.ENABLED_OVERRIDE,
+                                "false"))::run)
                 .doesNotThrowAnyException();
     }
 

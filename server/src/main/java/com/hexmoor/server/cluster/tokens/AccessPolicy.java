@@ -40,6 +40,9 @@ public final class AccessPolicy {
             case ADMIN -> checkAdministration(token, operation);
             case SYSTEM -> SYSTEM_ONLY;
         };
+        if (refusal == null && operation.overridesState && checkUnscopedAdmin(token) != null) {
+            return createForbidden("override needs an unscoped admin token");
+        }
         if (refusal != null || token.scope().isUnrestricted()) {
             return refusal;
         }

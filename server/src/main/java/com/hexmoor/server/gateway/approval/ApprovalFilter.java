@@ -60,7 +60,7 @@ public final class ApprovalFilter {
     /** Checks a valid operation of frame, and adds the cost to the frame's turn. */
     public ApprovalVerifier.Verdict checkOperation(Token token, QueuedFrame frame, Operation operation) {
         for (int index = 0; index < operation.approvalCount; index++) {
-            frame.approvalWork += operation.approvals[index].length / BYTES_PER_WORK_UNIT;
+            frame.extraWork += operation.approvals[index].length / BYTES_PER_WORK_UNIT;
         }
         return verifyOperation(token, operation);
     }

@@ -43,8 +43,8 @@ public final class QueuedFrame {
     /** The RESUME frames that followed this one. */
     public int resumeCount;
 
-    /** The cost of the approvals that were checked in the current turn, in operations. */
-    public int approvalWork;
+    /** The cost of the approvals and wide transfers that were checked in the current turn, in operations. */
+    public int extraWork;
 
     /** Whether the leader is being asked for its token table, because an approval names an unknown token or key. */
     public boolean awaitsTokenTable;

@@ -167,6 +167,7 @@ final class EventPageWriter {
             }
         }
         operation.conditionCount = 0;
+        operation.overridesState = false;
         operation.expiresAtMicros = Effects.NO_EXPIRY;
         approvers = NO_APPROVERS;
         outcome = outcome == Outcome.COMMITTED ? outcome : REDACTED_REJECTION;

@@ -115,7 +115,7 @@ final class HistoryParts {
     /** Asks for the records of subscription from after afterPosition to the ring of feed. Returns false if the principal lacks the memory. */
     boolean requestPart(int ledger, LedgerFeed feed, Subscription subscription, long afterPosition, int partBytes) {
         var part = new Part();
-        part.reservedBytes = (long) EXPANSION_FACTOR * partBytes + 2L * RecordPayload.MAX_BYTES;
+        part.reservedBytes = (long) EXPANSION_FACTOR * partBytes + 2L * RecordPayload.MAX_NARROW_BYTES;
         if (!context.budget().tryAcquire(getPrincipal(), part.reservedBytes)) {
             return false;
         }
@@ -141,6 +141,10 @@ final class HistoryParts {
         if (reply instanceof Reply.Records records && records.position() > afterPosition) {
             context.buildChunk(ledger, afterPosition, records, chunk -> {
                 part.chunk = chunk;
+                // A wide transfer can exceed the reservation.
+                long excessBytes = call.isAnswered() ? 0 : Math.max(0, chunk.getHeapBytes() - part.reservedBytes);
+                context.budget().acquire(getPrincipal(), excessBytes);
+                part.reservedBytes += excessBytes;
                 onChange.run();
             });
         } else {

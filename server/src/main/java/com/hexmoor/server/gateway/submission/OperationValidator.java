@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the values of a decoded operation, so that execution may assume them. It allocates only for a refusal. */
 public final class OperationValidator {
-    /** No sum of 64 amounts below this magnitude overflows. */
-    private static final long SMALL_AMOUNT_LIMIT = 1L << 56;
+    /** No sum of 1,024 amounts below this magnitude overflows. */
+    private static final long SMALL_AMOUNT_LIMIT = 1L << 52;
 
     private final List<String> ledgerCodes;
     private final CharsetDecoder utf8Decoder = StandardCharsets.UTF_8.newDecoder();

@@ -34,7 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** Decodes, validates, authorizes and admits the operations of SUBMIT frames, and packs them into chunks in order. */
 public final class SubmissionHandler {
     /** A record's length prefix and payload. */
-    private static final int MAX_RECORD_BYTES = 2 + RecordPayload.MAX_BYTES;
+    private static final int MAX_RECORD_BYTES = 3 + RecordPayload.MAX_BYTES;
+
+    private static final int MAX_NARROW_RECORD_BYTES = 2 + RecordPayload.MAX_NARROW_BYTES;
 
     private static final long OVERLOAD_STATUS_NANOS = 1_000_000_000;
 
@@ -90,7 +92,8 @@ public final class SubmissionHandler {
         onClusterChanged();
         gatewayDurations = Histogram.forStage(runtime, "gateway");
         tick = new Tick(ticks::findClusterTickEnd, this::appendChunk);
-        fullChunkBytes = settings.maxChunkBytes() - MAX_RECORD_BYTES;
+        fullChunkBytes = Math.min(
+                settings.maxChunkBytes() - MAX_NARROW_RECORD_BYTES, SequencerClient.MAX_CHUNK_BYTES - MAX_RECORD_BYTES);
     }
 
     public void onClusterChanged() {
@@ -117,13 +120,14 @@ public final class SubmissionHandler {
         int admittedCount = 0;
         boolean hasOverflowed = false;
         for (int endIndex = Math.min(frame.itemCount, frame.nextItemIndex + maxCount);
-                frame.nextItemIndex < endIndex && frame.approvalWork < maxCount;
+                frame.nextItemIndex < endIndex && frame.extraWork < maxCount;
                 frame.nextItemIndex++) {
             int offset = items.getOffset();
             int remainingBytes = items.getRemaining();
             int length = items.readCount();
             item.wrap(items.getArray(), items.skip(length), length);
             Reply.Failure defect = checkOperation(token);
+            frame.extraWork += operation.isWide() ? operation.legCount / 2 : 0;
             if (defect != null) {
                 output.addError(connection, frame.firstOperationNumber + frame.nextItemIndex, defect);
                 continue;

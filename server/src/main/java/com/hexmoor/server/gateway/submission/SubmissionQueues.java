@@ -167,7 +167,7 @@ public final class SubmissionQueues {
     private int serveFrame(ClientConnection connection, boolean mayWait, long nowNanos) {
         QueuedFrame frame = connection.queuedFrames.getFirst();
         int firstIndex = frame.nextItemIndex;
-        frame.approvalWork = 0;
+        frame.extraWork = 0;
         if (!connection.isOpen() || connection.isRevoked) {
             frame.nextItemIndex = frame.itemCount;
         } else if (frame.discardedCount > 0) {
@@ -183,14 +183,14 @@ public final class SubmissionQueues {
         int handledCount = frame.nextItemIndex - firstIndex;
         changeQueueSize(connection, -handledCount, 0);
         if (frame.getRemainingCount() > 0) {
-            return handledCount == 0 ? 0 : handledCount + frame.approvalWork;
+            return handledCount == 0 ? 0 : handledCount + frame.extraWork;
         }
         connection.queuedFrames.removeFirst();
         changeQueueSize(connection, 0, -frame.getMemoryBytes());
         for (int count = 0; count < frame.resumeCount; count++) {
             resumeConnection(connection);
         }
-        return handledCount + frame.approvalWork + frame.discardedCount + 1;
+        return handledCount + frame.extraWork + frame.discardedCount + 1;
     }
 
     /** Returns whether the next operation of connection may wait for the window. */

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -227,7 +228,7 @@ final class RecentBlocks {
             ring = grown;
         }
         RecordBlock block =
-                freeBlocks.isEmpty() ? new RecordBlock(blockBytes + HistoryRecord.MAX_PAYLOAD_BYTES) : freeBlocks.pop();
+                freeBlocks.isEmpty() ? new RecordBlock(blockBytes + RecordPayload.MAX_NARROW_BYTES) : freeBlocks.pop();
         block.clear();
         ring[(int) nextSequence++ & (ring.length - 1)] = block;
     }

@@ -105,22 +105,25 @@ final class RecordBlock {
         return count > 0 && positions[base] < position ? base + 1 : base;
     }
 
-    /** Adds an undecided record whose payload is yet to be written, and returns its index. */
+    /** Adds an undecided record whose payload is yet to be written, and returns its index. No thread may be writing a payload. */
     int reserve(long position, long timeMillis, int payloadLength) {
         int index = count++;
         positions[index] = position;
         timesMillis[index] = timeMillis;
         payloadOffsets[index + 1] = payloadOffsets[index] + payloadLength;
+        if (payloadOffsets[index + 1] > payloads.length) {
+            payloads = Arrays.copyOf(payloads, payloadOffsets[index + 1]);
+        }
         return index;
     }
 
-    /** Reserves elements from start on, stops before an oversized payload, and returns the index after them. */
+    /** Reserves elements from start on, stops before a payload that may not fit, and returns the index after them. */
     int reserveUntilFull(
             long[] newPositions, long[] newTimesMillis, int[] lengths, int start, int limit, int blockBytes) {
         int maxEnd = Math.min(limit, start + MAX_RECORDS - count);
         int offset = payloadOffsets[count];
         int end = start;
-        for (; end < maxEnd && offset < blockBytes && lengths[end] <= HistoryRecord.MAX_PAYLOAD_BYTES; end++) {
+        for (; end < maxEnd && offset < blockBytes && lengths[end] <= RecordPayload.MAX_NARROW_BYTES; end++) {
             offset += lengths[end];
             payloadOffsets[count + 1 + end - start] = offset;
         }

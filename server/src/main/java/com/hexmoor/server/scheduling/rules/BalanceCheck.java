@@ -31,12 +31,15 @@ public final class BalanceCheck extends Padded {
         return LegRead.encodeMargin(lowestBalance + amount + overdraftLimit) & amount >> 63;
     }
 
-    /** Sets the check of a leg whose net amount is amount. */
-    public BalanceCheck setForLeg(long overdraftLimit, int state, long amount) {
+    /** Sets the check of a leg whose net amount is amount. With overridesState, a frozen or blocked account counts as open. */
+    public BalanceCheck setForLeg(long overdraftLimit, int state, long amount, boolean overridesState) {
         if (state == Operation.STATE_CLOSED) {
             return setFailure(Outcome.ACCOUNT_CLOSED);
         }
-        return state == Operation.STATE_FROZEN && amount < 0
+        if (state == Operation.STATE_BLOCKED && !overridesState) {
+            return setFailure(Outcome.ACCOUNT_BLOCKED);
+        }
+        return state == Operation.STATE_FROZEN && amount < 0 && !overridesState
                 ? setFailure(Outcome.ACCOUNT_FROZEN)
                 : setForLegOnOpenAccount(overdraftLimit, amount);
     }

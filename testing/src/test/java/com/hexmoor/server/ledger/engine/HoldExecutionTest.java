@@ -19,6 +19,8 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.HoldChange;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.Rank;
+import com.hexmoor.server.scheduling.StoredGraph;
+import com.hexmoor.server.scheduling.StoredGraphCheck;
 import com.hexmoor.server.simulation.ComponentHarness;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -42,11 +45,14 @@ class HoldExecutionTest {
     private static final int SLICE_COUNT = 60;
     private static final long MISSING_ACCOUNT = 99;
 
+    /** From this seed on, logs also have blocked accounts, overrides and wide transfers. */
+    private static final int FIRST_CONTROL_SEED = 300;
+
     /** outcome is the serial executor's. accounts are those of ledger 0 after the operation. */
     private record Step(byte[] payload, long timeMillis, int outcome, List<SerialLedger.Account> accounts) {}
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("holdSeeds", 300));
+        return IntStream.range(0, Integer.getInteger("holdSeeds", FIRST_CONTROL_SEED + 150));
     }
 
     @ParameterizedTest
@@ -112,6 +118,23 @@ class HoldExecutionTest {
                         "TRANSFER 8");
     }
 
+    @Test
+    void logsReachEveryOutcomeOfAWideTransfer() {
+        List<Integer> outcomes = IntStream.range(FIRST_CONTROL_SEED, FIRST_CONTROL_SEED + 20)
+                .mapToObj(Log::new)
+                .flatMap(log -> log.steps.stream())
+                .filter(step -> decodeStep(step).isWide())
+                .map(Step::outcome)
+                .toList();
+        assertThat(outcomes)
+                .contains(
+                        Outcome.COMMITTED,
+                        Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 62),
+                        Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 1018),
+                        Outcome.encodeLegFailure(Outcome.ACCOUNT_BLOCKED, 65),
+                        Outcome.encodeConditionFailure(Outcome.CONDITION_FAILED, 0));
+    }
+
     private static Operation decodeStep(Step step) {
         var operation = new Operation();
         RecordPayload.decodeOperation(new ByteReader(step.payload), operation);
@@ -127,10 +150,12 @@ class HoldExecutionTest {
         private final SplittableRandom random;
         private final List<Integer> holdPositions = new ArrayList<>();
         private final long unit;
+        private final boolean hasControls;
         private long timeMillis = 1000;
 
         Log(int seed) {
             random = new SplittableRandom(seed).split();
+            hasControls = seed >= FIRST_CONTROL_SEED;
             unit = seed % 3 == 0 ? 1L << 58 : 1;
             for (int account = 0; account < ACCOUNT_COUNT; account++) {
                 addStep(new Operation()
@@ -173,6 +198,9 @@ class HoldExecutionTest {
             }
             if (choice < 36) {
                 int state = random.nextInt(3) == 0 ? Operation.STATE_CLOSED : random.nextInt(4) / 3;
+                state = hasControls && state != Operation.STATE_OPEN && random.nextInt(4) > 0
+                        ? Operation.STATE_BLOCKED
+                        : state;
                 return new Operation()
                         .resetUpdate(
                                 0,
@@ -194,11 +222,22 @@ class HoldExecutionTest {
 
         private Operation createTransfer() {
             Operation transfer = new Operation().resetTransfer(0, steps.size());
+            transfer.overridesState = hasControls && random.nextInt(4) == 0;
+            if (hasControls && random.nextInt(3) == 0) {
+                // Legs that cancel out give the other accounts' first legs an index around or above 64.
+                long account = drawAccount();
+                for (int remaining = random.nextInt(4) == 0 ? 509 : random.nextInt(31, 34);
+                        remaining > 0;
+                        remaining--) {
+                    transfer.addLeg(0, account, -1).addLeg(0, account, 1);
+                }
+            }
+            int firstLeg = transfer.legCount;
             do {
                 long amount = unit * random.nextInt(1, 8);
                 transfer.addLeg(0, drawAccount(), -amount).addLeg(0, drawAccount(), amount);
-            } while (transfer.legCount < 6 && random.nextInt(5) == 0);
-            if (random.nextInt(3) > 0) {
+            } while (transfer.legCount < firstLeg + 6 && random.nextInt(firstLeg > 0 ? 2 : 5) == 0);
+            if (firstLeg == 0 && random.nextInt(3) > 0) {
                 transfer.addLeg(1, 1, -1).addLeg(1, random.nextInt(5) == 0 ? MISSING_ACCOUNT : 2, 1);
             }
             if (random.nextInt(4) == 0) {
@@ -243,6 +282,8 @@ class HoldExecutionTest {
         private final List<Long> undeliveredPositions = new ArrayList<>();
         private final List<Long> stalledPositions = new ArrayList<>();
         private Accounts accounts = harness.accounts;
+        private @Nullable StoredGraph storedGraph;
+        private long storedPosition;
         private int waitingReadCount;
         private long nowNanos;
 
@@ -394,10 +435,30 @@ class HoldExecutionTest {
             advanceTime();
         }
 
+        /** The previous checkpoint must agree with every later state. */
+        private void verifyStoredGraph() {
+            if (storedGraph == null || log.unit != 1) {
+                return;
+            }
+            var record = new HistoryRecord();
+            StoredGraphCheck.Result result = storedGraph.verifyAgainst(
+                    engine.captureVerdicts(storedPosition),
+                    (position, operation) -> {
+                        harness.history.read(position, record);
+                        record.decodeOperation(operation);
+                        return new StoredGraphCheck.RecordResult(record.outcome, record.originalPosition != 0);
+                    },
+                    0);
+            assertThat(result).isNotEqualTo(StoredGraphCheck.Result.INCONSISTENT);
+        }
+
         private void restartFromCheckpoint() {
             long undecidedHash = engine.hashUndecided(Long.MAX_VALUE);
             var state = new ByteWriter();
             engine.encodeState(state);
+            verifyStoredGraph();
+            storedGraph = engine.wrapStoredGraph(state.toByteArray());
+            storedPosition = engine.getCursor().position();
             var restored = new Accounts(runtime);
             engine.startCheckpointScan(true, restored::restoreAccount).advance(Integer.MAX_VALUE);
             accounts = restored;

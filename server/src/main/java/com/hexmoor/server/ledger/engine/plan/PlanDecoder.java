@@ -10,6 +10,9 @@ import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.HoldChange;
 import com.hexmoor.server.scheduling.Rank;
 import com.hexmoor.server.scheduling.rules.IdKeys;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** Fills a plan with the ids and checks of its operations. {@link OrdinaryTransfers} takes nearly all of them. */
 final class PlanDecoder {
@@ -43,6 +46,9 @@ final class PlanDecoder {
         if (decoded.getHoldEffect() != HoldEffect.NONE) {
             convertToHoldLegs(firstCheck, checkLimit, plan.getPosition(operation), principal);
         }
+        for (int check = firstCheck; decoded.overridesState && check < checkLimit; check++) {
+            plan.checks.markOverriding(check);
+        }
         if (decoded.opensAccount()) {
             checkLimit = planAccountCheck(checkLimit, PlanChecks.OPEN, decoded.openingBalance);
         } else if (decoded.updatesAccount()) {
@@ -69,28 +75,34 @@ final class PlanDecoder {
         // Conditions come first in an account's queue, because they see the balance before the transfer.
         for (int condition = 0; condition < decoded.conditionCount; condition++) {
             if (decoded.conditionLedgers[condition] == plan.ledger) {
-                int rank = Rank.FIRST_CONDITION + condition;
+                int rank = Rank.getConditionRank(condition, decoded.isWide());
                 plan.checks.setCheck(next, PlanChecks.CONDITION, rank, decoded.conditionAccounts[condition], 0);
                 plan.checks.setParameters(
                         next++, decoded.conditionMinimums[condition], decoded.conditionMaximums[condition]);
             }
         }
+        // A search of the earlier legs would be quadratic in a wide transfer.
+        Map<Long, Integer> checksByAccount = decoded.isWide() ? new HashMap<>() : null;
         for (int leg = 0, firstLegIndex = next; leg < decoded.legCount; leg++) {
             if (decoded.legLedgers[leg] == plan.ledger) {
-                planLeg(leg, firstLegIndex, next++);
+                long account = decoded.legAccounts[leg];
+                int earlier = checksByAccount == null
+                        ? plan.checks.findAccount(account, firstLegIndex, next)
+                        : Objects.requireNonNullElse(checksByAccount.putIfAbsent(account, next), -1);
+                planLeg(leg, earlier, next++);
             }
         }
         return next;
     }
 
-    private void planLeg(int leg, int firstLegIndex, int checkIndex) {
+    /** earlier is the check of the first leg on the same account, or -1. */
+    private void planLeg(int leg, int earlier, int checkIndex) {
         PlanChecks checks = plan.checks;
         long account = decoded.legAccounts[leg];
-        int earlier = checks.findAccount(account, firstLegIndex, checkIndex);
         if (earlier < 0) {
-            checks.setCheck(checkIndex, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, decoded.getAvailableChange(leg));
+            checks.setCheck(checkIndex, PlanChecks.LEG, Rank.getLegRank(leg), account, decoded.getAvailableChange(leg));
         } else {
-            checks.netLeg(checkIndex, Rank.FIRST_LEG + leg, earlier, decoded.getAvailableChange(leg));
+            checks.netLeg(checkIndex, Rank.getLegRank(leg), earlier, decoded.getAvailableChange(leg));
         }
     }
 

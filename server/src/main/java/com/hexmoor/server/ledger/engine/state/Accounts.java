@@ -246,8 +246,8 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     }
 
     @Override
-    public void bindLeg(long account, long amount, Entry entry) {
-        rule.setForLeg(getOverdraftLimit(account), getState(account), amount);
+    public void bindLeg(long account, long amount, boolean overridesState, Entry entry) {
+        rule.setForLeg(getOverdraftLimit(account), getState(account), amount, overridesState);
         entry.setCheck(rule.code, rule.minimum, rule.maximum);
     }
 
@@ -306,7 +306,8 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         if (checks.getKind(check) == PlanChecks.UPDATE) {
             appendUpdate(checks, check, position, queue.hasUndecidedUpdate() ? Entry.UNBOUND : rule.code);
         } else if (checks.getKind(check) != PlanChecks.CONDITION && queue.hasUndecidedUpdate()) {
-            checks.handles[check] = queue.appendUnboundLeg(position, amount, rank, checks.getCheckedAmount(check));
+            checks.handles[check] = queue.appendUnboundLeg(
+                    position, amount, rank, checks.getCheckedAmount(check), checks.overridesState(check));
         } else {
             checks.handles[check] = queue.append(position, amount, rank, rule.code, rule.minimum, rule.maximum);
         }
@@ -373,7 +374,11 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         long slot = checks.slots[check];
         switch (checks.getKind(check)) {
             case PlanChecks.LEG, PlanChecks.HOLD_LEG ->
-                rule.setForLeg(table.getOverdraftLimit(slot), table.getState(slot), checks.getCheckedAmount(check));
+                rule.setForLeg(
+                        table.getOverdraftLimit(slot),
+                        table.getState(slot),
+                        checks.getCheckedAmount(check),
+                        checks.overridesState(check));
             case PlanChecks.CONDITION -> rule.setForCondition(checks.getMinimum(check), checks.getMaximum(check));
             case PlanChecks.UPDATE -> rule.setForUpdate(table.getState(slot), checks.getState(check));
             default -> throw new IllegalStateException("check kind=" + checks.getKind(check) + " reads no account");

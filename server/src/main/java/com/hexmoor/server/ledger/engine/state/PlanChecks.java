@@ -23,7 +23,8 @@ public final class PlanChecks {
     private static final int KIND_BITS = 4;
     private static final int ORDINARY_FLAG = 1 << KIND_BITS;
     private static final int AWAITING_FLAG = 2 << KIND_BITS;
-    private static final int RANK_SHIFT = KIND_BITS + 2;
+    private static final int OVERRIDE_FLAG = 4 << KIND_BITS;
+    private static final int RANK_SHIFT = KIND_BITS + 3;
 
     // Written by decoding.
     public final long[] accounts;
@@ -113,6 +114,15 @@ public final class PlanChecks {
             descriptors[target + offset] = descriptors[start + offset];
         }
         return target + limit - start;
+    }
+
+    /** Makes a leg treat a frozen or blocked account as open. */
+    public void markOverriding(int check) {
+        descriptors[check] |= OVERRIDE_FLAG;
+    }
+
+    boolean overridesState(int check) {
+        return (descriptors[check] & OVERRIDE_FLAG) != 0;
     }
 
     boolean isOrdinaryLeg(int check) {

@@ -163,7 +163,11 @@ public final class WaitPredictor {
                 debits.put(account, amount);
                 amount = addSaturating(amount, getReservedAmount(account));
             }
-            rule.setForLeg(accounts.table.getOverdraftLimit(slot), accounts.table.getState(slot), amount);
+            rule.setForLeg(
+                    accounts.table.getOverdraftLimit(slot),
+                    accounts.table.getState(slot),
+                    amount,
+                    transfer.overridesState);
             boolean isFull = amount < 0 && !reserved.hasCapacity(account);
             if (isFull || mayWait(account, slot, rule)) {
                 return false;

@@ -58,7 +58,7 @@ class OrdinaryTransfersTest {
             long read = BalanceCheck.encodePassingRead(lowest, overdraftLimit, amount);
             if (PendingSums.isSummable(amount) && BalanceCheck.passesAtLowerBound(lowest, overdraftLimit, amount)) {
                 passedCount++;
-                BalanceCheck rule = new BalanceCheck().setForLeg(overdraftLimit, Operation.STATE_OPEN, amount);
+                BalanceCheck rule = new BalanceCheck().setForLeg(overdraftLimit, Operation.STATE_OPEN, amount, false);
                 long highest = lowest + (drawMagnitude() >>> 2);
                 assertThat(read).isEqualTo(LegRead.evaluate(lowest, highest, rule.minimum, rule.maximum, rule.code));
             }
