@@ -114,6 +114,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [certified-checkpoints](certified-checkpoints.md) | Certified checkpoints |
 | [committed-manifests](committed-manifests.md) | The log is the archive's catalog |
 | [conflict-advice-paid-twice](conflict-advice-paid-twice.md) | The advice after `id_conflict` could cause a second payment |
+| [wide-transfers](wide-transfers.md) | 1,024 legs with 128-bit read sets, and overrides |
 | [events](events.md) | Feeds, cursors and the cost of a page |
 | [history-marks](history-marks.md) | Reporting a rollback of every disk to clients |
 | [input-hash](input-hash.md) | A running input hash for each ledger |

@@ -2,6 +2,8 @@ package com.hexmoor.server.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,19 @@ class VerdictQuorumTest {
         other.addRead(0, LegRead.PASSED);
         assertThat(quorum.isContradicted(other)).isFalse();
         assertThat(quorum.isContradicted(conflict)).isFalse();
+    }
+
+    @Test
+    void differentFailuresOfAWideTransferDecideNothing() {
+        conflict.setOutcome(Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 500));
+        other.setOutcome(Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 501));
+        ReadSet agreed = quorum.countVote(other);
+        agreed.setShape(OperationCodec.packShape(1, Operation.MAX_LEGS + 1, 0));
+        assertThat(agreed.decide()).isEqualTo(Outcome.UNDECIDED);
+
+        other.setOutcome(conflict.decide());
+        assertThat(quorum.countVote(other).decide())
+                .isEqualTo(Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 500));
     }
 
     @Test

@@ -56,6 +56,7 @@ public final class Audit implements AutoCloseable {
     private final ClientConfig config;
     private @Nullable ApprovalLoad approvals;
     private @Nullable EventFollowers events;
+    private @Nullable DelegationLoad delegation;
 
     /** Opens the accounts and starts the load. Every gateway must be reachable. */
     public Audit(ClientConfig config, Options options, PrintWriter diagnostics) {
@@ -67,7 +68,8 @@ public final class Audit implements AutoCloseable {
                 client.getLedgers().getCodes().size(),
                 options.accountCount(),
                 options.customerBalance(),
-                new SplittableRandom().nextLong());
+                new SplittableRandom().nextLong(),
+                options.upgradeTime().isZero());
         AccountSetup.openAccounts(client, workload);
         ClientOptions callOptions = ClientOptions.DEFAULTS.withTimeout(options.callTimeout());
         submitter = new Submitter(config, callOptions, workload, recording);
@@ -87,6 +89,11 @@ public final class Audit implements AutoCloseable {
     public void startEvents() {
         events =
                 new EventFollowers(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()), workload);
+    }
+
+    /** Adds a member_admin, and net settlements by its expiring tokens. They need release 3.0.0. */
+    public void startDelegation() {
+        delegation = new DelegationLoad(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()));
     }
 
     public long getAcknowledgedCount() {
@@ -109,6 +116,9 @@ public final class Audit implements AutoCloseable {
         reader.close();
         if (approvals != null) {
             checkApprovals(approvals, report);
+        }
+        if (delegation != null) {
+            delegation.checkCalls(report);
         }
         if (events != null) {
             events.checkEvents(report, options.recoveryTimeout());
@@ -142,10 +152,12 @@ public final class Audit implements AutoCloseable {
     public void close() {
         ApprovalLoad approvalLoad = approvals;
         EventFollowers eventFollowers = events;
+        DelegationLoad delegationLoad = delegation;
         try (client;
                 submitter;
                 reader;
                 approvalLoad;
+                delegationLoad;
                 eventFollowers) {
             stopLoad();
         }

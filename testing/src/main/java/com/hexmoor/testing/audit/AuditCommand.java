@@ -84,6 +84,7 @@ public final class AuditCommand implements Callable<Integer> {
             if (upgradeSecond == 0) {
                 audit.startApprovals();
                 audit.startEvents();
+                audit.startDelegation();
             }
             diagnostics.println("load started");
             Thread.sleep(Duration.ofSeconds(durationSeconds));

@@ -47,16 +47,18 @@ final class AuditWorkload {
     private final long firstIdMillis;
     private final long firstEdgeAccount;
     private final long firstWitnessAccount;
+    private final boolean hasControls;
     private final Operation scratch = new Operation();
 
-    /** The runKey selects the ids, the contents, and the numbers of the edge and witness accounts. */
-    AuditWorkload(int ledgerCount, long accountCount, long customerBalance, long runKey) {
+    /** The runKey selects the ids, the contents, and the numbers of the edge and witness accounts. hasControls needs release 3.0.0. */
+    AuditWorkload(int ledgerCount, long accountCount, long customerBalance, long runKey, boolean hasControls) {
         if (ledgerCount < 2) {
             throw new IllegalArgumentException("an audit needs at least 2 ledgers, but ledgerCount=" + ledgerCount);
         }
         this.ledgerCount = ledgerCount;
         this.customerBalance = customerBalance;
         this.runKey = runKey;
+        this.hasControls = hasControls;
         population = new Population(Workload.TIGHT_MAKERS, ledgerCount, accountCount);
         generator = new TransferGenerator(population, runKey, runKey);
         firstIdMillis = mixBits(runKey) >>> 20;
@@ -159,16 +161,28 @@ final class AuditWorkload {
 
     private void fillEdgeTransfer(Operation transfer, RandomGenerator random) {
         transfer.resetTransfer(0, 0);
+        transfer.overridesState = hasControls && random.nextInt(5) == 0;
+        int wideLedger = hasControls && random.nextInt(10) == 0 ? random.nextInt(ledgerCount) : -1;
+        if (wideLedger >= 0) {
+            long edgeAccount = sampleEdgeAccount(random);
+            for (int pair = random.nextInt(10) == 0 ? 509 : 32; pair > 0; pair--) {
+                transfer.addLeg(wideLedger, edgeAccount, -LARGE_AMOUNT).addLeg(wideLedger, edgeAccount, LARGE_AMOUNT);
+            }
+        }
         // At most three payments, so that no account's net amount exceeds 64 bits.
         for (int payment = random.nextInt(3); payment >= 0; payment--) {
-            int ledger = random.nextInt(ledgerCount);
+            int ledger = wideLedger >= 0 ? wideLedger : random.nextInt(ledgerCount);
             long amount = random.nextInt(10) == 0 ? LARGE_AMOUNT : random.nextLong(1, 30);
             transfer.addLeg(ledger, sampleEdgeAccount(random), -amount)
                     .addLeg(ledger, sampleEdgeAccount(random), amount);
         }
         if (random.nextInt(3) == 0) {
             long account = random.nextBoolean() ? sampleMaker(random) : sampleEdgeAccount(random);
-            transfer.addCondition(random.nextInt(ledgerCount), account, random.nextLong(-20, 20_000), Long.MAX_VALUE);
+            transfer.addCondition(
+                    wideLedger >= 0 ? wideLedger : random.nextInt(ledgerCount),
+                    account,
+                    random.nextLong(-20, 20_000),
+                    Long.MAX_VALUE);
         }
         if (random.nextInt(20) == 0) {
             transfer.expiresAtMicros = random.nextBoolean() ? 1 : Long.MAX_VALUE / 2;
@@ -189,6 +203,9 @@ final class AuditWorkload {
         update.state = update.account == firstEdgeAccount + 2
                 ? Operation.STATE_CLOSED
                 : random.nextInt(5) == 0 ? Operation.STATE_FROZEN : Operation.STATE_OPEN;
+        if (hasControls && update.state == Operation.STATE_FROZEN && random.nextBoolean()) {
+            update.state = Operation.STATE_BLOCKED;
+        }
     }
 
     /** The last of these accounts is never opened. */

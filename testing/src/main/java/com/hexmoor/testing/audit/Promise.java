@@ -20,6 +20,7 @@ public enum Promise {
     CUTOFFS("a time's position is the last one at or before it", "times"),
     VALID_RESPONSES("a valid call gets its answer or a retryable error", "calls"),
     APPROVALS("each debit is within a scope or an approval, and a retry outlasts the approval", "transfers"),
+    DELEGATION("a token acts only within its role, its scope and its expiry", "operations"),
     EVENTS("a cursor gives each event of its token once, in each ledger's order, and nothing else", "events"),
     RESTORED_PREFIX("a restored cluster has a prefix of the published order", "positions"),
     REPLICAS_AGREE("every replica's accounts equal serial execution", "replicas"),

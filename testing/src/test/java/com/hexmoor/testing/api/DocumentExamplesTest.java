@@ -34,7 +34,15 @@ class DocumentExamplesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"README.md", "docs/api.md", "docs/approvals.md", "docs/holds.md", "docs/events.md"})
+    @ValueSource(
+            strings = {
+                "README.md",
+                "docs/api.md",
+                "docs/approvals.md",
+                "docs/holds.md",
+                "docs/events.md",
+                "docs/controls.md"
+            })
     void examplesProduceDocumentedOutput(String document) throws IOException, InterruptedException {
         Files.createSymbolicLink(workingDirectory.resolve(".hexmoor"), SharedCluster.getDirectory());
         List<CodeBlock> blocks = CODE_BLOCK

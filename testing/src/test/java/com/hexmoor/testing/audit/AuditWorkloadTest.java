@@ -10,7 +10,7 @@ class AuditWorkloadTest {
     /** The audit looks an id up on any participant, so a stale one would be reported as a lost id. */
     @Test
     void reusedOperationKeepsNoParticipantOfTheEarlierOne() {
-        var workload = new AuditWorkload(5, 1000, 1000, 1);
+        var workload = new AuditWorkload(5, 1000, 1000, 1, true);
         var reused = new Operation();
         for (int key = 0; key < 5000; key++) {
             var expected = new Operation();

@@ -42,7 +42,7 @@ class CheckersTest {
     private static final long TIME_MILLIS = 1_800_000_000_000L;
     private static final int PRINCIPAL = 1;
 
-    private final AuditWorkload workload = new AuditWorkload(3, 30, 100_000, 7);
+    private final AuditWorkload workload = new AuditWorkload(3, 30, 100_000, 7, false);
     private final Recording recording = new Recording();
     private final SerialExecutor model = new SerialExecutor();
     private final List<LogRecord> log = new ArrayList<>();

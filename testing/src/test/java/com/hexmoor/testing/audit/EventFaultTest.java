@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Members follow their events on real processes, while their gateways, the leader and a replica of each ledger are killed. */
+/** Members settle and follow their events on real processes, while their gateways, the leader and a replica of each ledger are killed. */
 class EventFaultTest {
     private static final long CUSTOMER_BALANCE = 20_000;
 
@@ -23,6 +23,7 @@ class EventFaultTest {
             try (Audit audit = cluster.startAudit(CUSTOMER_BALANCE)) {
                 audit.startApprovals();
                 audit.startEvents();
+                audit.startDelegation();
                 List<String> gateways = cluster.listNodes(node -> node.role() == Role.GATEWAY);
                 List<String> replicas = cluster.listNodes(node -> node.role() == Role.LEDGER);
                 for (int index = 0; index < gateways.size(); index++) {
@@ -31,8 +32,9 @@ class EventFaultTest {
                     cluster.waitForProgress(audit);
                     cluster.startAllNodes();
                 }
-                assertThat(cluster.checkGuarantees(audit).getCheckCount(Promise.EVENTS))
-                        .isPositive();
+                AuditReport report = cluster.checkGuarantees(audit);
+                assertThat(report.getCheckCount(Promise.EVENTS)).isPositive();
+                assertThat(report.getCheckCount(Promise.DELEGATION)).isPositive();
             }
         }
     }

@@ -1,6 +1,5 @@
 package com.hexmoor.server.gateway.events;
 
-import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.gateway.read.PendingCall;
 import com.hexmoor.server.gateway.read.QueryCaller;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One read's filtered history, with at most one part for each ledger on which its cursor is behind the ring. */
 final class HistoryParts {
-    private static final int MIN_PART_BYTES = 1 << 10;
+    private static final int MIN_PART_BYTES = 256;
     private static final int MAX_PART_BYTES = 512 << 10;
     private static final int TYPICAL_RECORD_BYTES = 48;
 
@@ -115,7 +114,7 @@ final class HistoryParts {
     /** Asks for the records of subscription from after afterPosition to the ring of feed. Returns false if the principal lacks the memory. */
     boolean requestPart(int ledger, LedgerFeed feed, Subscription subscription, long afterPosition, int partBytes) {
         var part = new Part();
-        part.reservedBytes = (long) EXPANSION_FACTOR * partBytes + 2L * RecordPayload.MAX_NARROW_BYTES;
+        part.reservedBytes = (long) EXPANSION_FACTOR * partBytes;
         if (!context.budget().tryAcquire(getPrincipal(), part.reservedBytes)) {
             return false;
         }
@@ -141,7 +140,8 @@ final class HistoryParts {
         if (reply instanceof Reply.Records records && records.position() > afterPosition) {
             context.buildChunk(ledger, afterPosition, records, chunk -> {
                 part.chunk = chunk;
-                // A wide transfer can exceed the reservation.
+                // The last record can exceed the reservation. Reserving for that could leave no room for the other
+                // ledgers of an event.
                 long excessBytes = call.isAnswered() ? 0 : Math.max(0, chunk.getHeapBytes() - part.reservedBytes);
                 context.budget().acquire(getPrincipal(), excessBytes);
                 part.reservedBytes += excessBytes;
