@@ -51,8 +51,14 @@ At first the state hash read no id file and no record. A file that a defect had 
 
 No seed needed certification until `InheritedErrorFault` left the wrong replica as the only source of a copy. Without certification, 2 of the first 24 `NO_FAULTS` seeds then failed.
 
-The id intervals and the evicted domains depend on when buffers were flushed, so replicas cannot compare them. They have checksums in memory instead, and each step
-that derives or encodes them checks that its result covers its input. Checking them against the records of a snapshot was not built: it would miss the deleted segments.
+The id intervals and the evicted domains depend on when buffers were flushed, so replicas cannot compare them. They first had checksums in memory, and each step checked the endpoints of its
+input. An interval that was wrong with a valid checksum then reached a snapshot, and its copy agreed that a retry was fresh. One check now replaces those: each encoded manifest must cover the previous one and the ids flushed since.
+
+| Option that was not built | Why |
+|---|---|
+| Make the intervals a function of the log, and certify them | They depend on flush times and on each node's memory, and sealing has no position at which two replicas could compare them. |
+| Check them against the records of a snapshot | It would miss the deleted segments. |
+| Take the union of two siblings' intervals | The summaries that route a search would still come from one. |
 
 ## An error that ends before the comparison
 

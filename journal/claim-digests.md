@@ -23,7 +23,7 @@ sequenced conflict, and succeeds with probability 2^-64.
 - Digests are not certified by a sibling, because replicas can classify ids differently and have different keys. Each file is compared with a second derivation, which doubles the scan and the hashing.
 - A missing digest is never taken as an answer. The check reads the record, and gateways look unordered ids up again while fewer than two replicas are complete.
 - Deletion does not wait for digests, because a full disk could then never be freed.
-- An id that looks ordered in an open partition gets no digest. If sealing then classifies it as unordered, it is neither looked up nor decidable without the archive.
+- An id that looks ordered in an open partition gets no digest. If sealing then classified it as unordered, it was neither looked up nor decidable without the archive. The manifest now keeps every interval that has counted as ordered, and gateways look those up.
 
 ## A wrong guess
 

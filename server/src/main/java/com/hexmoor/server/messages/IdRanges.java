@@ -88,8 +88,13 @@ public final class IdRanges {
     }
 
     public boolean contains(long domain, long high, long low) {
+        return findRange(domain, high, low) >= 0;
+    }
+
+    /** Returns the index of the range that contains the id, or -1. */
+    public int findRange(long domain, long high, long low) {
         if (domain > lastDomain) {
-            return false;
+            return -1;
         }
         // Finds the first range that does not end before the id.
         int index = 0;
@@ -107,7 +112,9 @@ public final class IdRanges {
         }
         int offset = FIELD_COUNT * index;
         return offset < fields.length
-                && fields[offset] == domain
-                && compareIds(fields[offset + 1], fields[offset + 2], high, low) <= 0;
+                        && fields[offset] == domain
+                        && compareIds(fields[offset + 1], fields[offset + 2], high, low) <= 0
+                ? index
+                : -1;
     }
 }

@@ -60,7 +60,7 @@ final class DigestBuilder {
                 || directory.getSpareBytes() < 0) {
             return;
         }
-        var started = new Step(digests.getPosition(), endPosition);
+        var started = new Step(digests.getPosition());
         step = started;
         intervals.findOrderedIds(view, started.afterPosition, endPosition, started::startScan);
     }
@@ -86,18 +86,21 @@ final class DigestBuilder {
         private boolean isComplete;
         private @Nullable DigestFile file;
 
-        Step(long afterPosition, long endPosition) {
+        Step(long afterPosition) {
             this.afterPosition = afterPosition;
-            this.endPosition = endPosition;
         }
 
-        /** orderedIds is null if the range has no others. */
-        void startScan(@Nullable IdIntervals orderedIds) {
-            if (orderedIds == null) {
+        void startScan(ArchivedIntervals.OrderedIds orderedIds) {
+            endPosition = orderedIds.endPosition();
+            if (!orderedIds.hasUnorderedIds()) {
                 isComplete = true;
                 finishStep();
             } else {
-                records.scan(endPosition, getQueue(), matcher -> writeFile(matcher, orderedIds), this::finishStep);
+                records.scan(
+                        endPosition,
+                        getQueue(),
+                        matcher -> writeFile(matcher, orderedIds.intervals()),
+                        this::finishStep);
             }
         }
 

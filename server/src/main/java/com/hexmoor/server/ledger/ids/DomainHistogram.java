@@ -148,14 +148,6 @@ final class DomainHistogram {
         return bucketCount - previousCount;
     }
 
-    /** Returns whether id lies in the interval of its bucket. */
-    boolean coversId(long high, long low) {
-        Bucket bucket = table[findSlot(high, low)];
-        return bucket != null
-                && IdInterval.compareIds(high, low, bucket.minHigh, bucket.minLow) >= 0
-                && IdInterval.compareIds(high, low, bucket.maxHigh, bucket.maxLow) <= 0;
-    }
-
     int getBucketCount() {
         return bucketCount;
     }

@@ -1,9 +1,7 @@
 package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.files.StorageQueue;
-import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,18 +17,18 @@ import java.util.function.Consumer;
 final class HotDomains {
     /** The tags of the domains that cold runs may hold. */
     final BitSet coldTags = new BitSet();
-    /** The sum of a hash of each cold tag, as it was added. */
-    private long coldTagChecksum;
 
     /** Separate, because an extraction reads all hot runs, which must not delay a flush. */
     final StorageQueue queue;
 
     private final IdDirectory directory;
+    private final IntervalVerifier verifier;
     private final int rangePageCount;
     /** The output of the extraction in progress. */
     private final List<IdFile> unfinishedFiles = new ArrayList<>();
 
-    HotDomains(NodeRuntime runtime, IdDirectory directory, IdLimits limits) {
+    HotDomains(NodeRuntime runtime, IdDirectory directory, IntervalVerifier verifier, IdLimits limits) {
+        this.verifier = verifier;
         this.directory = directory;
         queue = new StorageQueue(runtime, "id-evict");
         rangePageCount = limits.rangePageCount();
@@ -65,23 +63,8 @@ final class HotDomains {
         intervals.asList().stream()
                 .mapToInt(part -> IdKey.getTag(part.domain()))
                 .filter(tag -> !retainedTags.get(tag))
-                .forEach(this::addColdTag);
-        IdIntervals.requireEndpoints(
-                intervals.asList(),
-                (domain, _, _) -> coldTags.get(IdKey.getTag(domain)) || retainedTags.get(IdKey.getTag(domain)));
-    }
-
-    void addColdTag(int tag) {
-        coldTagChecksum += coldTags.get(tag) ? 0 : BitMixer.mix(~tag);
-        coldTags.set(tag);
-    }
-
-    /** Throws {@link CorruptDataException} if the tags have changed in memory. */
-    int[] listColdTags() {
-        if (coldTags.stream().mapToLong(tag -> BitMixer.mix(~tag)).sum() != coldTagChecksum) {
-            throw new CorruptDataException("the evicted id domains fail their checksum in memory");
-        }
-        return coldTags.stream().toArray();
+                .forEach(coldTags::set);
+        directory.queue.execute(() -> verifier.addEviction(intervals, retainedTags));
     }
 
     /** Writes the entries of runs that have one of tags as a live run, and passes it, or none, to onWritten. */

@@ -132,11 +132,12 @@ public final class IdIndex {
         boolean isPreallocated = runtime.getCluster().settings().isSet(SettingKeys.ID_MEMORY_PERCENT);
         filter = new IdFilter(limits.filterBytes(), isPreallocated);
         jobs = new IdRunJobs(directory, limits);
+        var verifier = new IntervalVerifier(directory);
         tiers = new IdTiers(
-                directory, jobs, new HotDomains(runtime, directory, limits), limits, filter.getMaxBitCount());
+                directory, jobs, new HotDomains(runtime, directory, verifier, limits), limits, filter.getMaxBitCount());
         archive = objects == null ? null : new IdArchive(runtime, objects, directory);
         sealedFiles = new SealedFiles(runtime, directory, archive);
-        partitions = new IdPartitions(ledger, directory, jobs, tiers, limits, sealedFiles::addFile);
+        partitions = new IdPartitions(ledger, directory, jobs, tiers, verifier, limits, sealedFiles::addFile);
         buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
         rebuilder = new IdFilterRebuilder(directory.queue, filter, tiers, buffers, jobs);
         digests = new ClaimDigests(runtime, directory);
@@ -153,6 +154,7 @@ public final class IdIndex {
         try {
             if (stored != null) {
                 restoreManifest(stored);
+                verifier.verifyManifest(stored);
             }
             sealedFiles.open(partitions.getSealedPosition());
             filter.load(tiers.getFilteredRuns(), tiers.getFilteredCount(), runtime.getWorkers());
@@ -328,16 +330,15 @@ public final class IdIndex {
         needsMaintenance = true;
         Runnable onPartCompleted = () -> {
             if (--checkpointPartCount == 0) {
-                byte[] encoded = manifest.toByteArray();
-                directory.queue.execute(
-                        () -> new IdManifest(encoded).verifyEntryHashes(), () -> onDurable.accept(encoded));
+                onDurable.accept(manifest.toByteArray());
             }
         };
         buffers.flushAll(() -> {
             tiers.encode(manifest);
             digests.encode(manifest);
+            archivedIntervals.getOrderedIds().encode(manifest);
             sealedFiles.encode(manifest, partitions.getSealedPosition());
-            partitions.encode(manifest, onPartCompleted);
+            partitions.finishManifest(manifest, onPartCompleted);
             updateView();
             directory.syncFiles(
                     Stream.concat(
@@ -483,6 +484,7 @@ public final class IdIndex {
         manifest.checks.forEach(checks::add);
         tiers.openRuns(manifest);
         digests.openFiles(manifest);
+        archivedIntervals.restoreOrderedIds(manifest.orderedIds);
         sealedFiles.restoreProgress(manifest.progress);
         partitions.restoreState(manifest);
         manifest.verifyFiles(directory::openIfPresent, false);

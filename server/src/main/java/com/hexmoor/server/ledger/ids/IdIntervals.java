@@ -3,7 +3,6 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.IdRanges;
-import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -20,20 +19,13 @@ public final class IdIntervals {
     /** A gap with room for fewer ids is not worth an interval. */
     private static final double MIN_GAP_SCORE = 16_384;
 
-    @FunctionalInterface
-    interface IdPredicate {
-        boolean testId(long domain, long high, long low);
-    }
-
     private final IdRanges ranges;
 
     private final long idCount;
-    /** No sibling can confirm these intervals, so each use that stores or extends them verifies this. */
-    private final int checksum;
 
     private IdIntervals(IdRanges ranges) {
         this.ranges = ranges;
-        checksum = Arrays.hashCode(ranges.copyFields());
+
         idCount = asList().stream().mapToLong(IdInterval::idCount).sum();
     }
 
@@ -57,14 +49,11 @@ public final class IdIntervals {
      */
     static IdIntervals cover(List<IdInterval> parts, int limit) {
         List<List<IdInterval>> domains = new ArrayList<>();
-        for (IdInterval part : parts.stream().sorted().toList()) {
+        for (IdInterval part : joinOverlapping(parts)) {
             if (domains.isEmpty() || domains.getLast().getLast().domain() != part.domain()) {
-                domains.add(new ArrayList<>(List.of(part)));
-            } else {
-                List<IdInterval> disjoint = domains.getLast();
-                boolean overlaps = !disjoint.getLast().endsBefore(part.firstHigh(), part.firstLow());
-                disjoint.add(overlaps ? disjoint.removeLast().join(part) : part);
+                domains.add(new ArrayList<>());
             }
+            domains.getLast().add(part);
         }
         domains.sort(Comparator.comparingInt(List::size));
         List<IdInterval> result = new ArrayList<>();
@@ -73,19 +62,12 @@ public final class IdIntervals {
             closeGaps(domains.get(index), quota, result);
         }
         result.sort(null);
-        var cover = new IdIntervals(toRanges(result));
-        requireEndpoints(parts, cover::contains);
-        return cover;
+        return new IdIntervals(toRanges(result));
     }
 
-    /** Throws {@link CorruptDataException} unless the first and last id of each part pass isCovered. */
-    static void requireEndpoints(List<IdInterval> parts, IdPredicate isCovered) {
-        for (IdInterval part : parts) {
-            if (!isCovered.testId(part.domain(), part.firstHigh(), part.firstLow())
-                    || !isCovered.testId(part.domain(), part.lastHigh(), part.lastLow())) {
-                throw new CorruptDataException("the id intervals have lost a part of interval=" + part);
-            }
-        }
+    /** Covers exactly parts, which may overlap. */
+    static IdIntervals join(List<IdInterval> parts) {
+        return new IdIntervals(toRanges(joinOverlapping(parts)));
     }
 
     public static IdIntervals decode(ByteReader in) {
@@ -93,13 +75,7 @@ public final class IdIntervals {
     }
 
     public void encode(ByteWriter out) {
-        int start = out.getLength();
         ranges.encode(out);
-        var encoded = new ByteReader().wrap(out.getArray(), start, out.getLength() - start);
-        if (!Arrays.equals(copyVerifiedFields(), IdRanges.decode(encoded).copyFields())) {
-            throw new CorruptDataException(
-                    "the encoding of intervalCount=" + getCount() + " id intervals differs from them");
-        }
     }
 
     /** Returns a cover of these intervals and parts. */
@@ -111,7 +87,7 @@ public final class IdIntervals {
 
     List<IdInterval> asList() {
         List<IdInterval> intervals = new ArrayList<>();
-        long[] fields = copyVerifiedFields();
+        long[] fields = ranges.copyFields();
         for (int offset = 0; offset < fields.length; offset += IdRanges.FIELD_COUNT) {
             intervals.add(new IdInterval(
                     fields[offset],
@@ -136,12 +112,21 @@ public final class IdIntervals {
         return ranges.contains(domain, high, low);
     }
 
-    private long[] copyVerifiedFields() {
-        long[] fields = ranges.copyFields();
-        if (Arrays.hashCode(fields) != checksum) {
-            throw new CorruptDataException("the id intervals fail their checksum in memory");
+    /** Returns whether one interval contains all of part. */
+    boolean covers(IdInterval part) {
+        int index = ranges.findRange(part.domain(), part.firstHigh(), part.firstLow());
+        return index >= 0 && index == ranges.findRange(part.domain(), part.lastHigh(), part.lastLow());
+    }
+
+    private static List<IdInterval> joinOverlapping(List<IdInterval> parts) {
+        List<IdInterval> disjoint = new ArrayList<>();
+        for (IdInterval part : parts.stream().sorted().toList()) {
+            boolean overlaps = !disjoint.isEmpty()
+                    && disjoint.getLast().domain() == part.domain()
+                    && !disjoint.getLast().endsBefore(part.firstHigh(), part.firstLow());
+            disjoint.add(overlaps ? disjoint.removeLast().join(part) : part);
         }
-        return fields;
+        return disjoint;
     }
 
     /**

@@ -1,16 +1,21 @@
 package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link IdIndex#checkpoint} has encoded, and the checks that a directory has the files which it needs. */
@@ -33,6 +38,9 @@ final class IdManifest {
     final long digestPosition;
 
     final List<DigestFile.Layout> digestLayouts;
+    /** See {@link ArchivedIntervals#getOrderedIds}. */
+    final IdIntervals orderedIds;
+
     final SealedFiles.Progress progress;
     final long partitionPositions;
     final long sealedPosition;
@@ -41,8 +49,13 @@ final class IdManifest {
     final IdIntervals sealedIntervals;
     final List<String> openSummaryNames;
     final IdIntervals localIntervals;
-    /** The encoded histograms of the open partitions. */
-    final ByteReader histograms;
+    /** The last partition in which each domain is taken to be random. */
+    final Map<Long, Long> randomDomains = new TreeMap<>();
+
+    final BitSet coldTags = new BitSet();
+
+    private final byte[] bytes;
+    private final int histogramsOffset;
 
     IdManifest(byte[] bytes) {
         var in = new ByteReader(bytes);
@@ -51,6 +64,11 @@ final class IdManifest {
             throw new IllegalStateException(
                     "id manifest has format version=%d, expected=%d".formatted(version, VERSION));
         }
+        int length = bytes.length - Integer.BYTES;
+        if (length < 0 || Bytes.getInt(bytes, length) != computeChecksum(bytes, length)) {
+            throw new CorruptDataException("the id manifest fails its checksum");
+        }
+        this.bytes = bytes;
         hasher = SipHash.decode(in);
         stateHash = in.readLong();
         checks = ColdChecks.decode(in);
@@ -61,6 +79,7 @@ final class IdManifest {
         coldRuns = decodeRuns(in);
         digestPosition = in.readVarint();
         digestLayouts = decodeList(in, DigestFile.Layout::decode);
+        orderedIds = IdIntervals.decode(in);
         progress = new SealedFiles.Progress(in.readVarint(), decodeList(in, SealedName::decode));
         partitionPositions = in.readVarint();
         sealedPosition = in.readVarint();
@@ -69,7 +88,26 @@ final class IdManifest {
         sealedIntervals = IdIntervals.decode(in);
         openSummaryNames = decodeList(in, ByteReader::readString);
         localIntervals = IdIntervals.decode(in);
-        histograms = in;
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            randomDomains.put(in.readLong(), in.readVarint());
+        }
+        decodeList(in, ByteReader::readVarintAsInt).forEach(coldTags::set);
+        histogramsOffset = in.getOffset();
+    }
+
+    /** Ends a manifest, which then stays in memory until its checkpoint is certified. */
+    static void appendChecksum(ByteWriter out) {
+        out.writeInt(computeChecksum(out.getArray(), out.getLength()));
+    }
+
+    /** Returns the histograms of the open partitions, by partition number. */
+    Map<Long, PartitionHistogram> decodeHistograms(int maxBucketCount) {
+        var in = new ByteReader().wrap(bytes, histogramsOffset, bytes.length - histogramsOffset);
+        Map<Long, PartitionHistogram> histograms = new TreeMap<>();
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            histograms.put(in.readVarint(), PartitionHistogram.decode(in, maxBucketCount, hasher));
+        }
+        return histograms;
     }
 
     /** Throws {@link CorruptDataException} unless the files were written from exactly the claims. It reads no file. */
@@ -91,6 +129,12 @@ final class IdManifest {
     void verifyFiles(Function<String, @Nullable IdFile> openFile, boolean readsAllPages) {
         verifyEntryHashes();
         new Verification(openFile, readsAllPages).verifyFiles();
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        var checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
     }
 
     private Stream<Run> streamRuns() {

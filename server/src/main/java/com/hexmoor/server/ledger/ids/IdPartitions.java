@@ -1,6 +1,5 @@
 package com.hexmoor.server.ledger.ids;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.SettingConflictException;
@@ -26,6 +25,7 @@ final class IdPartitions {
     private final IdDirectory directory;
     private final IdRunJobs jobs;
     private final IdTiers tiers;
+    private final IntervalVerifier verifier;
     private final int intervalLimit;
     /** The same on every replica of the ledger, so that their sealed partitions are equal. */
     private final int partitionFileId;
@@ -56,8 +56,10 @@ final class IdPartitions {
             IdDirectory directory,
             IdRunJobs jobs,
             IdTiers tiers,
+            IntervalVerifier verifier,
             IdLimits limits,
             Consumer<SealedName> onFileSealed) {
+        this.verifier = verifier;
         this.directory = directory;
         this.jobs = jobs;
         this.tiers = tiers;
@@ -83,36 +85,33 @@ final class IdPartitions {
         localIntervals = manifest.localIntervals;
         flushedEntryHash = manifest.flushedEntryHash;
         orderedEntryHash = manifest.orderedEntryHash;
-        ByteReader in = manifest.histograms;
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            histograms.put(in.readVarint(), PartitionHistogram.decode(in, intervalLimit, directory.hasher));
-        }
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            randomDomains.put(in.readLong(), in.readVarint());
-        }
-
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            tiers.hotDomains.addColdTag(in.readVarintAsInt());
-        }
+        histograms.putAll(manifest.decodeHistograms(intervalLimit));
+        randomDomains.putAll(manifest.randomDomains);
+        tiers.hotDomains.coldTags.or(manifest.coldTags);
     }
 
-    /** Appends the current state to out in the background. No flush may be in progress. */
-    void encode(ByteWriter out, Runnable onEncoded) {
+    /** Completes the manifest in out with the current state, and verifies it, in the background. No flush may be in progress. */
+    void finishManifest(ByteWriter out, Runnable onEncoded) {
         out.writeVarint(partitionPositions).writeVarint(sealedPosition);
         out.writeLong(flushedEntryHash).writeLong(orderedEntryHash);
         IdCatalog current = catalog;
-        int[] coldTags = tiers.hotDomains.listColdTags();
+        int[] coldTags = tiers.hotDomains.coldTags.stream().toArray();
         directory.queue.execute(
                 () -> {
                     current.encode(out);
                     localIntervals.encode(out);
-                    out.writeVarint(histograms.size());
-                    histograms.forEach((number, histogram) -> histogram.encode(out.writeVarint(number)));
+
                     out.writeVarint(randomDomains.size());
                     randomDomains.forEach(
                             (domain, lastNumber) -> out.writeLong(domain).writeVarint(lastNumber));
                     out.writeVarint(coldTags.length);
                     Arrays.stream(coldTags).forEach(out::writeVarint);
+                    out.writeVarint(histograms.size());
+                    histograms.forEach((number, histogram) -> histogram.encode(out.writeVarint(number)));
+                    IdManifest.appendChecksum(out);
+                    var manifest = new IdManifest(out.toByteArray());
+                    manifest.verifyEntryHashes();
+                    verifier.verifyManifest(manifest);
                 },
                 onEncoded);
     }
@@ -212,6 +211,8 @@ final class IdPartitions {
         final long firstPosition;
         final long lastPosition;
         long entryCount;
+        /** The histogram's, once it has the claims. */
+        IdIntervals intervals = IdIntervals.EMPTY;
 
         Part(PartitionHistogram histogram, long firstPosition, long lastPosition) {
             this.histogram = histogram;
@@ -237,12 +238,16 @@ final class IdPartitions {
         void countClaims() {
             entryHash = buffer.verifyClaims(keyHasher);
             buffer.visitClaims(this);
+            parts.values().forEach(part -> part.intervals = IdIntervals.join(part.histogram.listIntervals()));
             buffer.visitClaims(this::verifyCoverage);
-            parts.values().forEach(part -> part.histogram.finishChanges());
-            Part late = parts.get(LATE);
-            if (late != null) {
-                extendLocalIntervals(late.histogram.listIntervals());
-            }
+            parts.forEach((number, part) -> {
+                if (number == LATE) {
+                    verifier.addLocalIds(part.intervals);
+                    extendLocalIntervals(part.histogram.listIntervals());
+                } else {
+                    verifier.addOpenIds(number, part.intervals);
+                }
+            });
         }
 
         @Override
@@ -252,9 +257,8 @@ final class IdPartitions {
             part.histogram.addId(domain, high, low, position);
         }
 
-        /** No sibling can confirm the intervals, and an id outside them would count as fresh. */
         private void verifyCoverage(long domain, long high, long low, long position) {
-            if (!selectPart(position).histogram.coversId(domain, high, low)) {
+            if (!selectPart(position).intervals.contains(domain, high, low)) {
                 throw new CorruptDataException("the id intervals lack the claim of position=" + position);
             }
         }

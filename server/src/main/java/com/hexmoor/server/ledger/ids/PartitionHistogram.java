@@ -3,11 +3,9 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.SipHash;
-import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -32,10 +30,6 @@ final class PartitionHistogram {
     private final SipHash hasher;
     private int bucketCount;
     private @Nullable DomainHistogram lastDomain;
-    /** Of the intervals, as of the last {@link #finishChanges}; empty during changes. */
-    private OptionalLong checksum = OptionalLong.empty();
-    /** During changes, the intervals before them. */
-    private List<IdInterval> previousIntervals = List.of();
 
     /** Holds at most maxBucketCount buckets, and one more for each domain. */
     PartitionHistogram(int maxBucketCount, SipHash hasher, @Nullable PartitionHistogram previous) {
@@ -55,41 +49,18 @@ final class PartitionHistogram {
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             histogram.addDomain(DomainHistogram.decode(in, hasher));
         }
-        histogram.finishChanges();
+
         return histogram;
     }
 
-    /** Throws {@link CorruptDataException} if the intervals have changed since {@link #finishChanges}. */
-    void startChanges() {
-        verifyChecksum();
-        checksum = OptionalLong.empty();
-        previousIntervals = listIntervals();
-    }
-
-    /** Throws {@link CorruptDataException} if the changes have narrowed an interval. */
-    void finishChanges() {
-        IdIntervals.requireEndpoints(previousIntervals, this::coversId);
-        previousIntervals = List.of();
-        checksum = OptionalLong.of(computeChecksum());
-    }
-
     void encode(ByteWriter out) {
-        verifyChecksum();
-        int start = out.getLength();
+
         out.writeVarint(domains.size());
         domains.forEach(domain -> domain.encode(out));
-        var encoded = new ByteReader().wrap(out.getArray(), start, out.getLength() - start);
-        if (decode(encoded, maxBucketCount, hasher).computeChecksum() != computeChecksum()) {
-            throw new CorruptDataException(
-                    "the encoding of domainCount=" + domains.size() + " id histograms differs from them");
-        }
     }
 
-    /** {@link #finishChanges} should follow a series of calls. */
     void addId(long domain, long high, long low, long position) {
-        if (checksum.isPresent()) {
-            startChanges();
-        }
+
         DomainHistogram histogram = lastDomain;
         if (histogram == null || histogram.domain != domain) {
             histogram = byDomain.get(domain);
@@ -106,20 +77,14 @@ final class PartitionHistogram {
         }
     }
 
-    boolean coversId(long domain, long high, long low) {
-        DomainHistogram histogram = byDomain.get(domain);
-        return histogram != null && histogram.coversId(high, low);
-    }
-
     /** Keeps only the lowest and highest id of domain, which then counts as unordered. */
     void collapseDomain(long domain) {
         initialShifts.put(domain, DomainHistogram.ID_BITS);
         DomainHistogram histogram = byDomain.get(domain);
         if (histogram != null) {
-            startChanges();
+
             bucketCount -= histogram.getBucketCount() - 1;
             histogram.coarsen(1);
-            finishChanges();
         }
     }
 
@@ -134,7 +99,7 @@ final class PartitionHistogram {
      * than intervals. Fresh ids would otherwise have to be looked up in ever more partitions.
      */
     Classification classifyIds(IdIntervals sealedIntervals, LongConsumer onRandomDomain) {
-        verifyChecksum();
+
         var unorderedTags = new BitSet();
         for (DomainHistogram domain : domains) {
             List<IdInterval> intervals = domain.listIntervals();
@@ -158,16 +123,6 @@ final class PartitionHistogram {
             return new Classification(List.of(), listIntervals(), unorderedTags);
         }
         return new Classification(ordered, unordered, unorderedTags);
-    }
-
-    private void verifyChecksum() {
-        if (checksum.isPresent() && checksum.getAsLong() != computeChecksum()) {
-            throw new CorruptDataException("the id intervals of an open partition fail their checksum in memory");
-        }
-    }
-
-    private long computeChecksum() {
-        return listIntervals().stream().mapToLong(IdInterval::hashCode).sum();
     }
 
     private void addDomain(DomainHistogram histogram) {

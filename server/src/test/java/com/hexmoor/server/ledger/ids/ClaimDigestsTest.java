@@ -73,6 +73,31 @@ class ClaimDigestsTest {
                 .hasMessageContaining(DigestFile.SUFFIX);
     }
 
+    @Test
+    void anIdThatLooksOrderedUntilItsPartitionIsSealedStaysInTheGatewaysIntervals() {
+        fixture.submitSteadily(IdPattern.COUNTER, 100);
+        fixture.completeCheckpoint();
+        fixture.runArchiveRounds(true);
+        assertThat(fixture.listFiles(DigestFile.SUFFIX)).isEmpty();
+        addArchivedIds(IdPattern.RANDOM, 3);
+        assertThat(fixture.listFiles(".partition")).isEmpty();
+        fixture.restartAfterPowerLoss();
+
+        fixture.harness.runUntil(() -> fixture.index.pollArchivedIntervals().position() > 0);
+        IdIntervals lookedUp = fixture.index.pollArchivedIntervals().orderedIntervals();
+        assertThat(fixture.log)
+                .filteredOn(key ->
+                        lookedUp.contains(IdKey.getDomain(key.space(), key.high(), key.low()), key.high(), key.low()))
+                .isEqualTo(fixture.log.subList(0, 100));
+    }
+
+    @Test
+    void derivationsThatDifferLeaveNoFile() {
+        fixture.hasUnstableOutcomes = true;
+        assertThatThrownBy(() -> addArchivedIds(IdPattern.RANDOM, 1)).hasMessageContaining("has entryHash");
+        assertThat(fixture.listFiles(DigestFile.SUFFIX)).isEmpty();
+    }
+
     private void addArchivedIds(IdPattern pattern, int roundCount) {
         for (int round = 0; round < roundCount; round++) {
             fixture.submitSteadily(pattern, 500);

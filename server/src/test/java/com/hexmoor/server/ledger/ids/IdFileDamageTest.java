@@ -53,9 +53,12 @@ class IdFileDamageTest {
         String path = fixture.listFiles(".open-0").getFirst();
         String name = path.substring(DIRECTORY.length() + 1);
         disk.rename(path, path.replace('-', '_'));
-        byte[] manifest = new String(fixture.confirmed.manifest(), StandardCharsets.ISO_8859_1)
+        byte[] renamed = new String(fixture.confirmed.manifest(), StandardCharsets.ISO_8859_1)
                 .replace(name, name.replace('-', '_'))
                 .getBytes(StandardCharsets.ISO_8859_1);
+        var out = new ByteWriter().writeBytes(renamed, 0, renamed.length - Integer.BYTES);
+        IdManifest.appendChecksum(out);
+        byte[] manifest = out.toByteArray();
         fixture.harness.restartAfterCrash();
         fixture.openIndex(
                 new IdIndexFixture.Checkpoint(manifest, fixture.log.size(), fixture.confirmed.pendingPositions()));
@@ -187,16 +190,21 @@ class IdFileDamageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"sealed", "open", "evicted"})
+    @ValueSource(strings = {"sealed", "open", "evicted", "local"})
     void anIntervalOrDomainThatChangesInMemoryEntersNoCheckpoint(String part) throws ReflectiveOperationException {
+        fixture.index.setMemoryBytes(4096);
+        fixture.submitSteadily(IdPattern.RANDOM, 6000);
         addIds(2500);
+        assertThat(fixture.index.getStatistics().coldCount()).isPositive();
         FieldSupport fields = FieldSupport.extraction();
         switch (part) {
             case "sealed" ->
-                fields.fieldValue("partitions.catalog.intervals.ranges.fields", long[].class, fixture.index)[4] ^= 1024;
+                fields.fieldValue("partitions.catalog.intervals.ranges.fields", long[].class, fixture.index)[4] -= 1024;
             case "evicted" ->
                 fields.fieldValue("tiers.hotDomains.coldTags", BitSet.class, fixture.index)
-                        .flip(7);
+                        .clear();
+            case "local" ->
+                fields.fieldValue("partitions.localIntervals.ranges.fields", long[].class, fixture.index)[3] = 0;
             default -> {
                 Object histogram = fields.fieldValue("partitions.histograms", TreeMap.class, fixture.index)
                         .firstEntry()
@@ -211,7 +219,7 @@ class IdFileDamageTest {
             }
         }
 
-        assertThatThrownBy(fixture::completeCheckpoint).hasMessageContaining("fail their checksum in memory");
+        assertThatThrownBy(fixture::completeCheckpoint).hasMessageContaining("have lost");
     }
 
     @Test
@@ -221,11 +229,11 @@ class IdFileDamageTest {
                 .fieldValue("partitions.histograms", TreeMap.class, fixture.index)
                 .firstEntry()
                 .getValue();
-        histogram.startChanges();
 
         Arrays.fill(FieldSupport.extraction().fieldValue("lastDomain.table", Object[].class, histogram), null);
 
-        assertThatThrownBy(histogram::finishChanges).hasMessageContaining("have lost a part");
+        fixture.submitFresh(IdPattern.COUNTER, 10);
+        assertThatThrownBy(fixture::completeCheckpoint).hasMessageContaining("have lost a part");
     }
 
     @Test
@@ -241,5 +249,13 @@ class IdFileDamageTest {
         fixture.submitFresh(IdPattern.COUNTER, 10);
 
         assertThatThrownBy(fixture::completeCheckpoint).hasMessageContaining("intervals lack the claim");
+    }
+
+    @Test
+    void aManifestThatChangesAfterItsVerificationIsRefused() {
+        addIds(2500);
+        byte[] manifest = fixture.confirmed.manifest();
+        manifest[manifest.length - 10] ^= 1;
+        assertIndexIsRefused();
     }
 }

@@ -76,6 +76,9 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     /** The position of a record that the archive has lost, or 0. */
     long lostPosition;
 
+    /** Whether each scan of the claims reads another outcome. */
+    boolean hasUnstableOutcomes;
+
     int recordOutcome = Outcome.COMMITTED;
     long recordReadCount;
 
@@ -278,6 +281,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
 
             @Override
             public long visitClaims(long afterPosition, long endPosition, int maxCount, Consumer<Claim> visitor) {
+                recordOutcome += hasUnstableOutcomes ? 1 : 0;
                 for (long position = afterPosition + 1; position <= endPosition; position++) {
                     requireRecord(position);
                     IdKey key = log.get((int) position - 1);
