@@ -111,16 +111,17 @@ public final class GatewayNode implements Node {
         queryService = new QueryService(runtime, relayViews::getMergedHealth, relayViews);
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions, timers);
         var tokens = new TokenAdministration(runtime, sequencer, positions);
-        var holds = new HoldRequests(new HoldRequests.Services(
+        eventService = new EventService(runtime, sequencer, positions, tokenLease, queryService, timers);
+        var holdServices = new HoldRequests.Services(
                 runtime,
                 timers,
                 sequencer,
                 positions,
                 queryService,
+                eventService::findCommittedPayload,
                 resolution -> lookups.mayNeedArchive(TokenTable.SYSTEM_PRINCIPAL, resolution),
-                this::tryAdmitResolution));
-        expirer = new HoldExpirer(runtime, sequencer, relayViews, queryService);
-        eventService = new EventService(runtime, sequencer, positions, tokenLease, queryService, timers);
+                this::tryAdmitResolution);
+        expirer = new HoldExpirer(holdServices, relayViews);
         requests = new RequestHandler(
                 runtime,
                 settings,
@@ -131,7 +132,7 @@ public final class GatewayNode implements Node {
                 balanceReads,
                 queries,
                 tokens,
-                holds,
+                new HoldRequests(holdServices),
                 new ApprovalIssuer(runtime, sequencer, positions),
                 eventService::readEvents);
         var approvals = new ApprovalFilter(runtime, sequencer, admission, output, requests::runRequest);

@@ -79,8 +79,10 @@ public sealed interface Query {
     /** The account's first parts in the holds after afterPosition that are open at exactly position. */
     record AccountHolds(long position, long account, long afterPosition, int limit) implements Query {}
 
-    /** One replica's open holds with deadlines through timeMicros, after the one with afterUntilMicros and afterPosition. It is a hint. */
-    record DueHolds(long timeMicros, long afterUntilMicros, long afterPosition, int limit) implements Query {
+    /**
+     * The parts of one replica's open holds with deadlines through timeMicros. It is a hint. cursor is 0, or the position of the previous page's reply.
+     */
+    record DueHolds(long timeMicros, int cursor, int limit) implements Query {
         @Override
         public long position() {
             return 0;

@@ -59,8 +59,7 @@ public final class QueryRequests {
             case Query.DueHolds holds ->
                 request.setDueHolds(QueryRequest.DueHolds.newBuilder()
                         .setTimeMicros(holds.timeMicros())
-                        .setAfterUntilMicros(holds.afterUntilMicros())
-                        .setAfterPosition(holds.afterPosition())
+                        .setCursor(holds.cursor())
                         .setLimit(holds.limit()));
             case Query.Events events -> {
                 var ranges = new ByteWriter();
@@ -140,8 +139,7 @@ public final class QueryRequests {
             }
             case DUE_HOLDS -> {
                 QueryRequest.DueHolds holds = request.getDueHolds();
-                yield new Query.DueHolds(
-                        holds.getTimeMicros(), holds.getAfterUntilMicros(), holds.getAfterPosition(), holds.getLimit());
+                yield new Query.DueHolds(holds.getTimeMicros(), holds.getCursor(), holds.getLimit());
             }
             case KIND_NOT_SET ->
                 throw new MalformedDataException("the query for position=" + position + " has no kind");

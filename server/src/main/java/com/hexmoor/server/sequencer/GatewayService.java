@@ -347,6 +347,7 @@ final class GatewayService {
         LeaderState message = LeaderState.newBuilder()
                 .setAccountQuotas(newQuotas)
                 .setTerm(raft.getTerm())
+                .setClockMillis(proposer == null ? 0 : raft.getClockRounds().estimateEpochMillis())
                 .setIsLeader(proposer != null)
                 .setAdmissionEpoch(isAdmitting && !gateway.isBlocked ? admissionEpoch : 0)
                 .setCommittedPosition(committedState.getPosition())

@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,12 +148,18 @@ class HoldTest {
         assertThat(readAccount(USD, 1)).isEqualTo(new AccountRecord(1, 1000, 0, Operation.STATE_OPEN));
     }
 
-    @Test
-    void resolutionMustNameACommittedHoldByItsLedgerPositionAndId() {
+    /** A gateway with a reader of events has the records in its rings. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resolutionMustNameACommittedHoldByItsLedgerPositionAndId(boolean followsEvents) {
+        if (followsEvents) {
+            payee.callGateway(new Request.ReadEvents("", 1, List.of(), 10, 0), Reply.Events.class);
+        }
         long rejected = payer.submitOperation(createHold(2, 5000, HOUR_MILLIS)).position();
         long transfer = payer.submitOperation(Operations.createTransfer(3, USD, 1, 2, 1))
                 .position();
         long hold = commitHold(createHold(1, 600, HOUR_MILLIS));
+        fixture.runForMillis(100);
 
         Reply.Resolutions reply = payee.callGateway(
                 new Request.ResolveHolds(List.of(
@@ -169,6 +176,9 @@ class HoldTest {
                         .submitOperation(createHold(1, 600, HOUR_MILLIS).convertToResolution(HoldState.POSTED, hold, 0))
                         .code())
                 .isEqualTo(ErrorCode.FORBIDDEN);
+        assertThat(resolveHold(payee, hold, true, 0)).isInstanceOf(ResolutionAnswer.Resolved.class);
+        fixture.runForMillis(100);
+        assertThat(getFailureCode(resolveHold(payee, hold + 1, true, 0))).isEqualTo(ErrorCode.NOT_FOUND);
     }
 
     @ParameterizedTest
@@ -196,6 +206,84 @@ class HoldTest {
                         HoldState.EXPIRED, false, false, hold + 1, expiry.getTimeMillis()));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
+    void expiryIgnoresTheGatewaysClocksAndAnEarlierCutoff(long offsetMillis) {
+        fixture.findMachines(Role.GATEWAY).forEach(machine -> machine.setClockOffsetMillis(offsetMillis));
+        Operation operation = createHold(1, 600, 3000);
+        long hold = commitHold(operation);
+        commitHold(createHold(2, 100, HOUR_MILLIS / 2));
+        fixture.runForMillis(operation.holdUntilMicros / 1000 - getNowMillis() - 50);
+        fixture.admin.callGateway(new Request.FindPosition(getNowMillis()), Reply.Position.class);
+
+        fixture.runForMillis(500);
+
+        assertThat(readState(hold)).isEqualTo(HoldState.EXPIRED);
+        assertThat(readAccount(USD, 1).held()).isEqualTo(100);
+    }
+
+    @Test
+    void lostLedgerBlocksOnlyTheListingsOfAccountsInItsUndecidedHolds() {
+        long hold = commitHold(createHold(1, 600, HOUR_MILLIS));
+        List<SimulatedMachine> stalled = stallHold(Operations.createTransfer(2, USD, 3, 4, 5));
+        long laterHold = commitHold(createHold(3, 100, HOUR_MILLIS));
+        resolveHold(payee, hold, false, 0);
+
+        assertThat(payer.callGateway(new Request.ListHolds(USD, 1, 0, 10), Reply.Holds.class)
+                        .parts())
+                .map(HoldPart::holdPosition)
+                .containsExactly(laterHold);
+        long requestId = fixture.admin.sendRequest(FrameClient.TIMEOUT_MILLIS, new Request.ListHolds(USD, 3, 0, 10));
+        fixture.runForMillis(300);
+        stalled.forEach(SimulatedMachine::resume);
+        assertThat(((Reply.Holds) fixture.admin.waitForReply(requestId)).parts())
+                .map(HoldPart::amount)
+                .containsExactly(-5L);
+    }
+
+    /** Such a statement subtracts the operations after the decided position from the current balance. */
+    @Test
+    void recentStatementIgnoresAHoldBehindAnUndecidedOperation() {
+        fixture.runForMillis(10);
+        long fromMillis = getNowMillis();
+        fixture.runForMillis(10);
+        payer.submitOperation(Operations.createTransfer(3, USD, 1, 2, 10));
+        stallHold(Operations.createTransfer(2, USD, 3, 4, 5));
+        commitHold(createHold(1, 600, HOUR_MILLIS));
+
+        assertThat(payer.callGateway(
+                                new Request.ReadStatement(Request.LATEST, USD, 1, fromMillis, Long.MAX_VALUE, "", 10),
+                                Reply.Statement.class)
+                        .entries())
+                .map(Reply.Entry::balanceAfter)
+                .containsExactly(990L);
+    }
+
+    @Test
+    void onlyATokenThatMayLookTheHoldUpSeesLegsOutsideItsScope() {
+        long hold = commitHold(createHold(1, 600, HOUR_MILLIS));
+
+        assertThat(Stream.of(payer, connectMember("auditor", 1), fixture.admin))
+                .map(client -> client.callGateway(new Request.ReadHold(USD, hold), Reply.Hold.class)
+                        .details()
+                        .legs()
+                        .size())
+                .containsExactly(2, 1, 2);
+    }
+
+    /** The ledger's heap has room for 2,048 parts, and a hold has two. */
+    @Test
+    void burstOfHoldsStaysWithinThePrincipalsShare() {
+        fixture.admin.submitOperation(new Operation().resetUpdate(0, 1, USD, 1, 1_000_000, Operation.UNCHANGED));
+
+        List<FrameClient.Result> results = payer.submitOperations(LongStream.range(0, 3000)
+                .mapToObj(id -> createHold(id, 1, HOUR_MILLIS))
+                .toArray(Operation[]::new));
+
+        assertThat(results.stream().filter(result -> result.code() == null).count())
+                .isBetween(100L, 640L);
+    }
+
     @Test
     void postJustAfterTheDeadlineExecutesAsTheExpiry() {
         Operation operation = createHold(1, 600, 1000);
@@ -214,6 +302,8 @@ class HoldTest {
     @Test
     void principalAtItsShareOfTheHeapIsRefusedUntilItsHoldsExpire() {
         fixture.admin.submitOperation(new Operation().resetUpdate(0, 1, USD, 1, 1_000_000, Operation.UNCHANGED));
+        Operation first = createHold(-4, 1, 20_000);
+        long firstPosition = commitHold(first);
         int committedCount = 0;
         for (List<FrameClient.Result> results = List.of();
                 results.stream().allMatch(result -> result.code() == null); ) {
@@ -227,6 +317,9 @@ class HoldTest {
 
         assertThat(payer.submitOperation(createHold(-1, 1, HOUR_MILLIS)).message())
                 .contains("open holds");
+        assertThat(payer.submitOperation(first))
+                .extracting(FrameClient.Result::outcome, FrameClient.Result::position)
+                .containsExactly(Outcome.markDuplicate(Outcome.COMMITTED), firstPosition);
         assertThat(payer.submitOperation(Operations.createTransfer(-2, USD, 1, 2, 1))
                         .outcome())
                 .isEqualTo(Outcome.COMMITTED);
@@ -294,6 +387,25 @@ class HoldTest {
                         createHold(4, 1, HOUR_MILLIS).convertToHold(0, "a b")))
                 .map(FrameClient.Result::code)
                 .containsOnly(ErrorCode.INVALID_TRANSFER);
+    }
+
+    /** Pauses every copy of EUR, and submits transfer as a hold with legs there too. Returns the paused machines. */
+    private List<SimulatedMachine> stallHold(Operation transfer) {
+        List<SimulatedMachine> machines = fixture.cluster.getMachines().stream()
+                .filter(machine -> machine.getConfig().ledgers().contains(EUR))
+                .toList();
+        machines.forEach(SimulatedMachine::pause);
+        fixture.admin.sendOperations(
+                FrameClient.TIMEOUT_MILLIS,
+                transfer.addLeg(EUR, 3, -1).addLeg(EUR, 4, 1).convertToHold(1000 * (getNowMillis() + HOUR_MILLIS), ""));
+        fixture.runForMillis(20);
+        return machines;
+    }
+
+    private HoldState readState(long hold) {
+        return payer.callGateway(new Request.ReadHold(USD, hold), Reply.Hold.class)
+                .details()
+                .state();
     }
 
     private Operation createDirectDebit() {

@@ -115,7 +115,7 @@ public final class AdmissionControl {
         int previousCount = gates.length;
         gates = Arrays.copyOf(gates, runtime.getCluster().ledgers().size());
         for (int ledger = previousCount; ledger < gates.length; ledger++) {
-            var gate = new LedgerAdmission(runtime, ledger, new UnreportedUsage(sequencer));
+            var gate = new LedgerAdmission(runtime, ledger, sequencer);
             gate.costLimit = window.computeLimit(0);
             gates[ledger] = gate;
             runtime.registerMetric(
@@ -176,6 +176,11 @@ public final class AdmissionControl {
     public void admitOperation(AdmittedOperations submission, Operation operation, int encodedBytes) {
         changeOperationsInFlight(submission.connection(), 1);
         window.addOperation(submission.charge(), AdmissionWindow.computeCost(operation, encodedBytes));
+        if (operation.getHoldEffect() == HoldEffect.RESERVE) {
+            for (int leg = 0; leg < operation.legCount; leg++) {
+                gates[operation.legLedgers[leg]].unreportedHoldParts.addUnits(1);
+            }
+        }
         if (operation.opensAccount()) {
             openings.addUnits(1);
         } else if (operation.participantCount > 1 || gates[operation.participants[0]].mayHaveUndecided()) {
@@ -189,6 +194,7 @@ public final class AdmissionControl {
         openings.onChunkAppended(nowNanos);
         var heapCharges = new ArrayList<UnreportedUsage.ChunkUnits>();
         for (LedgerAdmission gate : gates) {
+            gate.unreportedHoldParts.onChunkAppended(nowNanos);
             UnreportedUsage.ChunkUnits charge = gate.unreportedBytes.onChunkAppended(nowNanos);
             if (charge != null) {
                 heapCharges.add(charge);
@@ -326,8 +332,9 @@ public final class AdmissionControl {
         double allowance = hasStalledLedger && nowNanos < stallEndNanos ? window.getStallAllowance() : 0;
         for (LedgerAdmission gate : gates) {
             long chargedBytes = gate.unreportedBytes.getCount();
-            gate.unreportedBytes.removeReported(
-                    gate.allowance.isKnown() ? gate.allowance.position() : Long.MAX_VALUE, nowNanos);
+            long reportedPosition = gate.allowance.isKnown() ? gate.allowance.position() : Long.MAX_VALUE;
+            gate.unreportedBytes.removeReported(reportedPosition, nowNanos);
+            gate.unreportedHoldParts.removeReported(reportedPosition, nowNanos);
             allowanceRenewalCount += gate.hasSaturation() && gate.unreportedBytes.getCount() < chargedBytes ? 1 : 0;
             gate.updateExpiredBytes(expiredCost);
             double limit = window.computeLimit(gate.backlogMillis);
@@ -373,7 +380,20 @@ public final class AdmissionControl {
                 : null;
     }
 
+    /** Between reports, all gateways together use a quarter of the free parts, so no burst exceeds the heap for open holds. */
     private @Nullable RefusalCause checkHoldCapacity(long principal, Operation hold) {
+        RefusalCause cause = findFullHoldShare(principal, hold);
+        for (int leg = 0; cause == null && leg < hold.legCount; leg++) {
+            LedgerAdmission gate = gates[hold.legLedgers[leg]];
+            if (4 * gate.unreportedHoldParts.getCount() * gatewayCount
+                    >= gate.load.holds().freePartCount()) {
+                cause = gate.backlogged;
+            }
+        }
+        return cause;
+    }
+
+    private @Nullable RefusalCause findFullHoldShare(long principal, Operation hold) {
         for (int leg = 0; leg < hold.legCount; leg++) {
             LedgerAdmission gate = gates[hold.legLedgers[leg]];
             if (gate.load.holds().refusesPrincipal(principal)) {
@@ -478,9 +498,11 @@ public final class AdmissionControl {
         return null;
     }
 
-    /** Returns whether operation is an account opening that its ledger has no memory for. */
-    public boolean exceedsAccountCapacity(Operation operation) {
-        return operation.opensAccount() && getOpeningLimits().getFreeCount(operation.ledger) <= 0;
+    /** Returns whether operation is an account opening or a hold of principal for which a ledger has no memory. */
+    public boolean exceedsCapacity(long principal, Operation operation) {
+        return operation.opensAccount()
+                ? getOpeningLimits().getFreeCount(operation.ledger) <= 0
+                : operation.getHoldEffect() == HoldEffect.RESERVE && findFullHoldShare(principal, operation) != null;
     }
 
     /** Between reports each gateway uses an equal part of the openings that may be unreported. */

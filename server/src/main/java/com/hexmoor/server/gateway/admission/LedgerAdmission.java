@@ -2,6 +2,7 @@ package com.hexmoor.server.gateway.admission;
 
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.server.gateway.common.RefusalCause;
+import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.HeapAllowance;
@@ -34,6 +35,9 @@ final class LedgerAdmission {
     /** The heap of the admitted operations that allowance does not reflect. */
     final UnreportedUsage unreportedBytes;
 
+    /** The legs of the admitted holds that load does not reflect. */
+    final UnreportedUsage unreportedHoldParts;
+
     /** An upper bound of the unreportedBytes of unanswered operations that the admission window no longer counts. */
     long expiredBytes;
 
@@ -53,9 +57,10 @@ final class LedgerAdmission {
     private boolean isSaturated;
     private long[] saturatedAccounts = {};
 
-    LedgerAdmission(NodeRuntime runtime, int ledger, UnreportedUsage unreportedBytes) {
+    LedgerAdmission(NodeRuntime runtime, int ledger, SequencerClient sequencer) {
         this.ledger = ledger;
-        this.unreportedBytes = unreportedBytes;
+        unreportedBytes = new UnreportedUsage(sequencer);
+        unreportedHoldParts = new UnreportedUsage(sequencer);
         String code = runtime.getCluster().ledgers().get(ledger);
         String subject = "ledger " + code;
         String[] labels = {"ledger", code};

@@ -1,11 +1,14 @@
 package com.hexmoor.server.gateway.events;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The feeds of all ledgers, while there is a subscription. Their rings share one limit, at which the oldest chunk is removed. */
 final class EventFeeds {
@@ -30,6 +33,18 @@ final class EventFeeds {
 
     long getRingBytes() {
         return ringBytes;
+    }
+
+    @Nullable
+    ByteReader findCommittedPayload(int ledger, long position) {
+        EventChunk chunk = ledger < feeds.size() ? getFeed(ledger).findChunk(position) : null;
+        int index = chunk == null ? 0 : chunk.findIndexAfter(position - 1);
+        return chunk != null
+                        && index < chunk.getRecordCount()
+                        && chunk.getPosition(index) == position
+                        && chunk.getOutcome(index) == Outcome.COMMITTED
+                ? chunk.wrapPayload(index, new ByteReader())
+                : null;
     }
 
     /** Returns the subscriptions that have resolverKey. */

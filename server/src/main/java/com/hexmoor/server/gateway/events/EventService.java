@@ -1,5 +1,6 @@
 package com.hexmoor.server.gateway.events;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Texts;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
@@ -110,6 +111,11 @@ public final class EventService {
                 positions.resolvePosition(call, cursor.getHighestPosition(), _ -> resolveTarget(call, request, cursor));
             }
         });
+    }
+
+    /** Returns the payload of the operation at position if it has committed and is in the ring of ledger, and otherwise null. */
+    public @Nullable ByteReader findCommittedPayload(int ledger, long position) {
+        return feeds.findCommittedPayload(ledger, position);
     }
 
     /** Ends every read with an empty page, and discards the rings. They may be from a lost branch of the log, or lack a new ledger. */

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Follows one ledger for all of a gateway's readers, and keeps its recent chunks. */
 final class LedgerFeed {
@@ -81,6 +83,13 @@ final class LedgerFeed {
         var chunks = new ArrayList<>(List.of(historyChunk));
         chunks.addAll(chunksByLastPosition.values());
         return chunks.iterator();
+    }
+
+    /** Returns the first chunk that ends at or after position, or null. */
+    @Nullable
+    EventChunk findChunk(long position) {
+        Map.Entry<Long, EventChunk> entry = chunksByLastPosition.ceilingEntry(position);
+        return entry == null ? null : entry.getValue();
     }
 
     /** Returns the last position of the oldest chunk, or Long.MAX_VALUE. */

@@ -1,9 +1,11 @@
 package com.hexmoor.server.gateway.read;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.tokens.Token;
@@ -33,13 +35,18 @@ final class CommittedHold {
 
     /** Returns false if tokens is too old to name the submitter of record. */
     boolean tryLoad(RecordPage.Cursor record, @Nullable TokenTable tokens) {
-        String name = tokens == null ? null : tokens.findPrincipalName(record.getPrincipal());
+        return tryLoad(record.getPosition(), record.wrapPayload(), tokens);
+    }
+
+    /** Like the other form, for the payload of the record at recordPosition. */
+    boolean tryLoad(long recordPosition, ByteReader payload, @Nullable TokenTable tokens) {
+        int submitter = Math.toIntExact(RecordPayload.decodeOperation(payload, operation));
+        String name = tokens == null ? null : tokens.findPrincipalName(submitter);
         if (name == null) {
             return false;
         }
-        record.decodeOperation(operation);
         operation.resolver = operation.resolver.isEmpty() ? name : operation.resolver;
-        position = record.getPosition();
+        position = recordPosition;
         principal = name;
         return true;
     }
@@ -61,7 +68,7 @@ final class CommittedHold {
 
     /** Replaces operation by its resolution, and returns the encoding of that. */
     byte[] encodeResolution(HoldState requestedState, long postedAmount) {
-        var out = new ByteWriter();
+        var out = new ByteWriter(128);
         OperationCodec.encode(operation.convertToResolution(requestedState, position, postedAmount), out);
         return out.toByteArray();
     }

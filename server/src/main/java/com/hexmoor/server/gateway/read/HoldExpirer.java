@@ -3,6 +3,7 @@ package com.hexmoor.server.gateway.read;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.HoldPart;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
@@ -16,15 +17,18 @@ import com.hexmoor.server.messages.ChunkTokens;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Submits the expiry of due holds as the principal system. Every gateway does so, each with its own delay, and the hold's key makes all but the
- * first harmless. An expiry is submitted only after the log's time has reached the deadline, so no gateway's clock can make one early. Nothing
- * awaits its outcome: a hold that stays open is found again.
+ * first harmless. It follows the sequencers' clock, and submits an expiry only after the log's time has reached the deadline, so no gateway's clock
+ * can make one early or late. Nothing awaits its outcome: a hold that stays open is found again.
  */
 public final class HoldExpirer {
     private static final long POLL_INTERVAL_NANOS = 20_000_000;
@@ -38,25 +42,29 @@ public final class HoldExpirer {
     private static final int MAX_DELAY_STEPS = 3;
 
     /** A page of the largest expiries fits in one chunk. */
-    private static final int PAGE_HOLD_COUNT = 256;
+    private static final int PAGE_PART_COUNT = 256;
 
     /** The expiries that may wait for the sequencer, beside which a gateway still admits its clients' operations. */
     private static final long MAX_UNPLACED_BYTES = 1 << 20;
+
+    private record Expiry(long holdPosition, byte[] encoded) {}
 
     private final NodeRuntime runtime;
     private final SequencerClient sequencer;
     private final RelayViews relayViews;
     private final QueryService queries;
+    private final Predicate<Operation> mayNeedArchive;
     private final CommittedHold hold = new CommittedHold();
     private final Map<Integer, Sweeper> sweepersByLedger = new HashMap<>();
     private long nextPollNanos;
     private long submittedCount;
 
-    public HoldExpirer(NodeRuntime runtime, SequencerClient sequencer, RelayViews relayViews, QueryService queries) {
-        this.runtime = runtime;
-        this.sequencer = sequencer;
+    public HoldExpirer(HoldRequests.Services services, RelayViews relayViews) {
+        runtime = services.runtime();
+        sequencer = services.sequencer();
+        queries = services.queries();
+        mayNeedArchive = services.mayNeedArchive();
         this.relayViews = relayViews;
-        this.queries = queries;
         runtime.registerMetric(
                 "hexmoor_gateway_hold_expiries_total",
                 "Expiries of holds that the gateway has submitted",
@@ -69,7 +77,7 @@ public final class HoldExpirer {
             return;
         }
         nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-        long nowMicros = runtime.getEpochMillis() * 1000;
+        long nowMicros = sequencer.estimateEpochMillis() * 1000;
         for (int ledger = 0; ledger < runtime.getCluster().ledgers().size(); ledger++) {
             ClusterHealth.Ledger health = relayViews.getLedger(ledger);
             long deadlineMicros = health.load().holds().firstDeadlineMicros();
@@ -119,17 +127,13 @@ public final class HoldExpirer {
                         .id();
                 dueMicros = newDueMicros;
                 branchId = sequencer.getHistory().getCurrentBranchId();
-                listPage(new HoldPart(0, Long.MIN_VALUE, 0));
+                listPage(0);
             }
         }
 
-        private void listPage(HoldPart previous) {
+        private void listPage(int cursor) {
             queries.sendToNode(
-                    ledger,
-                    nodeId,
-                    new Query.DueHolds(dueMicros, previous.untilMicros(), previous.holdPosition(), PAGE_HOLD_COUNT),
-                    createCaller(),
-                    reply -> {
+                    ledger, nodeId, new Query.DueHolds(dueMicros, cursor, PAGE_PART_COUNT), createCaller(), reply -> {
                         if (reply instanceof Reply.Holds page) {
                             readHolds(page);
                         } else {
@@ -142,6 +146,7 @@ public final class HoldExpirer {
             List<Long> positions = page.parts().stream()
                     .map(HoldPart::holdPosition)
                     .filter(position -> !submissionNanosByPosition.containsKey(position))
+                    .distinct()
                     .sorted()
                     .toList();
             if (positions.isEmpty()) {
@@ -149,36 +154,66 @@ public final class HoldExpirer {
                 return;
             }
             queries.sendQuery(ledger, new Query.HoldRecords(positions.getLast(), positions), createCaller(), reply -> {
-                if (!(reply instanceof Reply.Records records)) {
+                if (reply instanceof Reply.Records records) {
+                    expireHolds(records.page(), () -> continueAfter(page));
+                } else {
                     endSweep();
-                    return;
                 }
-                long deadlineMicros = page.parts().getLast().untilMicros();
-                sequencer.advanceTimePast(Math.ceilDiv(deadlineMicros, 1000) - 1, refusal -> {
-                    if (refusal == null) {
-                        submitExpiries(records.page(), deadlineMicros);
-                        continueAfter(page);
-                    } else {
-                        endSweep();
-                    }
-                });
             });
         }
 
-        /** The log's time has reached reachedMicros. */
-        private void submitExpiries(RecordPage page, long reachedMicros) {
+        private void expireHolds(RecordPage page, Runnable onDone) {
+            var recent = new ArrayList<Expiry>();
+            var archived = new ArrayList<Expiry>();
+            long deadlineMicros = Long.MIN_VALUE;
+            for (RecordPage.Cursor record = page.openCursor(); record.readNext(); ) {
+                if (hold.tryLoad(record, sequencer.getTokenTable()) && mayExpire(hold.operation)) {
+                    deadlineMicros = Math.max(deadlineMicros, hold.operation.holdUntilMicros);
+                    var expiry = new Expiry(hold.position, hold.encodeResolution(HoldState.EXPIRED, 0));
+                    (mayNeedArchive.test(hold.operation) ? archived : recent).add(expiry);
+                }
+            }
+            if (recent.isEmpty() && archived.isEmpty()) {
+                onDone.run();
+                return;
+            }
+            long pageBranchId = branchId;
+            sequencer.advanceTimePast(Math.ceilDiv(deadlineMicros, 1000) - 1, false, refusal -> {
+                if (refusal != null) {
+                    endSweep();
+                    return;
+                }
+                Stream.concat(recent.stream(), archived.stream())
+                        .forEach(expiry -> submissionNanosByPosition.put(expiry.holdPosition, runtime.getNanoTime()));
+                submitExpiries(recent, pageBranchId);
+                if (!archived.isEmpty()) {
+                    submitIfArchiveAnswers(archived, pageBranchId);
+                }
+                onDone.run();
+            });
+        }
+
+        /** A sequenced expiry would stay undecided, and so block reads of its accounts, until the archive can check its key. */
+        private void submitIfArchiveAnswers(List<Expiry> expiries, long pageBranchId) {
+            long position = expiries.getFirst().holdPosition;
+            queries.sendQuery(
+                    ledger, CommittedHold.createResolutionLookup(position, position), createCaller(), reply -> {
+                        if (!(reply instanceof Reply.Failure failure) || failure.code() == ErrorCode.NOT_FOUND) {
+                            submitExpiries(expiries, pageBranchId);
+                        }
+                    });
+        }
+
+        /** The log's time must have reached their deadlines. pageBranchId is the log's from before their holds were read. */
+        private void submitExpiries(List<Expiry> expiries, long pageBranchId) {
             var records = new ByteWriter();
             var tokens = new ChunkTokens();
-            for (RecordPage.Cursor record = page.openCursor(); record.readNext(); ) {
-                if (hold.tryLoad(record, sequencer.getTokenTable()) && mayExpire(hold.operation, reachedMicros)) {
-                    byte[] expiry = hold.encodeResolution(HoldState.EXPIRED, 0);
-                    int prefixOffset = SubmitFrame.startItem(records);
-                    records.writeVarint(TokenTable.SYSTEM_PRINCIPAL).writeBytes(expiry, 0, expiry.length);
-                    SubmitFrame.finishItem(records, prefixOffset);
-                    tokens.addOperation(branchId);
-                    submissionNanosByPosition.put(hold.position, runtime.getNanoTime());
-                    submittedCount++;
-                }
+            for (Expiry expiry : expiries) {
+                int prefixOffset = SubmitFrame.startItem(records);
+                records.writeVarint(TokenTable.SYSTEM_PRINCIPAL).writeBytes(expiry.encoded, 0, expiry.encoded.length);
+                SubmitFrame.finishItem(records, prefixOffset);
+                tokens.addOperation(pageBranchId);
+                submittedCount++;
             }
             if (!records.isEmpty()) {
                 sequencer.appendChunk(tokens, records.getArray(), 0, records.getLength());
@@ -186,8 +221,8 @@ public final class HoldExpirer {
         }
 
         /** Every ledger of a hold lists it, and the sweep of the first one expires it. */
-        private boolean mayExpire(Operation due, long reachedMicros) {
-            return due.holdUntilMicros <= reachedMicros
+        private boolean mayExpire(Operation due) {
+            return due.holdUntilMicros <= dueMicros
                     && due.legLedgers[0] == ledger
                     && IntStream.range(0, due.legCount)
                             .map(leg -> due.legLedgers[leg])
@@ -199,7 +234,7 @@ public final class HoldExpirer {
 
         private void continueAfter(Reply.Holds page) {
             if (page.hasMore() && sequencer.getUnplacedBytes() < MAX_UNPLACED_BYTES) {
-                listPage(page.parts().getLast());
+                listPage(Math.toIntExact(page.position()));
             } else {
                 endSweep();
             }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.gateway.read;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
@@ -8,6 +9,7 @@ import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.Terms;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.common.RefusalCause;
@@ -40,6 +42,12 @@ public final class HoldRequests {
                 OutcomeListener listener);
     }
 
+    /** The records that the gateway has in memory, each confirmed by two computations of the current log. */
+    public interface RecentRecords {
+        @Nullable
+        ByteReader findCommittedPayload(int ledger, long position);
+    }
+
     /** The parts of the gateway that these requests use. mayNeedArchive tells whether the check of a resolution's key may need the archive. */
     public record Services(
             NodeRuntime runtime,
@@ -47,6 +55,7 @@ public final class HoldRequests {
             SequencerClient sequencer,
             ReadPositions positions,
             QueryService queries,
+            RecentRecords recentRecords,
             Predicate<Operation> mayNeedArchive,
             Submitter submitter) {}
 
@@ -149,6 +158,10 @@ public final class HoldRequests {
     }
 
     private boolean mayLookUp(Token token, RecordPage.Cursor record) {
-        return new AccessPolicy(services.runtime.getCluster().ledgers()).mayLookUp(token, record, decoded);
+        boolean mayNamePrincipal =
+                record.getPrincipal() == token.principalNumber() || token.role().includes(TokenRole.ADMIN);
+        return token.scope().isUnrestricted()
+                || (mayNamePrincipal
+                        && new AccessPolicy(services.runtime.getCluster().ledgers()).mayLookUp(token, record, decoded));
     }
 }

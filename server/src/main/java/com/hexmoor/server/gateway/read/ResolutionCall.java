@@ -1,8 +1,10 @@
 package com.hexmoor.server.gateway.read;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
@@ -17,13 +19,14 @@ import com.hexmoor.server.messages.Query;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request to resolve holds. It reads each hold from two computations, authorizes the item, and submits a resolution with the hold's legs. The
+ * One request to resolve holds. It takes each hold from the gateway's recent records or from two computations, authorizes the item, and submits a resolution with the hold's legs. The
  * hold's key decides among concurrent resolutions, so the hold's state is read only after a conflict.
  */
 final class ResolutionCall {
@@ -92,12 +95,20 @@ final class ResolutionCall {
             } else if (item.holdPosition() < 1 || item.holdPosition() > committedPosition) {
                 failItem(index, HoldRequests.HOLD_NOT_FOUND);
             } else {
-                indexesByLedger
-                        .computeIfAbsent(item.ledger(), _ -> new ArrayList<>())
-                        .add(index);
+                ByteReader payload = services.recentRecords().findCommittedPayload(item.ledger(), item.holdPosition());
+                if (payload != null) {
+                    startResolution(index, payload);
+                } else {
+                    indexesByLedger
+                            .computeIfAbsent(item.ledger(), _ -> new ArrayList<>())
+                            .add(index);
+                }
             }
         }
-        replyIfComplete();
+        if (items.isEmpty()) {
+            replyIfComplete();
+        }
+        admitResolutions();
         indexesByLedger.forEach((ledger, indexes) -> {
             List<Long> positions = indexes.stream()
                     .map(index -> items.get(index).holdPosition())
@@ -116,32 +127,42 @@ final class ResolutionCall {
     }
 
     private void onHoldsRead(List<Integer> indexes, RecordPage page) {
-        var pagesByPosition = new TreeMap<Long, RecordPage>();
+        var payloadsByPosition = new HashMap<Long, byte[]>();
         for (RecordPage.Cursor record = page.openCursor(); record.readNext(); ) {
-            var single = new RecordPage.Builder();
-            single.addRecord(record);
-            pagesByPosition.put(record.getPosition(), single.buildPage());
+            ByteReader payload = record.wrapPayload();
+            payloadsByPosition.put(
+                    record.getPosition(),
+                    Arrays.copyOfRange(
+                            payload.getArray(), payload.getOffset(), payload.getOffset() + payload.getRemaining()));
         }
         for (int index : indexes) {
-            RecordPage single = pagesByPosition.get(items.get(index).holdPosition());
-            Reply.Failure refusal =
-                    single == null ? HoldRequests.HOLD_NOT_FOUND : startResolution(index, single.openCursor());
-            if (refusal != null) {
-                failItem(index, refusal);
+            byte[] payload = payloadsByPosition.get(items.get(index).holdPosition());
+            if (payload == null) {
+                failItem(index, HoldRequests.HOLD_NOT_FOUND);
+            } else {
+                startResolution(index, new ByteReader(payload));
             }
         }
         admitResolutions();
     }
 
+    /** payload is that of the committed operation which the item at index names. */
+    private void startResolution(int index, ByteReader payload) {
+        Reply.Failure refusal = tryQueueResolution(index, payload);
+        if (refusal != null) {
+            failItem(index, refusal);
+        }
+    }
+
     /** Returns the refusal of the item at index, or null. */
-    private Reply.@Nullable Failure startResolution(int index, RecordPage.Cursor record) {
+    private Reply.@Nullable Failure tryQueueResolution(int index, ByteReader payload) {
         ResolutionItem item = items.get(index);
-        record.readNext();
-        if (!hold.tryLoad(record, services.sequencer().getTokenTable())) {
+        if (!hold.tryLoad(item.holdPosition(), payload, services.sequencer().getTokenTable())) {
             return HoldRequests.UNKNOWN_SUBMITTER;
         }
         Operation operation = hold.operation;
-        if (operation.idHigh != item.idHigh()
+        if (operation.getHoldEffect() != HoldEffect.RESERVE
+                || operation.idHigh != item.idHigh()
                 || operation.idLow != item.idLow()
                 || !hold.isVisibleTo(call.getToken())) {
             return HoldRequests.HOLD_NOT_FOUND;

@@ -89,6 +89,8 @@ public final class SequencerClient {
     private long admissionEpoch;
     private long lastLeaderMessageNanos;
     private long committedPosition;
+    private long leaderClockMillis;
+    private long leaderClockNanos;
     private BitSet refusedLedgers = new BitSet();
     private AccountQuotas accountQuotas = AccountQuotas.NONE;
 
@@ -139,6 +141,11 @@ public final class SequencerClient {
     /** Returns the highest committed position that a leader has reported. It is not a linearizable read position. */
     public long getCommittedPosition() {
         return committedPosition;
+    }
+
+    /** Returns the sequencers' time, by the leader's last heartbeat. It ignores this node's wall clock. */
+    public long estimateEpochMillis() {
+        return leaderClockMillis + (runtime.getNanoTime() - leaderClockNanos) / 1_000_000;
     }
 
     /** Returns the newest token table, or null until a leader has sent one. */
@@ -210,11 +217,13 @@ public final class SequencerClient {
      * the refusal, which is retryable if the leader's clock is about to pass that time.
      */
     public void advanceTimePast(long timeMillis, Consumer<Reply.@Nullable Failure> onDone) {
-        addCommand(
-                0,
-                AdminCommand.TIME_ENTRY,
-                new ByteWriter(10).writeSignedVarint(timeMillis).toByteArray(),
-                onDone);
+        advanceTimePast(timeMillis, true, onDone);
+    }
+
+    /** isRateLimited may be false only if the caller then appends an operation, so that such calls cannot fill an idle log. */
+    public void advanceTimePast(long timeMillis, boolean isRateLimited, Consumer<Reply.@Nullable Failure> onDone) {
+        var payload = new ByteWriter(11).writeSignedVarint(timeMillis).writeBoolean(isRateLimited);
+        addCommand(0, AdminCommand.TIME_ENTRY, payload.toByteArray(), onDone);
     }
 
     /** Handles a message whose first byte, type, has already been read. */
@@ -308,6 +317,8 @@ public final class SequencerClient {
         leaderLink = link;
         leaderTerm = term;
         admissionEpoch = epoch;
+        leaderClockMillis = state.getClockMillis();
+        leaderClockNanos = runtime.getNanoTime();
         refusedLedgers = SchemaMessages.toLedgerSet(state.getRefusedLedgersList());
         if (!state.getAccountQuotas().isEmpty()) {
             accountQuotas = AccountQuotas.decode(SchemaMessages.readField(state.getAccountQuotas()));

@@ -153,11 +153,11 @@ public final class RetryFilter {
     }
 
     /**
-     * A sequenced operation cannot be withdrawn, and the archive can fail at any time. An opening without memory is never
+     * A sequenced operation cannot be withdrawn, and the archive can fail at any time. An opening or a hold without memory is never
      * sequenced, so only a lookup can recognize a repeat.
      */
     private boolean isLookupMandatory(ClientConnection connection, Operation operation) {
-        return admission.exceedsAccountCapacity(operation)
+        return admission.exceedsCapacity(connection.getToken().principalNumber(), operation)
                 || lookups.mayNeedArchive(connection.getToken().principalNumber(), operation);
     }
 

@@ -58,7 +58,7 @@ public record CapturedBalance(OptionalLong balance, CaptureExtent extent) {
             isOpenedLater[0] |= operation.opensAccount() && operation.account == query.account();
             for (int leg = 0; leg < operation.legCount; leg++) {
                 if (operation.legLedgers[leg] == ledger && operation.legAccounts[leg] == query.account()) {
-                    laterAmount[0] += operation.legAmounts[leg];
+                    laterAmount[0] += operation.getBalanceChange(leg);
                 }
             }
         });

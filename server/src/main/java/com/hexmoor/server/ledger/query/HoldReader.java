@@ -7,17 +7,20 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.HoldPart;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.ledger.engine.state.OpenHolds;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.scheduling.HoldChange;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Answers the queries about holds. */
 final class HoldReader {
+    /** page is valid only if awaitedPosition is 0. Otherwise the undecided operation there may change it. */
+    record Listing(Reply.Holds page, long awaitedPosition) {}
+
     private HoldReader() {}
 
     /** Returns a position of query whose operation is undecided, or 0. */
@@ -50,53 +53,60 @@ final class HoldReader {
     }
 
     static Reply listDueHolds(ReplicaView view, Query.DueHolds query) {
-        List<HoldChange> due = view.getOpenHolds()
-                .listDueHolds(query.timeMicros(), query.afterUntilMicros(), query.afterPosition(), query.limit());
+        OpenHolds.DuePage page = view.getOpenHolds().listDueParts(query.timeMicros(), query.cursor(), query.limit());
         return new Reply.Holds(
-                view.getExecutedPosition(),
-                due.stream().map(HoldReader::createPart).toList(),
-                due.size() == query.limit());
+                page.nextCursor(),
+                page.parts().stream().map(HoldReader::createPart).toList(),
+                page.nextCursor() != 0);
     }
 
     /**
-     * Copies the open holds on the node thread, which must have decided the position of query. The result blocks, and adds those that have been
+     * Copies the open holds on the node thread, which must have executed the position of query. The result blocks, and adds those that have been
      * resolved since that position, so that all replicas give one answer.
      */
-    static Function<HistoryScanner, Reply> startListing(ReplicaView view, Query.AccountHolds query) {
+    static Function<HistoryScanner, Listing> startListing(ReplicaView view, Query.AccountHolds query) {
+        CaptureExtent extent = view.captureBalance(query.account()).extent();
         var partsByPosition = new TreeMap<Long, HoldPart>();
         view.getOpenHolds()
                 .listAccountHolds(query.account(), query.afterPosition(), query.limit() + 1)
                 .forEach(change -> partsByPosition.put(change.holdPosition(), createPart(change)));
-        long executedPosition = view.getExecutedPosition();
         int ledger = view.getLedger();
         return scanner -> {
-            var decoder = new RecordDecoder();
-            boolean found = query.position() < executedPosition && scanner.seekPosition(query.position() + 1);
-            for (; found && scanner.record.position <= executedPosition; found = scanner.next()) {
-                if (scanner.record.outcome == Outcome.COMMITTED
-                        && decoder.decodeOperation(scanner.record).resolvesHold()) {
-                    addResolvedPart(decoder.operation, ledger, query.account(), partsByPosition);
+            var awaitedPosition = new long[1];
+            extent.visitUndecidedOperations(scanner, query.position(), (operation, position) -> {
+                if (findHoldLeg(operation, ledger, query.account()) >= 0) {
+                    awaitedPosition[0] = position;
                 }
-            }
+            });
+            extent.visitAppliedOperations(scanner, query.position(), (_, operation) -> {
+                int leg = operation.resolvesHold() ? findHoldLeg(operation, ledger, query.account()) : -1;
+                if (leg >= 0) {
+                    partsByPosition.put(
+                            operation.holdPosition,
+                            new HoldPart(
+                                    operation.holdPosition, operation.holdUntilMicros, operation.sumAccountLegs(leg)));
+                }
+            });
             List<HoldPart> parts = partsByPosition.headMap(query.position(), true).values().stream()
                     .filter(part -> part.holdPosition() > query.afterPosition())
                     .toList();
-            return new Reply.Holds(
-                    query.position(),
-                    parts.subList(0, Math.min(parts.size(), query.limit())),
-                    parts.size() > query.limit());
+            return new Listing(
+                    new Reply.Holds(
+                            query.position(),
+                            parts.subList(0, Math.min(parts.size(), query.limit())),
+                            parts.size() > query.limit()),
+                    awaitedPosition[0]);
         };
     }
 
-    private static void addResolvedPart(Operation resolution, int ledger, long account, Map<Long, HoldPart> parts) {
-        for (int leg = 0; leg < resolution.legCount; leg++) {
-            if (resolution.legLedgers[leg] == ledger && resolution.legAccounts[leg] == account) {
-                parts.put(
-                        resolution.holdPosition,
-                        new HoldPart(
-                                resolution.holdPosition, resolution.holdUntilMicros, resolution.sumAccountLegs(leg)));
+    /** Returns a leg by which operation reserves or resolves a hold on account, or -1. */
+    private static int findHoldLeg(Operation operation, int ledger, long account) {
+        for (int leg = 0; operation.getHoldEffect() != HoldEffect.NONE && leg < operation.legCount; leg++) {
+            if (operation.legLedgers[leg] == ledger && operation.legAccounts[leg] == account) {
+                return leg;
             }
         }
+        return -1;
     }
 
     private static HoldPart createPart(HoldChange change) {

@@ -195,7 +195,7 @@ public final class ReplicaQueries {
         boolean isPastDecided = view.getDecidedPosition() < position && position <= view.getExecutedPosition();
         return nowNanos - pending.receivedNanos >= STALL_NANOS
                 && switch (pending.query) {
-                    case Query.Totals _, Query.AccountHolds _, Query.Events _ -> isPastDecided;
+                    case Query.Totals _, Query.Events _ -> isPastDecided;
                     case Query.Log log -> isPastDecided && view.getDecidedPosition() < log.fromPosition();
                     default -> awaitsOutcome(pending);
                 };
@@ -240,7 +240,7 @@ public final class ReplicaQueries {
             }
             case Query.Log log
             when nowNanos - pending.receivedNanos >= FULL_LOG_PAGE_WAIT_NANOS -> decidedPosition >= log.fromPosition();
-            case Query.Statement _, Query.Accounts _
+            case Query.Statement _, Query.Accounts _, Query.AccountHolds _
             when nowNanos - pending.receivedNanos >= ALL_OUTCOMES_WAIT_NANOS ->
                 view.getExecutedPosition() >= position && !awaitsOutcome(pending);
             default -> decidedPosition >= position;
@@ -253,8 +253,7 @@ public final class ReplicaQueries {
             case Query.HoldRecords holds ->
                 answerInBackground(
                         pending, queues.choosePageQueue(), scanner -> HoldReader.readRecords(scanner, holds));
-            case Query.AccountHolds holds ->
-                answerInBackground(pending, queues.choosePageQueue(), HoldReader.startListing(view, holds));
+            case Query.AccountHolds holds -> startHoldListing(pending, holds);
             case Query.DueHolds holds ->
                 pending.finish(pending.encodeAnswer(() -> HoldReader.listDueHolds(view, holds)));
             case Query.Statement statement -> startStatement(pending, statement, decidedPosition);
@@ -306,6 +305,22 @@ public final class ReplicaQueries {
                                 pending.finish(answer.message);
                             } else {
                                 deferQuery(pending, answer.awaitedPosition);
+                            }
+                        },
+                        cause -> failUnavailable(pending, cause));
+    }
+
+    private void startHoldListing(PendingQuery pending, Query.AccountHolds query) {
+        pending.awaitedPosition = 0;
+        view.getHistory()
+                .scan(
+                        queues.choosePageQueue(),
+                        HoldReader.startListing(view, query),
+                        listing -> {
+                            if (listing.awaitedPosition() == 0) {
+                                pending.finish(pending.encodeAnswer(listing::page));
+                            } else {
+                                deferQuery(pending, listing.awaitedPosition());
                             }
                         },
                         cause -> failUnavailable(pending, cause));

@@ -214,7 +214,8 @@ public final class Proposer {
     /** Appends command unless it is obsolete, or returns its refusal. It requires {@link #canAppendCommand}. */
     public Reply.@Nullable Failure executeCommand(AdminCommand command) {
         if (command.entryType() == SequencerState.TIME_ENTRY) {
-            return advanceTimePast(new ByteReader(command.payload()).readSignedVarint());
+            var payload = new ByteReader(command.payload());
+            return advanceTimePast(payload.readSignedVarint(), payload.readBoolean());
         }
         if (command.isObsolete(state.getTokens(), getLayout())) {
             return null;
@@ -325,7 +326,7 @@ public final class Proposer {
     }
 
     /** Refuses with OVERLOADED if a later attempt will succeed. */
-    private Reply.@Nullable Failure advanceTimePast(long cutoffMillis) {
+    private Reply.@Nullable Failure advanceTimePast(long cutoffMillis, boolean isRateLimited) {
         long clockMillis = clockRounds.getConfirmedEpochMillis();
         if (state.getTimeMillis() > cutoffMillis) {
             return null;
@@ -339,7 +340,8 @@ public final class Proposer {
             return new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
         }
         // Entries that only advance the time are rate-limited, because readers must not fill an idle log.
-        boolean isTooSoon = timeEntryPosition == state.getPosition()
+        boolean isTooSoon = isRateLimited
+                && timeEntryPosition == state.getPosition()
                 && clockMillis < state.getTimeMillis() + MAX_CUTOFF_WAIT_MILLIS;
         if (clockMillis <= cutoffMillis || isTooSoon) {
             return new Reply.Failure(ErrorCode.OVERLOADED, "the log has not passed the time yet");

@@ -51,6 +51,11 @@ public final class ClockRounds {
         return confirmedEpochMillis;
     }
 
+    /** Returns the group's time without a confirmation, so it may only schedule work. */
+    public long estimateEpochMillis() {
+        return clock.getEpochMillis();
+    }
+
     public void confirmRound(long round, long epochMillis) {
         if (round > confirmedRound) {
             confirmedRound = round;

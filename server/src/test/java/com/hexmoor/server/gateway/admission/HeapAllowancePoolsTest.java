@@ -27,7 +27,7 @@ class HeapAllowancePoolsTest {
         NodeRuntime runtime = new ComponentHarness(1, Map.of()).getRuntime();
         var sequencer = new SequencerClient(runtime, new PeerLinks(runtime), 1, new NoOpListener());
         for (int ledger = 0; ledger < gates.length; ledger++) {
-            gates[ledger] = new LedgerAdmission(runtime, 0, new UnreportedUsage(sequencer));
+            gates[ledger] = new LedgerAdmission(runtime, 0, sequencer);
             gates[ledger].allowance = new HeapAllowance(1, 400, false);
         }
     }

@@ -301,8 +301,9 @@ class HoldExecutionTest {
                                 .as("position %d", position)
                                 .isEqualTo(Outcome.isDuplicate(expected) ? Outcome.REPEAT : expected);
                     });
-            assertThat(engine.getOpenHolds().listDueHolds(Long.MAX_VALUE, Long.MIN_VALUE, 0, Integer.MAX_VALUE))
-                    .map(HoldChange::holdPosition)
+            assertThat(engine.getOpenHolds().listDueParts(Long.MAX_VALUE, 0, Integer.MAX_VALUE).parts().stream()
+                            .map(HoldChange::holdPosition)
+                            .distinct())
                     .containsExactlyInAnyOrderElementsOf(log.serial.getOpenHoldPositions());
             assertThat(engine.getOpenHolds().estimateBytes(1))
                     .isEqualTo(engine.getOpenHolds().estimateBytes());

@@ -6,13 +6,7 @@ import com.hexmoor.server.messages.HoldStatus;
 import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.scheduling.HoldChange;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.agrona.collections.Long2LongCounterMap;
 
 /**
@@ -22,26 +16,16 @@ import org.agrona.collections.Long2LongCounterMap;
  * <p>A replica can decide a resolution before its hold. The resolution's change is then kept, unlisted, until the hold's cancels it.
  */
 public final class OpenHolds {
-    /** The heap of one part, with its share of the account table's map. */
-    private static final int PART_BYTES = 320;
+    /** The heap of one part: 48 bytes of {@link HoldParts}, and up to 80 for its account's entry in the account table's map. */
+    private static final int PART_BYTES = 128;
 
     /** Bounds the size of a report. With more, under 1% of the budget is free. */
     private static final int MAX_REFUSED_PRINCIPALS = 100;
 
-    /** One account's part in a hold. */
-    private record Part(long account, long holdPosition, long untilMicros) {}
+    /** Some due parts, and the cursor for the rest, which is 0 after the last. */
+    public record DuePage(List<HoldChange> parts, int nextCursor) {}
 
-    private static final Comparator<Part> BY_ACCOUNT = (first, second) -> first.account != second.account
-            ? Long.compare(first.account, second.account)
-            : Long.compare(first.holdPosition, second.holdPosition);
-    private static final Comparator<Part> BY_DEADLINE = (first, second) -> first.untilMicros != second.untilMicros
-            ? Long.compare(first.untilMicros, second.untilMicros)
-            : first.holdPosition != second.holdPosition
-                    ? Long.compare(first.holdPosition, second.holdPosition)
-                    : Long.compare(first.account, second.account);
-
-    private final NavigableMap<Part, HoldChange> changes = new TreeMap<>(BY_ACCOUNT);
-    private final NavigableSet<Part> partsByDeadline = new TreeSet<>(BY_DEADLINE);
+    private final HoldParts parts = new HoldParts();
     private final Long2LongCounterMap partCountsByPrincipal = new Long2LongCounterMap(0);
     private long hash;
 
@@ -51,7 +35,7 @@ public final class OpenHolds {
     }
 
     public long estimateBytes() {
-        return (long) PART_BYTES * changes.size();
+        return (long) PART_BYTES * parts.getPartCount();
     }
 
     /** Returns the heap of the open holds that principal submitted. */
@@ -61,20 +45,11 @@ public final class OpenHolds {
 
     /** Returns up to limit of account's parts in the holds after afterPosition, in order of position. */
     public List<HoldChange> listAccountHolds(long account, long afterPosition, int limit) {
-        return changes
-                .subMap(new Part(account, afterPosition, 0), false, new Part(account, Long.MAX_VALUE, 0), true)
-                .values()
-                .stream()
-                .filter(HoldChange::opens)
-                .limit(limit)
-                .toList();
+        return parts.listAccountParts(account, afterPosition, limit);
     }
 
     /** Divides maxBytes among the principals by the rule of {@link FairBudget}. */
     public HoldStatus createStatus(long maxBytes) {
-        if (partsByDeadline.isEmpty()) {
-            return HoldStatus.NONE;
-        }
         long freeBytes = maxBytes - estimateBytes();
         var refusedPrincipals = new ArrayList<Long>();
         if (FairBudget.computeAvailableAmount(estimateBytes(), freeBytes) <= 0) {
@@ -85,26 +60,25 @@ public final class OpenHolds {
             });
         }
         boolean isFull = freeBytes <= 0 || refusedPrincipals.size() > MAX_REFUSED_PRINCIPALS;
-        return new HoldStatus(partsByDeadline.first().untilMicros, isFull, isFull ? List.of() : refusedPrincipals);
+        return new HoldStatus(
+                parts.findFirstDeadline(), isFull ? 0 : freeBytes / PART_BYTES, isFull ? List.of() : refusedPrincipals);
     }
 
-    /**
-     * Returns one part of each of up to limit holds whose deadline is at or before timeMicros. They are ordered by deadline and position, and
-     * follow the hold with afterUntilMicros and afterPosition.
-     */
-    public List<HoldChange> listDueHolds(long timeMicros, long afterUntilMicros, long afterPosition, int limit) {
+    /** Returns up to limit parts whose deadline is at or before timeMicros, in no order. cursor is 0 for the first page. */
+    public DuePage listDueParts(long timeMicros, int cursor, int limit) {
         var due = new ArrayList<HoldChange>();
-        for (Part part = partsByDeadline.higher(new Part(Long.MAX_VALUE, afterPosition, afterUntilMicros));
-                part != null && part.untilMicros <= timeMicros && due.size() < limit;
-                part = partsByDeadline.higher(new Part(Long.MAX_VALUE, part.holdPosition, part.untilMicros))) {
-            due.add(Objects.requireNonNull(changes.get(part)));
+        int part = cursor;
+        while (due.size() < limit && (part = parts.findDuePart(part, timeMicros)) != HoldParts.NONE) {
+            due.add(parts.readChange(part));
         }
-        return due;
+        return new DuePage(due, part);
     }
 
-    /** Writes nothing if there is no open hold, so it must end its section. */
+    /** Writes nothing if there is no open hold, so it must end its section. The order of the parts differs among replicas. */
     public void encode(ByteWriter out) {
-        changes.forEach((part, change) -> change.encode(out.writeVarint(part.account)));
+        for (int part = parts.findNextPart(HoldParts.NONE); part != HoldParts.NONE; part = parts.findNextPart(part)) {
+            parts.readChange(part).encode(out.writeVarint(parts.getAccount(part)));
+        }
     }
 
     /** Reads the rest of in. */
@@ -116,17 +90,19 @@ public final class OpenHolds {
 
     void applyChange(long account, HoldChange change) {
         hash += change.computeHash(account);
-        var part = new Part(account, change.holdPosition(), change.untilMicros());
-        HoldChange opposite = changes.remove(part);
-        if (opposite == null) {
-            changes.put(part, change);
-            if (change.opens()) {
-                partsByDeadline.add(part);
-                partCountsByPrincipal.incrementAndGet(change.principal());
-            }
-        } else if (opposite.opens()) {
-            partsByDeadline.remove(part);
-            partCountsByPrincipal.decrementAndGet(opposite.principal());
+        int part = parts.findPart(account, change.holdPosition());
+        if (part == HoldParts.NONE) {
+            parts.addPart(account, change);
+            countPart(change, 1);
+        } else {
+            countPart(parts.readChange(part), -1);
+            parts.removePart(part);
+        }
+    }
+
+    private void countPart(HoldChange change, int sign) {
+        if (change.opens()) {
+            partCountsByPrincipal.addAndGet(change.principal(), sign);
         }
     }
 }
