@@ -9,7 +9,8 @@ import java.time.Duration;
  * @param failoverTimeout how long a gateway may be silent before the client uses another
  * @param retryRefusals whether a retryable refusal is retried until the deadline, or reported at once. An operation
  *     that may have been sequenced is always retried.
- * @param preferredGateway the index in endpoints (modulo their count) to try first, or {@link #RANDOM_GATEWAY}
+ * @param preferredGateway the index in endpoints (modulo their count) to try first, or {@link #RANDOM_GATEWAY} for
+ *     the one that answers first, which is any of the nearest region
  * @param maxPendingBytes the memory for unanswered calls, above which a new call blocks
  * @param monotonicReads whether reads use the highest position seen instead of asking the sequencer. They then work
  *     without a sequencer and never go backwards, but may miss another client's latest writes.

@@ -74,6 +74,10 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         queue = new SendQueue(connector);
     }
 
+    void preferNearestGateway() {
+        connector.preferNearestGateway();
+    }
+
     CompletableFuture<Void> getFirstConnection() {
         return firstConnection;
     }

@@ -55,6 +55,9 @@ final class Dispatcher {
         budget = new MemoryBudget(options.maxPendingBytes());
         session = new ClientSession(
                 transport, token, options, firstGateway, SendWindow.DEFAULT_BYTES, budget, System::nanoTime);
+        if (options.preferredGateway() == ClientOptions.RANDOM_GATEWAY) {
+            session.preferNearestGateway();
+        }
     }
 
     ClientSession getSession() {

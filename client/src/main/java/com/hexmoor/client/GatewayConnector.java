@@ -30,6 +30,9 @@ final class GatewayConnector implements GatewayConnection.Owner {
 
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
+    /** Bounds the cost of a connection in a cluster with many gateways. */
+    private static final int MAX_CONCURRENT_HANDSHAKES = 12;
+
     private final GatewayTransport transport;
     private final Hello hello;
     private final GatewaySelector selector;
@@ -56,6 +59,11 @@ final class GatewayConnector implements GatewayConnection.Owner {
     private int ledgerCount;
     private int nextGateway;
     private int ticksUntilNextAttempt;
+    private boolean prefersNearest;
+    private boolean isHomeUndecided;
+
+    /** The number of handshakes that the next attempt starts at once. */
+    private int concurrentHandshakeCount;
 
     /** The user of the connection. */
     interface Handler {
@@ -107,6 +115,13 @@ final class GatewayConnector implements GatewayConnection.Owner {
         failoverTicks = (int) Math.min(Integer.MAX_VALUE, Math.max(2 * PING_TICKS, timeoutMillis / TICK_MILLIS));
     }
 
+    /** Makes the first connection, and each after a failure, go to the gateway whose handshake ends first. */
+    void preferNearestGateway() {
+        prefersNearest = true;
+        isHomeUndecided = true;
+        concurrentHandshakeCount = Math.min(MAX_CONCURRENT_HANDSHAKES, getGatewayCount());
+    }
+
     boolean isConnected() {
         return current != null;
     }
@@ -147,7 +162,8 @@ final class GatewayConnector implements GatewayConnection.Owner {
             int gateway = nextGateway;
             nextGateway = (gateway + 1) % getGatewayCount();
             if (handshakes.stream().noneMatch(attempt -> attempt.gateway == gateway)) {
-                ticksUntilNextAttempt = failoverTicks;
+                concurrentHandshakeCount = Math.max(0, concurrentHandshakeCount - 1);
+                ticksUntilNextAttempt = concurrentHandshakeCount > 0 ? 0 : failoverTicks;
                 handshakes.add(openConnection(gateway));
             }
         }
@@ -290,6 +306,10 @@ final class GatewayConnector implements GatewayConnection.Owner {
     private void adoptConnection(GatewayConnection attempt, Welcome welcome) {
         failures.clear();
         current = attempt;
+        if (isHomeUndecided) {
+            isHomeUndecided = false;
+            selector.setHomeGateway(attempt.gateway);
+        }
         nextGateway = (attempt.gateway + 1) % getGatewayCount();
         selector.watchConnection(() -> handler.onConnected(welcome));
     }
@@ -303,12 +323,14 @@ final class GatewayConnector implements GatewayConnection.Owner {
         if (!handshakes.remove(attempt)) {
             selector.cancelComparisons();
             current = null;
+            concurrentHandshakeCount = prefersNearest ? Math.min(MAX_CONCURRENT_HANDSHAKES, getGatewayCount() - 1) : 0;
             handler.onDisconnected();
             return;
         }
         failures.put(attempt.gateway, latestFailure);
         if (failures.size() < getGatewayCount()) {
-            ticksUntilNextAttempt = failures.containsKey(nextGateway) ? RECONNECT_TICKS : 0;
+            boolean mustWait = failures.containsKey(nextGateway) || (prefersNearest && !handshakes.isEmpty());
+            ticksUntilNextAttempt = mustWait ? RECONNECT_TICKS : 0;
             connectIfDue();
             return;
         }

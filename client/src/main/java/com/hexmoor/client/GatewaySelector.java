@@ -94,6 +94,10 @@ final class GatewaySelector {
         }
     }
 
+    void setHomeGateway(int gateway) {
+        homeGateway = gateway;
+    }
+
     /** Prevents a return to gateway, whose defect a probe may not show. */
     void avoidGateway(int gateway) {
         homeGateway = gateway == homeGateway ? (gateway + 1) % gatewayCount.getAsInt() : homeGateway;

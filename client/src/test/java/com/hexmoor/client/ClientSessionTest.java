@@ -189,6 +189,34 @@ class ClientSessionTest implements ResultListener {
     }
 
     @Test
+    void prefersTheGatewayWhoseHandshakeEndsFirst() {
+        timeoutMillis = 60_000;
+        createSession(4, true);
+        session.preferNearestGateway();
+        session.flush();
+        assertThat(gateways.links).extracting(link -> link.gateway).containsExactly(0, 1, 2, 3);
+        FakeGateways.Link nearest = gateways.links.get(2).sendWelcome();
+        assertThat(gateways.links).filteredOn(link -> !link.isClosed).containsExactly(nearest);
+
+        submit(1);
+        nearest.listener.onClosed("reset");
+        session.flush();
+        assertThat(gateways.links.subList(4, gateways.links.size()))
+                .extracting(link -> link.gateway)
+                .containsExactly(3, 0, 1);
+        FakeGateways.Link neighbor = gateways.getLastLink().sendWelcome();
+        assertThat(neighbor.receivedIds).containsExactly(1L);
+
+        lastId = 1;
+        while (neighbor.receivedIds.contains(lastId) && nowNanos < TimeUnit.SECONDS.toNanos(11)) {
+            neighbor.sendCommit(lastId);
+            runTraffic(GatewayConnector.TICK_MILLIS);
+        }
+        assertThat(gateways.getLastLink().gateway).isEqualTo(2);
+        assertThat(gateways.getLastLink().receivedIds).contains(lastId);
+    }
+
+    @Test
     void resendsElsewhereWhatAStoppingGatewayRefuses() {
         FakeGateways.Link stopping = connect(2, false);
         advanceTime(1000, true);
@@ -647,11 +675,15 @@ class ClientSessionTest implements ResultListener {
     }
 
     private void startSession(int gatewayCount, boolean retryRefusals) {
+        createSession(gatewayCount, retryRefusals);
+        session.flush();
+    }
+
+    private void createSession(int gatewayCount, boolean retryRefusals) {
         gateways = new FakeGateways(gatewayCount);
         ClientOptions options = ClientOptions.DEFAULTS.withRetryRefusals(retryRefusals);
         session = new ClientSession(
                 gateways, "token", options, 0, windowBytes, new MemoryBudget(Long.MAX_VALUE), () -> nowNanos);
-        session.flush();
     }
 
     private FakeGateways.Link connect(int gatewayCount, boolean retryRefusals) {

@@ -81,6 +81,10 @@ final class BenchOptions {
     @Nullable
     Double startEpochSeconds;
 
+    @Option(names = "--zone", paramLabel = "Z", description = "Send the load only to the gateways of this zone.")
+    @Nullable
+    Integer zone;
+
     @Option(names = "--open-only", description = "Open the accounts and run no load.")
     boolean opensOnly;
 

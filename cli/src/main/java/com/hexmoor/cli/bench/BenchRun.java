@@ -4,6 +4,9 @@ import com.hexmoor.cli.accounts.AccountFile;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.server.cluster.ClusterFiles;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
@@ -83,13 +86,15 @@ final class BenchRun {
 
     /** Runs the load on new connections, and verifies it. */
     RunResult executeRun(Path directory, ClientConfig config, Duration timeout) throws InterruptedException {
+        List<ClientConfig> targets =
+                options.zone == null ? List.of(config) : pinToZone(directory, config, options.zone);
+        int gatewayCount = options.zone == null ? config.endpoints().size() : targets.size();
         // A replay keeps the file's order by using one connection.
         int defaultCount = options.transfersFile != null
                 ? 1
-                : ConnectionPool.countBalancedConnections(
-                        traffic.size(), instance.count(), config.endpoints().size());
+                : ConnectionPool.countBalancedConnections(traffic.size(), instance.count(), gatewayCount);
         int connectionCount = Objects.requireNonNullElse(options.connectionCount, defaultCount);
-        try (ConnectionPool pool = new ConnectionPool(config, timeout, traffic.size())) {
+        try (ConnectionPool pool = new ConnectionPool(targets, timeout, traffic.size())) {
             return measureLoad(
                     pool.openConnections(connectionCount, instance.index() * connectionCount),
                     timeout,
@@ -97,6 +102,19 @@ final class BenchRun {
                             ? MetricSample.fetchAll(directory, config)
                             : new MetricSample(Map.of()));
         }
+    }
+
+    /** Returns a copy of config for each gateway in zone. A client with one endpoint uses no other gateway. */
+    private static List<ClientConfig> pinToZone(Path directory, ClientConfig config, int zone) {
+        List<ClientConfig> targets =
+                ClusterToml.read(new ClusterFiles(directory).getClusterFile()).findNodes(Role.GATEWAY).stream()
+                        .filter(gateway -> gateway.site() == zone)
+                        .map(gateway -> config.withEndpoints(List.of(gateway.formatAddress(gateway.clientPort()))))
+                        .toList();
+        if (targets.isEmpty()) {
+            throw new IllegalArgumentException("cluster.toml has no gateway in --zone " + zone);
+        }
+        return targets;
     }
 
     private RunResult measureLoad(

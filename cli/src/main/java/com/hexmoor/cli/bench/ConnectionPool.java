@@ -20,13 +20,14 @@ final class ConnectionPool implements AutoCloseable {
     /** Seconds of transfers at any thread's rate. Beyond it the sender blocks, which counts as latency. */
     private static final long MAX_PENDING_BYTES = 256 << 20;
 
-    private final ClientConfig config;
+    private final List<ClientConfig> targets;
     private final Duration timeout;
     private final EventLoopGroup eventLoops;
     private final List<List<HexmoorClient>> groups = new ArrayList<>();
 
-    ConnectionPool(ClientConfig config, Duration timeout, int groupCount) {
-        this.config = config;
+    /** Consecutive connections use consecutive targets. */
+    ConnectionPool(List<ClientConfig> targets, Duration timeout, int groupCount) {
+        this.targets = targets;
         this.timeout = timeout;
         eventLoops = new MultiThreadIoEventLoopGroup(
                 groupCount, new DefaultThreadFactory("load-io", true), Sockets.createIoHandlerFactory());
@@ -58,6 +59,7 @@ final class ConnectionPool implements AutoCloseable {
             }
             // The event loops take turns, as the groups do.
             EventLoop eventLoop = eventLoops.next();
+            ClientConfig config = targets.get((firstGateway + index) % targets.size());
             pending.add(
                     HexmoorClient.connectAsync(config, options.withPreferredGateway(firstGateway + index), eventLoop));
         }

@@ -42,7 +42,7 @@ final class HostPlanner {
         return List.copyOf(addressed);
     }
 
-    /** Puts host n in zone n mod 3, and returns an entry for each node, with each role's zones in turn. */
+    /** Puts host n in its region's zone or else in zone n mod 3, and returns an entry for each node, with each role's zones in turn. */
     private static List<HostsFile.Entry> assignRoles(List<HostsFile.Entry> hosts, List<String> ledgers) {
         if (hosts.size() < ZONE_COUNT) {
             throw new IllegalArgumentException(
@@ -51,10 +51,7 @@ final class HostPlanner {
         record Ranked(int rank, HostsFile.Entry node) {}
         List<Ranked> nodes = new ArrayList<>();
         for (int zone = 0; zone < ZONE_COUNT; zone++) {
-            List<HostsFile.Entry> zoneHosts = IntStream.iterate(
-                            zone, index -> index < hosts.size(), index -> index + ZONE_COUNT)
-                    .mapToObj(hosts::get)
-                    .toList();
+            List<HostsFile.Entry> zoneHosts = listZoneHosts(hosts, zone);
             Map<Role, Integer> roleCounts = new EnumMap<>(Role.class);
             for (HostsFile.Entry node : ZoneLayout.assignRoles(zoneHosts, zone, ledgers)) {
                 nodes.add(new Ranked(roleCounts.merge(node.role(), 1, Integer::sum), node));
@@ -64,6 +61,13 @@ final class HostPlanner {
                         ranked -> ROLE_ORDER.indexOf(ranked.node().role()))
                 .thenComparingInt(Ranked::rank));
         return nodes.stream().map(Ranked::node).toList();
+    }
+
+    private static List<HostsFile.Entry> listZoneHosts(List<HostsFile.Entry> hosts, int zone) {
+        return IntStream.range(0, hosts.size())
+                .filter(index -> Objects.requireNonNullElse(hosts.get(index).zone(), index % ZONE_COUNT) == zone)
+                .mapToObj(hosts::get)
+                .toList();
     }
 
     private static List<NodeConfig> assignLedgers(List<HostsFile.Entry> entries, List<String> ledgers) {

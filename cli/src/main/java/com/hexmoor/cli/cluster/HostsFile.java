@@ -7,13 +7,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Parses lines of the form {@code HOST [ROLE [ZONE]] [cores=N] [ledgers=CODE,...] [id=ID]}; # starts a comment. */
+/** Parses lines of the form {@code HOST [ROLE [ZONE]] [region=NAME] [cores=N] [ledgers=CODE,...] [id=ID]}; # starts a comment. */
 final class HostsFile {
     private static final Pattern FIELD = Pattern.compile("[^\\s,;\uFEFF]+");
 
@@ -22,9 +24,14 @@ final class HostsFile {
             String host,
             @Nullable Role role,
             @Nullable Integer zone,
+            @Nullable String region,
             int coreCount,
             List<String> ledgers,
-            @Nullable String id) {}
+            @Nullable String id) {
+        Entry withZone(int newZone) {
+            return new Entry(host, role, newZone, region, coreCount, ledgers, id);
+        }
+    }
 
     private HostsFile() {}
 
@@ -46,12 +53,37 @@ final class HostsFile {
                 throw new IllegalArgumentException(file + " line " + (index + 1) + ": " + e.getMessage(), e);
             }
         }
-        return entries;
+        return entries.stream().anyMatch(entry -> entry.region() != null) ? assignZones(file, entries) : entries;
+    }
+
+    /** Makes each region a zone, in the order of their first lines. */
+    private static List<Entry> assignZones(Path file, List<Entry> entries) {
+        Map<String, String> regionsByHost = new LinkedHashMap<>();
+        for (Entry entry : entries) {
+            if (entry.region() == null || entry.zone() != null) {
+                throw new IllegalArgumentException(
+                        file + ": host " + entry.host() + " needs region=NAME in place of a zone, like the others");
+            }
+            String previous = regionsByHost.putIfAbsent(entry.host(), entry.region());
+            if (previous != null && !previous.equals(entry.region())) {
+                throw new IllegalArgumentException(
+                        file + ": host " + entry.host() + " is in both " + previous + " and " + entry.region());
+            }
+        }
+        List<String> regions = regionsByHost.values().stream().distinct().toList();
+        if (regions.size() != ClusterConfig.ZONE_COUNT) {
+            throw new IllegalArgumentException(file + " names the regions " + regions
+                    + ", but a cluster needs exactly 3, so that the loss of any one leaves a majority");
+        }
+        return entries.stream()
+                .map(entry -> entry.withZone(regions.indexOf(entry.region())))
+                .toList();
     }
 
     private static Entry parseEntry(List<String> fields) {
         Role role = null;
         Integer zone = null;
+        String region = null;
         int coreCount = 1;
         String id = null;
         List<String> ledgers = new ArrayList<>();
@@ -67,21 +99,23 @@ final class HostsFile {
             switch (key) {
                 case "role" -> role = Role.parse(value);
                 case "zone" -> zone = parseInteger(key, value, 0, ClusterConfig.ZONE_COUNT - 1);
+                case "region" -> region = value.isEmpty() ? null : value.toLowerCase(Locale.ROOT);
                 case "cores" -> coreCount = parseInteger(key, value, 1, 4096);
                 case "ledgers" -> ledgers.add(value);
                 case "id" -> id = value;
                 default ->
                     throw new IllegalArgumentException("unexpected \"" + field
-                            + "\"; expected HOST [ROLE [ZONE]] [cores=N] [ledgers=CODE,...] [id=ID]");
+                            + "\"; expected HOST [ROLE [ZONE]] [region=NAME] [cores=N] [ledgers=CODE,...] [id=ID]");
             }
         }
         if (role == null && (zone != null || id != null || !ledgers.isEmpty())) {
-            throw new IllegalArgumentException("a line with other options than cores needs a role");
+            throw new IllegalArgumentException("a line with other options than region and cores needs a role");
         }
         return new Entry(
                 fields.getFirst(),
                 role,
                 zone,
+                region,
                 coreCount,
                 ledgers.isEmpty() ? List.of() : LedgerLists.normalize(ledgers),
                 id);

@@ -6,10 +6,13 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.process.archive.Archives;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +41,7 @@ public final class InitCommand implements Callable<Integer> {
             names = "--hosts",
             required = true,
             paramLabel = "FILE",
-            description = "Lines of HOST [ROLE [ZONE]] [cores=N] [ledgers=CODE,...] [id=ID].")
+            description = "Lines of HOST [ROLE [ZONE]] [region=NAME] [cores=N] [ledgers=CODE,...] [id=ID].")
     Path hostsFile;
 
     @Option(names = "--base-port", paramLabel = "PORT", description = "The first port on each host (default: 7400).")
@@ -49,10 +52,12 @@ public final class InitCommand implements Callable<Integer> {
         List<String> ledgers = options.findLedgers().orElse(LedgerLists.createDefaults(DEFAULT_LEDGER_COUNT));
         List<HostsFile.Entry> entries = HostsFile.read(hostsFile);
         List<NodeConfig> nodes = HostPlanner.planNodes(entries, ledgers, basePort);
+        boolean hasRegions = entries.stream().anyMatch(entry -> entry.region() != null);
+        Settings settings = new Settings(hasRegions ? Map.of(SettingKeys.ZONE_SCOPE.name(), "region") : Map.of())
+                .withOverrides(options.createSettings().values());
         ClusterConfig cluster = ClusterInitializer.initialize(
                 new ClusterFiles(directory.getPath()),
-                (clusterId, tokenHash) ->
-                        new ClusterConfig(clusterId, ledgers, nodes, tokenHash, options.createSettings()));
+                (clusterId, tokenHash) -> new ClusterConfig(clusterId, ledgers, nodes, tokenHash, settings));
         nodes.forEach(node -> command.commandLine().getOut().println(node.id() + " " + node.host()));
         command.commandLine()
                 .getErr()

@@ -183,6 +183,6 @@ final class ZoneLayout {
     }
 
     private void addNode(HostsFile.Entry host, Role role, List<String> ledgers) {
-        nodes.add(new HostsFile.Entry(host.host(), role, zone, host.coreCount(), ledgers, null));
+        nodes.add(new HostsFile.Entry(host.host(), role, zone, host.region(), host.coreCount(), ledgers, null));
     }
 }

@@ -9,6 +9,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Pem;
+import com.hexmoor.server.cluster.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,6 +104,31 @@ class InitCommandTest {
                 .filteredOn(node -> node.host().startsWith("small"))
                 .hasSize(smallCount)
                 .allSatisfy(node -> assertThat(node.ledgers()).isNotEmpty().doesNotContain(0, 1));
+    }
+
+    @Test
+    void plansAZoneInEachRegionWhateverTheOrderOfTheHosts() throws IOException {
+        runInit("e1 region=east\ne2 region=East\nw1 region=west\nn1 region=north\nw2 region=west\n", 4)
+                .assertSucceeded();
+
+        assertThat(readCluster().nodes())
+                .allSatisfy(node -> assertThat(node.zone())
+                        .isEqualTo("ewn".indexOf(node.host().charAt(0))));
+        assertThat(readCluster().findNodes(Role.GATEWAY))
+                .extracting(NodeConfig::zone)
+                .contains(0, 1, 2);
+        assertThat(readCluster().settings().values()).containsEntry("zone_scope", "region");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a region=x/b region=y/c region=y         | names the regions [x, y], but a cluster needs exactly 3
+            a region=x/b region=y/c                  | host c needs region=NAME
+            a region=x/b region=y/c relay 2 region=z | host c needs region=NAME in place of a zone
+            a region=x/b region=y/a region=z         | host a is in both x and z
+            """)
+    void refusesRegionsThatAreNotThreeZones(String hosts, String expectedCause) throws IOException {
+        runInit(hosts.replace('/', '\n'), 4).assertFailedWith(expectedCause);
     }
 
     @Test

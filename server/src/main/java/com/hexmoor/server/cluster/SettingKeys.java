@@ -132,8 +132,8 @@ public final class SettingKeys {
             SettingType.ofLong(5, MAX_INT),
             100L,
             OPERATOR,
-            "The shortest election timeout; heartbeats are five times as frequent. Raise it if the network's "
-                    + "delay causes elections."));
+            "The shortest election timeout; heartbeats are five times as frequent. Twice the measured round trip "
+                    + "between sequencers applies if that is longer."));
 
     public static final Setting.WithDefault<Long> LINK_TIMEOUT_MILLIS = register(new Setting.WithDefault<>(
             "link_timeout_millis",
@@ -141,6 +141,23 @@ public final class SettingKeys {
             5000L,
             OPERATOR,
             "Silence after which a link between nodes closes; whole seconds, at least 3."));
+
+    public static final Setting.WithDefault<String> ZONE_SCOPE = register(new Setting.WithDefault<>(
+            "zone_scope",
+            SettingType.ofChoice("local", "region"),
+            "local",
+            OPERATOR,
+            "With `region`, which `init` sets for [regions](regions.md), a transfer crosses to a zone once for each "
+                    + "of its sequencers. With `local`, busy gateways also send it to the relays, which relieves "
+                    + "the sequencers."));
+
+    public static final Setting.WithDefault<Integer> SIMULATED_ROUND_TRIP_MILLIS = register(new Setting.WithDefault<>(
+            "simulated_round_trip_millis",
+            SettingType.ofInt(0, 1000),
+            0,
+            OPERATOR,
+            "Adds this round trip to the links between zones, to try [regions](regions.md) on one machine. "
+                    + "It applies only to nodes on a loopback address."));
 
     public static final Setting.WithDefault<String> TRUSTED_SEQUENCERS = register(new Setting.WithDefault<>(
             "trusted_sequencers",

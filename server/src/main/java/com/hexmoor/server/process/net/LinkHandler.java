@@ -34,6 +34,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     private final List<ByteBuf> unsentFrames = new ArrayList<>();
     private @Nullable SocketLink link;
     private @Nullable Future<?> ticker;
+    private long simulatedDelayMicros;
     private int readCount;
     private boolean isWritable;
     private boolean isClosed;
@@ -63,6 +64,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
     final SocketLink createLink(int peer, ManagedLink.Listener listener, boolean isAccepted) {
         link = new SocketLink(transport, this, peer, listener, isAccepted);
+        simulatedDelayMicros = transport.getSimulatedDelayMicros(peer);
         return link;
     }
 
@@ -163,8 +165,23 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
         SocketLink target = link;
         if (target == null) {
             onFirstFrame(frame);
-            return;
+        } else if (simulatedDelayMicros == 0) {
+            postFrame(target, frame);
+        } else {
+            runAfterSimulatedDelay(() -> postFrame(target, frame));
         }
+    }
+
+    /** The event loop runs such tasks in the order of the calls. */
+    private void runAfterSimulatedDelay(Runnable task) {
+        if (simulatedDelayMicros == 0 || eventLoop.isShuttingDown()) {
+            task.run();
+        } else {
+            eventLoop.schedule(task, simulatedDelayMicros, TimeUnit.MICROSECONDS);
+        }
+    }
+
+    private void postFrame(SocketLink target, byte[] frame) {
         InboundThrottle throttle = transport.getThrottle();
         throttle.onReceived(channel, frame.length);
         transport.getCounters().receivedMessages.increment();
@@ -223,7 +240,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
         decoder.release();
         writeUnsentFrames();
         if (link != null) {
-            link.postClose();
+            runAfterSimulatedDelay(link::postClose);
         }
         onClosed(closeReason);
     }

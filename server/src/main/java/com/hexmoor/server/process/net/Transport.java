@@ -158,6 +158,14 @@ public final class Transport {
         return timeoutTicks;
     }
 
+    /** Returns the simulated delay of a message from the node with index peer, or from a client. */
+    long getSimulatedDelayMicros(int peer) {
+        boolean isDelayed = peer != Link.CLIENT
+                && self.isLoopback()
+                && cluster.nodes().get(peer).site() != self.site();
+        return isDelayed ? 500L * cluster.settings().get(SettingKeys.SIMULATED_ROUND_TRIP_MILLIS) : 0;
+    }
+
     void reportFatalError(Throwable failure) {
         onFatalError.accept(failure);
     }

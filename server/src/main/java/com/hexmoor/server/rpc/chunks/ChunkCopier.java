@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -93,7 +94,12 @@ public final class ChunkCopier {
         filteredRecipients.clear();
         List<NodeConfig> sequencers = cluster.findNodes(Role.SEQUENCER);
         sequencers.forEach(sequencer -> wholeRecipients.add(sequencer.index()));
+        boolean hasRegions = cluster.settings().get(SettingKeys.ZONE_SCOPE).equals("region");
         for (NodeConfig relay : cluster.findNodes(Role.RELAY)) {
+            // A relay in another region gets the records from the sequencer there.
+            if (hasRegions && relay.site() != runtime.getSelf().site()) {
+                continue;
+            }
             // Bytes cost less between two nodes of one machine than over the network.
             if (!relay.isLoopback()
                     && sequencers.stream()

@@ -124,7 +124,9 @@ final class Election {
         }
         if (phase == Phase.PRE_VOTE) {
             // Of two simultaneous candidates exactly one withdraws, which avoids a split vote.
-            if (logOrder == 0 && state.self < candidate && nowNanos - phaseStartNanos < state.timeout.getNanos() / 4) {
+            if (logOrder == 0
+                    && state.self < candidate
+                    && nowNanos - phaseStartNanos < state.timeout.getRequestCrossingNanos()) {
                 return false;
             }
             phase = Phase.IDLE;

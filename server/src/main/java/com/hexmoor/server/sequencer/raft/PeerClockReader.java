@@ -33,6 +33,7 @@ public final class PeerClockReader implements PeerClock {
     private long requestedRound;
     private long answeredRequestNanos = Long.MIN_VALUE;
     private long roundTripNanos;
+    private long nextSampleNanos = Long.MIN_VALUE;
 
     /** The generation of the witnesses' requests that started when the peer's offset last changed. */
     private long generation;
@@ -97,6 +98,11 @@ public final class PeerClockReader implements PeerClock {
             return;
         }
         answeredRequestNanos = request.sendNanos;
+        // The requests of rounds are too frequent to outlast a pause.
+        if (request.sendNanos >= nextSampleNanos) {
+            nextSampleNanos = state.runtime.getNanoTime() + INTERVAL_NANOS / 2;
+            state.timeout.addRoundTrip(peer, state.runtime.getNanoTime() - request.sendNanos);
+        }
         roundTripNanos = Math.clamp(
                 state.runtime.getNanoTime() - request.sendNanos, 0, roundTripNanos + MAX_ROUND_TRIP_STEP_NANOS);
         state.clock.addUpperBound(peer, epochMillis, request.sendNanos);
