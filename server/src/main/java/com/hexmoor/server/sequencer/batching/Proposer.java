@@ -255,11 +255,16 @@ public final class Proposer {
 
     /** Retires the source of move, unless a change of the layout is still uncommitted. */
     public void finishMove(Layout.Move move) {
-        if (getLayout().version() == runtime.getCluster().layout().version() && !runtime.isLayoutDisputed()) {
-            appendCommand(
-                    SequencerState.LAYOUT_ENTRY,
-                    LayoutChanges.finishMove(getLayout(), move).toBytes());
+        changeLayout(LayoutChanges.finishMove(runtime.getCluster().layout(), move));
+    }
+
+    /** Appends next, the successor of this node's layout. Returns false instead while a change is still uncommitted. */
+    public boolean changeLayout(Layout next) {
+        if (getLayout().version() != runtime.getCluster().layout().version() || runtime.isLayoutDisputed()) {
+            return false;
         }
+        appendCommand(SequencerState.LAYOUT_ENTRY, next.toBytes());
+        return true;
     }
 
     /** Appends the chunks whose time is confirmed, and returns when the next batch is due. An idle leader does not wait. */
