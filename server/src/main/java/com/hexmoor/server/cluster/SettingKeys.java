@@ -190,14 +190,6 @@ public final class SettingKeys {
             "The mean rate at which a replica's [checkpoints](internals/storage.md#checkpoints) rehash accounts "
                     + "that have not changed."));
 
-    public static final Setting.WithDefault<String> ACCOUNT_PARTITIONS = register(new Setting.WithDefault<>(
-            "account_partitions",
-            SettingType.ofChoice("on", "off"),
-            "off",
-            DEVELOPER,
-            "With `on`, four or more workers share the accounts of one busy ledger, which can raise its rate "
-                    + "on a host with idle cores."));
-
     public static final Setting.WithDefault<String> ADAPTIVE_WORKERS = register(new Setting.WithDefault<>(
             "adaptive_workers",
             SettingType.ofChoice("on", "off"),

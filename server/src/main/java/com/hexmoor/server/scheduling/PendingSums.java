@@ -44,9 +44,6 @@ public final class PendingSums extends Padded {
     /** With amounts of at most Bounds.WIDTH_UNIT, this keeps the sums below 2^61. */
     private static final int MAX_UNORDERED_COUNT = 1 << 21;
 
-    /** The most legs that may be added before the operations that precede them have run. */
-    public static final int MAX_ROUND_LEGS = 1 << 16;
-
     static final int PREFETCH_RUN = 128;
 
     private final QueuePool pool;
@@ -75,33 +72,11 @@ public final class PendingSums extends Padded {
 
     /** Returns a new tag. The caller must give the account a leg or a queue. */
     public int createTag(long account) {
-        return assignTag(allocateTag(), account);
-    }
-
-    /** Fills the first count elements with tags, each of which must be assigned or released before the next trimming. */
-    public void reserveTags(int[] reservedTags, int count) {
-        for (int item = 0; item < count; item++) {
-            reservedTags[item] = allocateTag();
-        }
-    }
-
-    /** Like {@link #createTag} with a reserved tag. Threads may call it, and add unordered legs, for distinct accounts. */
-    public int assignTag(int reservedTag, long account) {
-        records[reservedTag * STRIDE + ACCOUNT] = ~account;
-        return reservedTag;
-    }
-
-    public void releaseReservedTags(int[] reservedTags, int start, int limit) {
-        for (int item = start; item < limit; item++) {
-            tags.releaseId(reservedTags[item]);
-        }
-    }
-
-    private int allocateTag() {
         int tag = tags.allocateId();
         if (tag * STRIDE >= records.length) {
             records = Arrays.copyOf(records, 2 * Integer.highestOneBit(tag) * STRIDE);
         }
+        records[tag * STRIDE + ACCOUNT] = ~account;
         return tag;
     }
 
@@ -175,11 +150,6 @@ public final class PendingSums extends Padded {
     /** Returns whether the sums alone give the bounds of the account with tag, and can take another leg. */
     public boolean acceptsUnorderedLeg(int tag) {
         return records[tag * STRIDE + STATE] < (pool.exactOnly ? 1 : MAX_UNORDERED_COUNT);
-    }
-
-    /** Like {@link #acceptsUnorderedLeg}, but the account also takes {@link #MAX_ROUND_LEGS} more legs without getting a queue. */
-    public boolean acceptsEarlyLeg(int tag) {
-        return records[tag * STRIDE + STATE] < (pool.exactOnly ? 0 : MAX_UNORDERED_COUNT - MAX_ROUND_LEGS);
     }
 
     /** Returns the lower bound of an account that has no queue; balance is the store's. */

@@ -15,16 +15,13 @@ class WorkerFaultTest {
     private static final long CUSTOMER_BALANCE = 20_000;
     private static final int RATE = 5000;
 
-    /** Five workers also partition the accounts. */
     @ParameterizedTest
     @ValueSource(strings = {"3", "5"})
     void workersAgreeWithSerialExecutionAcrossRestarts(
             String workerCount, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         var topology = new Topology(List.of("USD", "EUR"), 1, 2, 0);
-        try (var cluster = new FaultCluster(
-                directory,
-                topology,
-                Map.of("account_partitions", "on", "workers", workerCount, "parallel_threshold", "1"))) {
+        try (var cluster =
+                new FaultCluster(directory, topology, Map.of("workers", workerCount, "parallel_threshold", "1"))) {
             cluster.startAllNodes();
             try (Audit audit = cluster.startAuditAtRate(CUSTOMER_BALANCE, RATE)) {
                 List<String> ledgerNodes = cluster.listNodes(node -> node.role() == Role.LEDGER);

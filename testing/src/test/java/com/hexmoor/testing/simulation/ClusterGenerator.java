@@ -122,8 +122,6 @@ final class ClusterGenerator {
 
     private void drawSettings(Scenario scenario) {
         settings.put("scheduling", random.pickElement(List.of("locks", "bounds", "deferred", "deferred", "deferred")));
-        // A process with fewer than four workers runs without them.
-        settings.put("account_partitions", "on");
         settings.put("parallel_threshold", random.pickElement(List.of("1", "1", "8", "2048")));
         drawSetting("checkpoint_interval_millis", 20, 3000);
         drawPowerOfTwo("relay_window_positions", 5, 12);

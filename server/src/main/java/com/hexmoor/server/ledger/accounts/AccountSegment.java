@@ -1,8 +1,6 @@
 package com.hexmoor.server.ledger.accounts;
 
 import com.hexmoor.server.runtime.CorruptDataException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -15,7 +13,6 @@ import org.agrona.collections.IntArrayList;
 final class AccountSegment {
     private static final int RECORD_SHIFT = 2;
     private static final int WORD_SHIFT = 6;
-    private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
     static final int RECORD_LONGS = 1 << RECORD_SHIFT;
     /** The longs in a cache line. */
@@ -97,11 +94,6 @@ final class AccountSegment {
     static void markChanged(long[] changedSlots, int offset) {
         int slotIndex = offset >>> RECORD_SHIFT;
         changedSlots[slotIndex >>> WORD_SHIFT] |= 1L << slotIndex;
-    }
-
-    static void markChangedAtomically(long[] changedSlots, int offset) {
-        int slotIndex = offset >>> RECORD_SHIFT;
-        WORDS.getAndBitwiseOr(changedSlots, slotIndex >>> WORD_SHIFT, 1L << slotIndex);
     }
 
     void clearChanged(int offset) {

@@ -26,7 +26,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ledger's accounts, for one thread at a time except where stated. It is an extendible hash table: a directory maps the leading bits of
+ * A ledger's accounts, for one thread at a time. It is an extendible hash table: a directory maps the leading bits of
  * an account's hash to an {@link AccountSegment}, and segments grow and split one at a time.
  *
  * <p>A slot's balance is the {@link AccountRecord#available} amount. The amounts of open holds are in a map beside the slots,
@@ -117,47 +117,6 @@ public final class AccountTable extends Padded {
         prefetchSum = loadHomeSlots(numbers, slots, start, limit);
         for (int item = start; item < limit; item++) {
             slots[item] = probeFrom(slots[item], numbers[item]);
-        }
-    }
-
-    /**
-     * Like {@link #findAll} and then {@link #preserveForSnapshots}, while other threads call this method and {@link #addUnhashed} for
-     * other accounts. It cannot verify their records, so only {@link #find} proves an account absent. The caller must consume the result.
-     */
-    public long findAllConcurrently(long[] numbers, long[] slots, int start, int limit) {
-        long sum = loadHomeSlots(numbers, slots, start, limit);
-        for (int item = start; item < limit; item++) {
-            slots[item] = probeKeysFrom(slots[item], numbers[item]);
-        }
-        if (!activeSnapshots.isEmpty()) {
-            synchronized (activeSnapshots) {
-                preserveSlots(slots, start, limit);
-            }
-        } else {
-            markChangesConcurrently(slots, start, limit);
-        }
-        return sum;
-    }
-
-    /** Another thread may end the tracking meanwhile, after which the marks and unchangedHash have no meaning. */
-    private void markChangesConcurrently(long[] slots, int start, int limit) {
-        long firstChangedEpoch = trackedEpoch;
-        long changedHash = 0;
-        int changeCount = 0;
-        for (int item = start; item < limit && firstChangedEpoch != 0; item++) {
-            long slot = slots[item];
-            if (slot >= 0 && decodeEpoch(getRecords(slot)[(int) slot + METADATA]) < firstChangedEpoch) {
-                AccountSegment.markChangedAtomically(segmentChangedSlots[(int) (slot >>> 32)], (int) slot);
-                changedHash += getHash(slot);
-                changeCount++;
-                storeEpoch(getRecords(slot), (int) slot, epoch);
-            }
-        }
-        if (changeCount > 0) {
-            synchronized (activeSnapshots) {
-                unchangedHash -= changedHash;
-                countChanges(changeCount);
-            }
         }
     }
 
@@ -317,11 +276,7 @@ public final class AccountTable extends Padded {
 
     /** Passes the accounts in the first count slots to the running snapshots and the next increment, as a write would. A slot may be -1. */
     public void preserveForSnapshots(long[] slots, int count) {
-        preserveSlots(slots, 0, count);
-    }
-
-    private void preserveSlots(long[] slots, int start, int limit) {
-        for (int item = start; item < limit && (trackedEpoch != 0 || !activeSnapshots.isEmpty()); item++) {
+        for (int item = 0; item < count && (trackedEpoch != 0 || !activeSnapshots.isEmpty()); item++) {
             if (slots[item] >= 0) {
                 prepareWrite(slots[item]);
             }
@@ -667,20 +622,6 @@ public final class AccountTable extends Padded {
             offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
         }
         verifyRecord(records, offset);
-        return -1;
-    }
-
-    /** Like {@link #probeFrom}, but reads only the keys of other accounts, which never change. */
-    private long probeKeysFrom(long homeSlot, long number) {
-        long[] records = getRecords(homeSlot);
-        int offset = (int) homeSlot;
-        for (long key = records[offset]; key != 0; key = records[offset]) {
-            if (key == ~number) {
-                verifyRecord(records, offset);
-                return homeSlot >>> 32 << 32 | offset;
-            }
-            offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
-        }
         return -1;
     }
 

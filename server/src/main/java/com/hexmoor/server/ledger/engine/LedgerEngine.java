@@ -116,10 +116,7 @@ public final class LedgerEngine {
                 history,
                 runtime.getWorkers(),
                 () -> new Plan(ledger, ledgerCode, idKeys),
-                getParallelThreshold(settings),
-                // Partitions gain 6% with funded accounts, so turn them on for large slices of those on idle cores.
-                // They are off because nearly empty hot accounts lose as much; see journal/account-partitions.md.
-                settings.get(SettingKeys.ACCOUNT_PARTITIONS).equals("on"));
+                getParallelThreshold(settings));
         inputs = new InputExecutor(runtime, history, graph, applier, runner, pipeline);
         inputs.boundaries.addListener(hashRangePositions - 1, hashRangePositions, this::hashAccounts);
     }

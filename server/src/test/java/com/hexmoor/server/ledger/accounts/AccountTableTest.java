@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.files.SipHash;
-import com.hexmoor.server.process.ThreadedWorkerPool;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -246,34 +245,6 @@ class AccountTableTest {
             assertThat(snapshot.trySkipUnchanged()).isTrue();
             assertThat(snapshot.advance(16_384)).isTrue();
             assertThat(visited).hasSize(1000);
-        }
-    }
-
-    @Test
-    void incrementHasTheChangesOfConcurrentThreads() {
-        int threadCount = 4;
-        int changeCount = 24_000;
-        AccountTable table = createCheckpointedTable(200_000);
-        long[] numbers = LongStream.range(0, changeCount).toArray();
-        long[] amounts = LongStream.rangeClosed(1, changeCount).toArray();
-        long[] slots = new long[changeCount];
-        var workers = new ThreadedWorkerPool(threadCount);
-        for (int round = 1; round <= 20; round++) {
-            workers.runAll(threadCount, thread -> {
-                for (int start = 100 * thread; start < changeCount; start += 100 * threadCount) {
-                    table.findAllConcurrently(numbers, slots, start, start + 100);
-                    for (int item = start; item < start + 100; item++) {
-                        table.addUnhashed(slots[item], amounts[item], 0);
-                    }
-                }
-            });
-            table.hashAmounts(numbers, amounts, 0, changeCount);
-            var visited = new HashMap<Long, AccountRecord>();
-            var snapshot = table.startSnapshot(true, true, collectOnce(visited));
-
-            assertThat(snapshot.trySkipUnchanged()).isTrue();
-            assertThat(snapshot.advance(Integer.MAX_VALUE)).isTrue();
-            assertThat(visited).hasSize(changeCount).containsEntry(6L, new AccountRecord(6, 10 + 7L * round, 0, 0));
         }
     }
 

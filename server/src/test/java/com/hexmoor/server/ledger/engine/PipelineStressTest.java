@@ -37,7 +37,7 @@ class PipelineStressTest {
     void failureOfOneThreadEndsTheOthers() {
         var workers = new ThreadedWorkerPool(4);
         for (int failingIndex = 0; failingIndex < 1000; failingIndex += 37) {
-            var harness = new EngineHarness(Map.of("account_partitions", "on", "parallel_threshold", "4"), workers);
+            var harness = new EngineHarness(Map.of("parallel_threshold", "4"), workers);
             List<Operation> operations = LongStream.rangeClosed(1, 1000)
                     .mapToObj(account -> createOpening(account, 0))
                     .toList();
@@ -49,15 +49,7 @@ class PipelineStressTest {
 
     private static EngineHarness createHarness(int workerCount, String planOperationCount) {
         return new EngineHarness(
-                Map.of(
-                        "account_partitions",
-                        "on",
-                        "parallel_threshold",
-                        planOperationCount,
-                        "adaptive_workers",
-                        "off",
-                        "hash_range_bits",
-                        "12"),
+                Map.of("parallel_threshold", planOperationCount, "adaptive_workers", "off", "hash_range_bits", "12"),
                 new ThreadedWorkerPool(workerCount));
     }
 

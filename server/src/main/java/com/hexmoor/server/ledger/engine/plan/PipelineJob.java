@@ -1,21 +1,16 @@
 package com.hexmoor.server.ledger.engine.plan;
 
-import com.hexmoor.server.ledger.engine.state.AccountPartition;
-import com.hexmoor.server.ledger.engine.state.PartitionedChecks;
 import com.hexmoor.server.runtime.WorkerPool;
-import com.hexmoor.server.scheduling.PendingSums;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One list of steps on its way through a {@link PlanPipeline}. One thread parses all steps. Each plan is then decoded by any
- * thread, has its ids claimed by one thread at a time in order, and is run by task 0. Before it runs the plans of
- * a large step, task 0 starts a {@link PartitionRound} for them, in which all tasks but the claiming one take part.
+ * thread, has its ids claimed by one thread at a time in order, and is run by task 0.
  *
  * <p>Plans are numbered from 0, and runCount <= claimedCount <= takenCount <= runCount + ringLength.
  */
@@ -25,18 +20,14 @@ final class PipelineJob {
     /** Claims stay on one core if they can, because they write the same cache lines again and again. */
     private static final int CLAIMING_TASK = 1;
 
-    /** A round's barrier costs more than the legs of a smaller input. */
-    private static final int MIN_ROUND_PLANS = 2;
-
     /** The operations of one plan start at firstIndex of input. */
-    private record PlanRange(PlanInput input, int firstIndex, boolean isPartitioned) {}
+    private record PlanRange(PlanInput input, int firstIndex) {}
 
     private final PlanPipeline pipeline;
     private final WorkerPool workers;
     private final List<? extends PlanPipeline.Step> steps;
     private final int planOperationCount;
     private final int ringLength;
-    private final List<AccountPartition> partitions;
 
     /** By plan number; complete once isParsed is set. */
     private final List<PlanRange> ranges = new ArrayList<>();
@@ -50,14 +41,6 @@ final class PipelineJob {
     /** The plans whose decoding has started. */
     private final AtomicInteger takenCount = new AtomicInteger();
 
-    /** The number after that of the last partitioned plan; final once isParsed is set. */
-    private int partitionedLimit;
-
-    /** The last round that was started, and the number after that of its last plan. The round is written first. */
-    private volatile @Nullable PartitionRound round;
-
-    private volatile int roundLimit;
-
     private volatile boolean isParsed;
     private volatile int claimedCount;
     private volatile int runCount;
@@ -69,9 +52,7 @@ final class PipelineJob {
             WorkerPool workers,
             List<? extends PlanPipeline.Step> steps,
             int planOperationCount,
-            int ringLength,
-            List<AccountPartition> partitions) {
-        this.partitions = partitions;
+            int ringLength) {
         this.pipeline = pipeline;
         this.workers = workers;
         this.steps = steps;
@@ -85,9 +66,6 @@ final class PipelineJob {
             if (task == RUNNING_TASK) {
                 runSteps();
             } else if (parseInputs()) {
-                if (task != CLAIMING_TASK) {
-                    joinRounds(task - CLAIMING_TASK);
-                }
                 preparePlans(task == CLAIMING_TASK);
             }
         } catch (RuntimeException | Error failure) {
@@ -107,84 +85,16 @@ final class PipelineJob {
         int planNumber = 0;
         for (PlanPipeline.Step step : steps) {
             for (; planNumber < ranges.size() && ranges.get(planNumber).input.equals(step.getInput()); planNumber++) {
-                boolean isPartitioned = ranges.get(planNumber).isPartitioned;
-                if ((isPartitioned && planNumber >= roundLimit && !runRound(planNumber))
-                        || !prepareThrough(planNumber)) {
+                if (!prepareThrough(planNumber)) {
                     return;
                 }
                 Plan plan = pipeline.getPlan(planNumber);
                 plan.prefetchDecoded();
-                pipeline.runner.runPlan(plan, isPartitioned ? round : null);
+                pipeline.runner.runPlan(plan);
                 runCount = planNumber + 1;
             }
             step.afterPlans();
         }
-    }
-
-    /** Adds the early legs of the plans from firstNumber on, within their input. Returns false if another task has failed. */
-    private boolean runRound(int firstNumber) {
-        var plans = new ArrayList<PartitionedChecks>();
-        PlanInput input = ranges.get(firstNumber).input;
-        int checkCount = 0;
-        for (int planNumber = firstNumber;
-                canDecode(planNumber) && ranges.get(planNumber).input.equals(input);
-                planNumber++) {
-            if (!decodeThrough(planNumber)) {
-                return false;
-            }
-            Plan plan = pipeline.getPlan(planNumber);
-            checkCount += plan.getCheckStart(plan.operationCount);
-            if (checkCount > PendingSums.MAX_ROUND_LEGS) {
-                break;
-            }
-            plans.add(plan.partitionedChecks);
-        }
-        var started = new PartitionRound(partitions, plans);
-        round = started;
-        roundLimit = firstNumber + plans.size();
-        while (!started.isComplete()) {
-            if (hasFailed) {
-                return false;
-            }
-            if (!started.runNextPartition(0)) {
-                waitUntil(started::isComplete);
-            }
-        }
-        started.releaseUnusedTags();
-        return true;
-    }
-
-    /** Returns false if another task has failed. */
-    private boolean decodeThrough(int planNumber) {
-        while (!isDecoded(planNumber) && !hasFailed) {
-            if (!decodeNextPlan()) {
-                waitUntil(() -> isDecoded(planNumber));
-            }
-        }
-        return !hasFailed;
-    }
-
-    /** Decodes plans and takes part in rounds, until every partition of the last round is taken. */
-    private void joinRounds(int preferredPartition) {
-        while (hasRemainingRounds() && !hasFailed) {
-            PartitionRound current = round;
-            if ((current != null && current.runNextPartition(preferredPartition)) || decodeNextPlan()) {
-                continue;
-            }
-            if (!hasRunningStarted) {
-                return;
-            }
-            waitUntil(() -> !hasRemainingRounds() || hasAvailablePartition() || canDecode(takenCount.get()));
-        }
-    }
-
-    private boolean hasRemainingRounds() {
-        return partitionedLimit > 0 && (roundLimit < partitionedLimit || hasAvailablePartition());
-    }
-
-    private boolean hasAvailablePartition() {
-        PartitionRound current = round;
-        return current != null && current.hasAvailablePartition();
     }
 
     /** Helps the workers until the plan's ids are claimed. Returns false if another task has failed. */
@@ -216,11 +126,9 @@ final class PipelineJob {
             for (PlanPipeline.Step step : steps) {
                 step.parseInput();
                 PlanInput input = step.getInput();
-                boolean isPartitioned = !partitions.isEmpty() && input.count >= MIN_ROUND_PLANS * planOperationCount;
                 for (int start = 0; start < input.count; start += planOperationCount) {
-                    ranges.add(new PlanRange(input, start, isPartitioned));
+                    ranges.add(new PlanRange(input, start));
                 }
-                partitionedLimit = isPartitioned ? ranges.size() : partitionedLimit;
             }
             isParsed = true;
         }
@@ -237,11 +145,7 @@ final class PipelineJob {
         for (int planNumber = takenCount.get(); canDecode(planNumber); planNumber = takenCount.get()) {
             if (takenCount.compareAndSet(planNumber, planNumber + 1)) {
                 PlanRange range = ranges.get(planNumber);
-                Plan plan = pipeline.decodePlan(planNumber, range.input, range.firstIndex, planOperationCount);
-                if (range.isPartitioned) {
-                    plan.partitionedChecks.groupChecks(
-                            plan.checks, plan.getCheckStart(plan.operationCount), partitions.size());
-                }
+                pipeline.decodePlan(planNumber, range.input, range.firstIndex, planOperationCount);
                 decodedLimits.set(planNumber % ringLength, planNumber + 1);
                 return true;
             }

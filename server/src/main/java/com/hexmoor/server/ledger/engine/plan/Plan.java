@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.files.SipHashBatch;
-import com.hexmoor.server.ledger.engine.state.PartitionedChecks;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.runtime.CacheLines;
@@ -43,7 +42,6 @@ public final class Plan extends Padded {
     boolean hasKnownOutcomes;
 
     PlanChecks checks = new PlanChecks(1);
-    final PartitionedChecks partitionedChecks = new PartitionedChecks();
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;

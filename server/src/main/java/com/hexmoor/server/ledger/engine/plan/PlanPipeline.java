@@ -1,10 +1,8 @@
 package com.hexmoor.server.ledger.engine.plan;
 
-import com.hexmoor.server.ledger.engine.state.AccountPartition;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.runtime.WorkerPool;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The stages meet at no barrier. The running thread prepares whatever no worker has started, so it waits only for work in
  * progress, and without workers it simply does everything.
- *
- * <p>With many workers and a large input, a {@link PartitionRound} adds most legs between the stages.
  */
 public final class PlanPipeline {
     /** Small enough that a plan and the cache lines that it prefetches stay in the first-level cache or near it. */
@@ -29,14 +25,8 @@ public final class PlanPipeline {
 
     private static final int MIN_RING_PLANS = 4;
 
-    /** Without partitions, claiming and decoding each take less time than running, so further workers would only wait. */
+    /** Claiming and decoding each take less time than running, so further workers would only wait. */
     private static final int MAX_PREPARING_WORKERS = 2;
-
-    /** Fewer workers are busy with preparing. */
-    private static final int MIN_PARTITIONING_WORKERS = 4;
-
-    /** Partitions shorten the running thread's work but add to the total, so they need this multiple of parallelThreshold. */
-    private static final int MIN_PARTITIONING_THRESHOLDS = 4;
 
     /** One input, with the work around it. */
     public interface Step {
@@ -58,10 +48,7 @@ public final class PlanPipeline {
     private final WorkerPool workers;
     private final Supplier<Plan> createPlan;
     private final int parallelThreshold;
-    private final boolean allowsPartitions;
     private final @Nullable Plan[] ring = new Plan[RING_PLANS];
-
-    private final List<AccountPartition> partitions = new ArrayList<>();
 
     /** The part of the ring that is in use. */
     private int ringLength = RING_PLANS;
@@ -73,9 +60,7 @@ public final class PlanPipeline {
             History history,
             WorkerPool workers,
             Supplier<Plan> createPlan,
-            int parallelThreshold,
-            boolean allowsPartitions) {
-        this.allowsPartitions = allowsPartitions;
+            int parallelThreshold) {
         this.runner = runner;
         this.history = history;
         this.workers = workers;
@@ -94,7 +79,7 @@ public final class PlanPipeline {
             for (int start = 0; start < input.count; start += MAX_PLAN_OPERATIONS) {
                 Plan plan = decodePlan(0, input, start, MAX_PLAN_OPERATIONS);
                 idChecker.claimIds(plan);
-                runner.runPlan(plan, null);
+                runner.runPlan(plan);
             }
             step.afterPlans();
         }
@@ -102,25 +87,10 @@ public final class PlanPipeline {
 
     /** Like {@link #runInline}, for steps with distinct inputs and about operationCount operations. */
     public void runOnWorkers(List<? extends Step> steps, int operationCount) {
-        boolean usesPartitions = allowsPartitions
-                && workers.getWorkerCount() >= MIN_PARTITIONING_WORKERS
-                && operationCount / parallelThreshold >= MIN_PARTITIONING_THRESHOLDS;
-        int taskCount = usesPartitions
-                ? 2 + operationCount / parallelThreshold
-                : 1 + Math.min(MAX_PREPARING_WORKERS, 1 + operationCount / (2 * parallelThreshold));
-        taskCount = Math.min(taskCount, workers.getWorkerCount());
-        // The claiming task has no partition.
-        int partitionCount = usesPartitions ? taskCount - 1 : 0;
-        while (partitions.size() < partitionCount) {
-            partitions.add(new AccountPartition(runner.accounts));
-        }
-        var job = new PipelineJob(
-                this,
-                workers,
-                steps,
-                Math.min(parallelThreshold, MAX_PLAN_OPERATIONS),
-                ringLength,
-                List.copyOf(partitions.subList(0, partitionCount)));
+        int taskCount = Math.min(
+                1 + Math.min(MAX_PREPARING_WORKERS, 1 + operationCount / (2 * parallelThreshold)),
+                workers.getWorkerCount());
+        var job = new PipelineJob(this, workers, steps, Math.min(parallelThreshold, MAX_PLAN_OPERATIONS), ringLength);
         workers.runAll(taskCount, job::runTask);
     }
 
@@ -128,9 +98,6 @@ public final class PlanPipeline {
     public void trimPlans(long maxBytes) {
         ringLength = Math.clamp(maxBytes / TYPICAL_PLAN_BYTES, MIN_RING_PLANS, RING_PLANS);
         Arrays.fill(ring, Math.clamp(maxBytes / TYPICAL_PLAN_BYTES, 1, RING_PLANS), RING_PLANS, null);
-        if (partitions.stream().mapToLong(AccountPartition::estimateBytes).sum() > maxBytes) {
-            partitions.clear();
-        }
     }
 
     Plan getPlan(int planNumber) {

@@ -16,7 +16,6 @@ import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Executes plans whose ids are claimed, operation by operation. This is the only stage that reads accounts. */
 public final class PlanRunner extends Padded {
@@ -58,13 +57,10 @@ public final class PlanRunner extends Padded {
         graph.drain();
     }
 
-    /** plan must lie in one range of the outcome hash. round is null unless plan is the next one of that completed round. */
-    void runPlan(Plan plan, @Nullable PartitionRound round) {
+    /** plan must lie in one range of the outcome hash. */
+    void runPlan(Plan plan) {
         plan.checks.startExecution(lastChecks);
         lastChecks = plan.checks;
-        if (round != null) {
-            round.copyNextResults(plan.checks);
-        }
         ordinaryChecks.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
         if (outcomes.length < plan.operationCount) {
             outcomes = new int[plan.routes.length];
@@ -86,8 +82,6 @@ public final class PlanRunner extends Padded {
                 if (!plan.hasOnlyTransfers) {
                     prepareAmidAdministration(plan, operation);
                 }
-                ordinaryChecks.removeEarlyLegs(
-                        plan.checks, plan.getCheckStart(operation), plan.getCheckLimit(operation));
                 runOperation(plan, operation);
             }
         }

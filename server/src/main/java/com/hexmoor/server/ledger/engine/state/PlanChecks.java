@@ -21,9 +21,8 @@ public final class PlanChecks {
 
     // A check's descriptor is (rank << RANK_SHIFT | flags | kind).
     private static final int KIND_BITS = 4;
-    private static final int ORDINARY_FLAG = 1 << KIND_BITS;
-    private static final int AWAITING_FLAG = 2 << KIND_BITS;
-    private static final int RANK_SHIFT = KIND_BITS + 2;
+    private static final int AWAITING_FLAG = 1 << KIND_BITS;
+    private static final int RANK_SHIFT = KIND_BITS + 1;
 
     // Written by decoding.
     public final long[] accounts;
@@ -36,11 +35,6 @@ public final class PlanChecks {
     public long[] reads = {};
     /** For an undecided operation: the check's entry or unordered leg in the graph, or NO_HANDLE. */
     public int[] handles = {};
-
-    /** Whether the checks outside serialBits are early legs; see {@link AccountPartition}. Otherwise all are serial. */
-    boolean hasEarlyLegs;
-
-    long[] serialBits = {};
 
     private final int[] descriptors;
     /** Two for each check: a condition's minimum and maximum, or an open's or update's overdraft limit and state. */
@@ -55,14 +49,12 @@ public final class PlanChecks {
         descriptors = new int[capacity];
     }
 
-    /** Prepares for execution with the arrays of previous, which has run, and with no early legs. */
+    /** Prepares for execution with the arrays of previous, which has run. */
     public void startExecution(PlanChecks previous) {
         boolean isLargeEnough = previous.slots.length >= accounts.length;
         slots = isLargeEnough ? previous.slots : new long[accounts.length];
         reads = isLargeEnough ? previous.reads : new long[accounts.length];
         handles = isLargeEnough ? previous.handles : new int[accounts.length];
-        serialBits = isLargeEnough ? previous.serialBits : new long[accounts.length / Long.SIZE + 1];
-        hasEarlyLegs = false;
     }
 
     /** Returns a larger copy of what decoding has written. */
@@ -94,7 +86,7 @@ public final class PlanChecks {
 
     /** Like {@link #setCheck} for a leg of an ordinary transfer. */
     public void setOrdinaryLeg(int check, int rank, long account, long amount, boolean awaitsOtherLedgers) {
-        setCheck(check, LEG | ORDINARY_FLAG | (awaitsOtherLedgers ? AWAITING_FLAG : 0), rank, account, amount);
+        setCheck(check, LEG | (awaitsOtherLedgers ? AWAITING_FLAG : 0), rank, account, amount);
     }
 
     /** Sets check to a further leg on the account of the earlier check, adds amount to that one, and returns their net. */
@@ -115,34 +107,9 @@ public final class PlanChecks {
         return target + limit - start;
     }
 
-    boolean isOrdinaryLeg(int check) {
-        return (descriptors[check] & ORDINARY_FLAG) != 0;
-    }
-
     /** Returns whether check is an ordinary leg whose operation stays undecided even if all of its checks here pass. */
     boolean awaitsOtherLedgers(int check) {
         return (descriptors[check] & AWAITING_FLAG) != 0;
-    }
-
-    /** Precedes {@link AccountPartition#copyResults}, which marks the exceptions. */
-    public void markAllEarly() {
-        hasEarlyLegs = true;
-        Arrays.fill(serialBits, 0);
-    }
-
-    boolean isEarly(int check) {
-        return hasEarlyLegs && (serialBits[check / Long.SIZE] >>> check & 1) == 0;
-    }
-
-    /** Returns the first serial check from start on, or at least limit if there is none before limit. It requires hasEarlyLegs. */
-    int findSerialCheck(int start, int limit) {
-        for (int check = start; check < limit; check = (check | (Long.SIZE - 1)) + 1) {
-            long bits = serialBits[check >>> 6] >>> check;
-            if (bits != 0) {
-                return check + Long.numberOfTrailingZeros(bits);
-            }
-        }
-        return limit;
     }
 
     /** Loads what decoding wrote of the first count checks. The caller must consume the result. */

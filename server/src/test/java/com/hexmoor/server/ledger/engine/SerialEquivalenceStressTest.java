@@ -24,11 +24,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Runs short rounds on real threads, and compares every outcome and balance with a serial model. The hot accounts are nearly empty and
- * wait for other ledgers, and scans of the accounts overlap the rounds.
+ * Runs short plans on real threads, and compares every outcome and balance with a serial model. The hot accounts are nearly empty and
+ * wait for other ledgers, and scans of the accounts overlap the slices.
  */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class PartitionStressTest {
+class SerialEquivalenceStressTest {
     private static final int OPERATION_COUNT = 100_000;
     private static final int INITIAL_ACCOUNT_COUNT = 3000;
     private static final int HOT_ACCOUNT_COUNT = 6;
@@ -44,9 +44,8 @@ class PartitionStressTest {
     @ParameterizedTest
     @CsvSource({"1, 512", "4, 4", "5, 16", "8, 2", "8, 64"})
     void outcomesAndBalancesEqualSerialExecution(int workerCount, String parallelThreshold) {
-        var harness = new EngineHarness(
-                Map.of("account_partitions", "on", "parallel_threshold", parallelThreshold),
-                new ThreadedWorkerPool(workerCount));
+        var harness =
+                new EngineHarness(Map.of("parallel_threshold", parallelThreshold), new ThreadedWorkerPool(workerCount));
         LedgerEngine engine = harness.engine;
         harness.executeSlice(
                 Stream.generate(this::openAccount).limit(INITIAL_ACCOUNT_COUNT).toList());
