@@ -30,6 +30,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [sequencing-latency](sequencing-latency.md) | The floor of the sequencing stage, and when a slow leader gives way |
 | [batch-cost](batch-cost.md) | The messages and wakeups of a batch, and what bounds their rate |
 | [chunk-stamps](chunk-stamps.md) | Confirming batch time without a round trip |
+| [regions](regions.md) | Latency, elections and clients across three regions |
 | [chunk-replication](chunk-replication.md) | Replicating chunks from the gateways |
 | [batch-time](batch-time.md) | Batch time as the median of three clocks |
 | [leader-failover](leader-failover.md) | Shortening a failover under load |
@@ -79,6 +80,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [token-lease](token-lease.md) | Revocation on an isolated gateway |
 | [client-failover](client-failover.md) | Retries that keep their order |
 | [gateway-selection](gateway-selection.md) | Leaving a slow gateway |
+| [python-client](python-client.md) | The Python client's protocol and retry rule |
 | [input-files](input-files.md) | Reading users' account and transfer files |
 
 ## Processes and machines

@@ -1,0 +1,130 @@
+"""Sends single attempts, and tracks the history mark."""
+
+import ipaddress
+import math
+import re
+import ssl
+import threading
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import httpx
+
+from hexmoor.errors import HexmoorError
+from hexmoor.replies import Json
+from hexmoor.selector import GatewaySelector
+
+_HISTORY_HEADER = "Hexmoor-History"
+_HISTORY_MARK = re.compile(r"[0-9]+-[0-9a-f]{16}")
+_REPLY_MARGIN_SECONDS = 0.5
+_UNSENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout, httpx.ProxyError)
+
+Parameters = Mapping[str, str | int | None]
+
+
+class Transport:
+    """Thread-safe."""
+
+    def __init__(self, endpoints: Sequence[str], token: str, ca_file: Path | None, history_mark: str | None) -> None:
+        if isinstance(endpoints, str) or not endpoints:
+            raise ValueError("endpoints must be a non-empty list of URLs")
+        if not re.fullmatch(r"[!-~]+", token.strip()):
+            raise ValueError("token must consist of printable ASCII characters")
+        if history_mark is not None and not _HISTORY_MARK.fullmatch(history_mark):
+            raise ValueError(f"history_mark={history_mark!r} is not a position, a hyphen and 16 hexadecimal digits")
+        urls = [_validate_endpoint(endpoint) for endpoint in endpoints]
+        self._authorization = f"Bearer {token.strip()}"
+        self._http = httpx.Client(
+            verify=_create_tls_context(ca_file),
+            limits=httpx.Limits(max_connections=None),
+            # A proxy from the environment must not receive the token of a plain request.
+            mounts={"http://": httpx.HTTPTransport(limits=httpx.Limits(max_connections=None))},
+        )
+        self._selector = GatewaySelector(self._http, urls)
+        self._mark_lock = threading.Lock()
+        self.history_mark = history_mark
+
+    def close(self) -> None:
+        self._http.close()
+
+    def send_request(
+        self, path: str, parameters: Parameters, body: bytes | None, timeout_seconds: float, wait_seconds: float = 0
+    ) -> Json:
+        """Send one GET, or with `body` one POST, and return its reply or raise HexmoorError."""
+        endpoint = self._selector.select_endpoint()
+        query = {name: value for name, value in parameters.items() if value is not None}
+        headers = {"Authorization": self._authorization, "Content-Type": "application/json"}
+        if self.history_mark is not None:
+            headers[_HISTORY_HEADER] = self.history_mark
+        attempt_seconds = timeout_seconds + _REPLY_MARGIN_SECONDS
+        try:
+            response = self._http.request(
+                "GET" if body is None else "POST",
+                endpoint + path,
+                params=query | {"timeout_ms": math.ceil(1000 * timeout_seconds)},
+                headers=headers,
+                content=body,
+                timeout=httpx.Timeout(attempt_seconds, read=attempt_seconds + wait_seconds),
+            )
+            reply = _parse_response(response)
+        except httpx.HTTPError as error:
+            self._selector.report_failure(endpoint)
+            was_sent = not isinstance(error, _UNSENT_ERRORS)
+            raise HexmoorError("gateway_unavailable", f"{endpoint}: {error!r}", may_have_effect=was_sent) from error
+        except HexmoorError as error:
+            if error.may_have_effect:
+                self._selector.report_failure(endpoint)
+            raise
+        self._record_history_mark(response.headers.get(_HISTORY_HEADER, ""))
+        if any(result.get("code") in ("sequencer_unavailable", "timeout") for result in reply.get("results", [])):
+            self._selector.report_failure(endpoint)
+        return reply
+
+    def _record_history_mark(self, mark: str) -> None:
+        with self._mark_lock:
+            if mark and (self.history_mark is None or _parse_position(mark) > _parse_position(self.history_mark)):
+                self.history_mark = mark
+
+
+def _parse_position(history_mark: str) -> int:
+    return int(history_mark.partition("-")[0])
+
+
+def _parse_response(response: httpx.Response) -> Json:
+    """Only a gateway's own refusal of the request proves that nothing was submitted; a proxy's error does not."""
+    try:
+        reply = response.json()
+    except ValueError:
+        reply = None
+    if response.status_code == httpx.codes.OK and isinstance(reply, dict):
+        return reply
+    if isinstance(reply, dict) and "detail" in reply:
+        is_transient = response.is_server_error or response.status_code == httpx.codes.TOO_MANY_REQUESTS
+        code = reply.get("code", "gateway_unavailable" if is_transient else "invalid_request")
+        raise HexmoorError(code, reply["detail"], may_have_effect=is_transient)
+    message = f"{response.url.netloc.decode()} replied with status {response.status_code} and no Hexmoor document"
+    raise HexmoorError("gateway_unavailable", message, may_have_effect=True)
+
+
+def _create_tls_context(ca_file: Path | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise ValueError(f"cannot load certificates from ca_file={ca_file}: {error}") from error
+
+
+def _validate_endpoint(endpoint: str) -> str:
+    try:
+        url = httpx.URL(endpoint)
+    except httpx.InvalidURL as error:
+        raise ValueError(f"endpoint={endpoint!r} is not a URL: {error}") from None
+    if not (url.scheme == "https" and url.host or url.scheme == "http" and _is_loopback(url.host)):
+        raise ValueError(f"endpoint={endpoint!r} must start with https://, or with http:// and a loopback host")
+    return endpoint.rstrip("/")
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

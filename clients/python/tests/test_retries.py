@@ -1,0 +1,83 @@
+import os
+import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import TIMEOUT_SECONDS
+from payments import create_transfer, read_balances
+from proxy import drop_response, forward_request, refuse_operations, refuse_request, replace_response, stall_response
+
+from hexmoor import Client
+
+AMBIGUOUS_FAILURES = [
+    drop_response,
+    stall_response,
+    replace_response(502, b"<html>Bad Gateway</html>"),
+    replace_response(200, b'{"results": ['),
+    refuse_operations("timeout", status="unknown"),
+]
+
+
+@pytest.fixture
+def accounts(open_account):
+    return open_account("USD", 100), open_account("USD")
+
+
+def submit_transfer(cluster, endpoint, accounts, timeout_seconds=TIMEOUT_SECONDS):
+    with Client([endpoint], cluster.config.token, timeout_seconds=timeout_seconds) as client:
+        return client.submit([create_transfer(*accounts, 10)])[0]
+
+
+@pytest.mark.parametrize(
+    "failure", [*AMBIGUOUS_FAILURES, refuse_operations("overloaded"), refuse_request(429, "overloaded")]
+)
+def test_retry_pays_once(cluster, admin, start_proxy, accounts, failure):
+    proxy = start_proxy(failure, forward_request)
+    assert submit_transfer(cluster, proxy.url, accounts).status == "committed"
+    assert len(proxy.bodies) >= 2
+    assert len(set(proxy.bodies)) == 1
+    assert read_balances(admin, *accounts) == [90, 10]
+
+
+@pytest.mark.parametrize("failure", AMBIGUOUS_FAILURES)
+@pytest.mark.parametrize("refusal", [refuse_operations("forbidden"), refuse_request(401, "unauthenticated")])
+def test_refusal_after_an_ambiguous_attempt_is_unknown(cluster, start_proxy, accounts, failure, refusal):
+    assert submit_transfer(cluster, start_proxy(failure, refusal).url, accounts).status == "unknown"
+
+
+def test_retryable_refusals_after_an_ambiguous_attempt_end_as_unknown(cluster, start_proxy, accounts):
+    proxy = start_proxy(refuse_operations("timeout", status="unknown"), refuse_operations("overloaded"))
+    assert submit_transfer(cluster, proxy.url, accounts, timeout_seconds=1).status == "unknown"
+
+
+def test_refusals_alone_end_as_refused(cluster, start_proxy, accounts):
+    proxy = start_proxy(refuse_operations("overloaded"), refuse_operations("forbidden"))
+    result = submit_transfer(cluster, proxy.url, accounts)
+    assert (result.status, result.code) == ("refused", "forbidden")
+
+
+def test_unreachable_gateway_refuses_every_request(accounts):
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        with Client([f"http://127.0.0.1:{unused_socket.getsockname()[1]}"], "token", timeout_seconds=0.3) as client:
+            results = client.submit(create_transfer(*accounts, 1) for _ in range(1001))
+    assert {(result.status, result.code) for result in results} == {("refused", "gateway_unavailable")}
+    assert "not sent" in results[-1].message
+
+
+def test_transfers_commit_once_while_each_gateway_is_killed(cluster, admin, open_account):
+    payer, payee = open_account("USD", 1_000_000), open_account("USD")
+    pid_files = sorted(cluster.directory.glob("**/gateway*/pid"))
+    assert len(pid_files) == 3
+    results = []
+    with ThreadPoolExecutor(4) as executor:
+        for pid_file in pid_files:
+            batches = [[create_transfer(payer, payee, 1) for _ in range(20)] for _ in range(100)]
+            futures = [executor.submit(admin.submit, batch) for batch in batches]
+            futures[10].result()
+            os.kill(int(pid_file.read_text().split()[0]), signal.SIGKILL)
+            results += [result for future in futures for result in future.result()]
+            cluster.run_command("cluster", "start")
+    assert {result.status for result in results} == {"committed"}
+    assert read_balances(admin, payee) == [6000]
