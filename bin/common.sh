@@ -1,5 +1,10 @@
 # Functions shared by the scripts in this directory. The caller sets `root` to the directory above it.
 
+# In the C locale, which also replaces one that is not installed, the JVM cannot decode a path that is not ASCII.
+case $(locale charmap 2>/dev/null) in
+ANSI_X3.4-1968 | "") export LC_ALL=C.UTF-8 ;;
+esac
+
 fail() {
     echo "hexmoor: $*" >&2
     exit 1

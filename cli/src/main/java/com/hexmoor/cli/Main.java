@@ -25,12 +25,12 @@ import com.hexmoor.cli.command.SubmitCommand;
 import com.hexmoor.cli.command.TokenCommand;
 import com.hexmoor.cli.command.TotalsCommand;
 import com.hexmoor.cli.demo.DemoCommand;
+import com.hexmoor.server.runtime.Release;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -95,8 +95,7 @@ public final class Main implements RootCommand {
     static final class Version implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = Main.class.getPackage().getImplementationVersion();
-            return new String[] {"hexmoor " + Objects.requireNonNullElse(version, "(not packaged)")};
+            return new String[] {"hexmoor " + Release.VERSION};
         }
     }
 

@@ -1,14 +1,13 @@
 package com.hexmoor.client;
 
+import io.netty.resolver.AbstractAddressResolver;
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
-import io.netty.resolver.InetNameResolver;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
@@ -21,29 +20,31 @@ final class BackgroundResolver extends AddressResolverGroup<InetSocketAddress> {
     private static final Executor THREADS =
             Executors.newCachedThreadPool(new DefaultThreadFactory("hexmoor-resolver", true));
 
-    interface HostLookup {
-        InetAddress[] findAddresses(String host) throws UnknownHostException;
-    }
+    private final AddressSelector selector;
 
-    private final HostLookup lookup;
-
-    BackgroundResolver(HostLookup lookup) {
-        this.lookup = lookup;
+    BackgroundResolver(AddressSelector.HostLookup lookup) {
+        selector = new AddressSelector(lookup);
     }
 
     @Override
     protected AddressResolver<InetSocketAddress> newResolver(EventExecutor eventLoop) {
-        return new InetNameResolver(eventLoop) {
+        return new AbstractAddressResolver<>(eventLoop, InetSocketAddress.class) {
             @Override
-            protected void doResolve(String host, Promise<InetAddress> promise) {
-                completeInBackground(promise, () -> lookup.findAddresses(host)[0]);
+            protected boolean doIsResolved(InetSocketAddress address) {
+                return !address.isUnresolved();
             }
 
             @Override
-            protected void doResolveAll(String host, Promise<List<InetAddress>> promise) {
-                completeInBackground(promise, () -> List.of(lookup.findAddresses(host)));
+            protected void doResolve(InetSocketAddress name, Promise<InetSocketAddress> promise) {
+                completeInBackground(promise, () -> selector.selectAddress(name.getHostString(), name.getPort()));
             }
-        }.asAddressResolver();
+
+            @Override
+            protected void doResolveAll(InetSocketAddress name, Promise<List<InetSocketAddress>> promise) {
+                completeInBackground(
+                        promise, () -> List.of(selector.selectAddress(name.getHostString(), name.getPort())));
+            }
+        };
     }
 
     private static <T> void completeInBackground(Promise<T> promise, Callable<T> task) {

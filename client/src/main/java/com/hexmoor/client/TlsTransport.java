@@ -35,7 +35,9 @@ final class TlsTransport implements GatewayTransport {
     private static final int MAX_FRAME_BYTES = 64 << 20;
 
     private final List<String> endpoints;
-    private final SslContext tlsContext;
+    private final @Nullable Path caFile;
+    private SslContext tlsContext;
+    private long caModifiedMillis;
     private final EventLoop eventLoop;
     private final boolean ownsEventLoop;
     private final BackgroundResolver resolver;
@@ -48,7 +50,9 @@ final class TlsTransport implements GatewayTransport {
     TlsTransport(ClientConfig config, @Nullable EventLoop sharedEventLoop, BackgroundResolver resolver) {
         this.resolver = resolver;
         endpoints = new ArrayList<>(config.endpoints());
-        tlsContext = createTlsContext(config.caFile());
+        caFile = config.caFile();
+        caModifiedMillis = readCaModifiedMillis();
+        tlsContext = createTlsContext(caFile);
         ownsEventLoop = sharedEventLoop == null;
         eventLoop = sharedEventLoop == null ? createEventLoop() : sharedEventLoop;
     }
@@ -65,6 +69,24 @@ final class TlsTransport implements GatewayTransport {
         } catch (SSLException | IllegalArgumentException e) {
             throw new IllegalArgumentException("ca_file=" + caFile + " is not a readable file of PEM certificates", e);
         }
+    }
+
+    private long readCaModifiedMillis() {
+        return caFile == null ? 0 : caFile.toFile().lastModified();
+    }
+
+    /** A new connection trusts the current content of caFile, so that a rotation of the authority needs no restart. */
+    private SslContext reloadTlsContext() {
+        long modifiedMillis = readCaModifiedMillis();
+        if (modifiedMillis != caModifiedMillis) {
+            try {
+                tlsContext = createTlsContext(caFile);
+                caModifiedMillis = modifiedMillis;
+            } catch (IllegalArgumentException incompleteFile) {
+                // The next connection reads the file again.
+            }
+        }
+        return tlsContext;
     }
 
     EventLoop getEventLoop() {
@@ -98,8 +120,8 @@ final class TlsTransport implements GatewayTransport {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        SslHandler tls =
-                                tlsContext.newHandler(channel.alloc(), address.getHostString(), address.getPort());
+                        SslHandler tls = reloadTlsContext()
+                                .newHandler(channel.alloc(), address.getHostString(), address.getPort());
                         var decoder =
                                 new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
                         channel.pipeline()

@@ -1,6 +1,7 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.command.ClusterDirectory;
+import com.hexmoor.server.bootstrap.ClusterInitializer;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.ClusterToml;
@@ -140,6 +141,10 @@ public final class ClusterCommand {
                 ClusterValidator.validate(updated);
                 Archives.prepareChangedStore(config, updated, files.directory());
                 ClusterToml.write(files.getClusterFile(), updated);
+                if (!updated.settings().getExtraNames().equals(config.settings().getExtraNames())) {
+                    updated.findNodes(Role.GATEWAY)
+                            .forEach(node -> ClusterInitializer.issueNodeKey(files, updated, node));
+                }
                 command.commandLine()
                         .getErr()
                         .println("saved the settings; a running node reads them when it restarts");

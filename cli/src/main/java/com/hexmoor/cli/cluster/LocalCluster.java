@@ -172,7 +172,16 @@ public final class LocalCluster {
 
     /** Stops every node, paused ones too, and returns how many were running. */
     public int stop() {
-        return stopNodes(List.copyOf(nodes.values()));
+        try {
+            Files.writeString(files.getStopMarkerFile(), "");
+            try {
+                return stopNodes(List.copyOf(nodes.values()));
+            } finally {
+                Files.deleteIfExists(files.getStopMarkerFile());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Stops a node, which may have been removed. */
@@ -214,6 +223,8 @@ public final class LocalCluster {
     private synchronized void startNodes(List<LocalNode> selected) {
         JvmOptions options = JvmOptions.createForThisMachine(config);
         try (var _ = lockFile(files.directory().resolve(".launcher.lock"))) {
+            // An interrupted stop leaves it.
+            Files.deleteIfExists(files.getStopMarkerFile());
             selected.parallelStream()
                     .filter(node -> node.findProcess().isEmpty())
                     .forEach(node -> node.start(options.listOptions(node.getConfig())));

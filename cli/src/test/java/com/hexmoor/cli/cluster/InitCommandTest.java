@@ -135,7 +135,10 @@ class InitCommandTest {
     void rotateKeysReplacesTheAuthority() throws Exception {
         runInit(HOSTS, 3).assertSucceeded();
         X509Certificate oldCertificate = Pem.readCertificate(root.resolve("keys/front.pem"));
-        runCommand(root, "rotate-keys").assertSucceeded();
+        for (int step = 1; step <= 3; step++) {
+            runCommand(root, "rotate-keys", "--force").assertSucceeded();
+        }
+        assertThat(Pem.readCertificates(root.resolve("ca.pem"))).hasSize(1);
         PublicKey authorityKey = Pem.readCertificate(root.resolve("ca.pem")).getPublicKey();
 
         Pem.readCertificate(root.resolve("keys/front.pem")).verify(authorityKey);

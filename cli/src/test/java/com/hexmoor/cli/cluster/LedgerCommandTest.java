@@ -43,6 +43,8 @@ class LedgerCommandTest {
                 List.of(),
                 List.of(),
                 List.of("accounts take 100% of the heap that they may use; openings are refused at 100%"),
+                null,
+                null,
                 null)));
 
         assertThatThrownBy(() -> LedgerCommand.Add.addLedger(layout, "CHF", List.of("ledger-usd-0"), status))
@@ -72,6 +74,8 @@ class LedgerCommandTest {
                         replicas,
                         List.of(problem),
                         List.of(),
+                        null,
+                        null,
                         null))
                 .toList());
     }

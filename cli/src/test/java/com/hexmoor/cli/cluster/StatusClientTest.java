@@ -62,6 +62,8 @@ class StatusClientTest {
                         List.of(),
                         List.of(),
                         List.of(),
+                        null,
+                        null,
                         null))
                 .toList());
     }

@@ -43,7 +43,7 @@ public final class ClusterInitializer {
         ClusterConfig cluster = plan.createCluster(UUID.randomUUID(), TokenSecrets.hashSecret(token));
         ClusterValidator.validate(cluster);
         Archives.prepareStore(cluster, files.directory());
-        createKeys(files, cluster);
+        CertificateAuthority.create(files, cluster.clusterId()).issueAllKeys(files, cluster);
         // With an absolute path, a copy of client.toml alone works anywhere on a local cluster's machine.
         Path authorityFile = files.getAuthorityCertificateFile();
         boolean isLocal = cluster.nodes().stream().allMatch(NodeConfig::isLoopback);
@@ -61,12 +61,6 @@ public final class ClusterInitializer {
         return cluster;
     }
 
-    /** Writes a new authority and a key for every node. Nodes with these keys refuse all earlier ones. */
-    public static void createKeys(ClusterFiles files, ClusterConfig cluster) {
-        CertificateAuthority authority = CertificateAuthority.create(files, cluster.clusterId());
-        cluster.findActiveNodes().parallelStream().forEach(authority::issueNodeKey);
-    }
-
     /** Records the new address of a node, and issues its key. */
     public static void updateNode(ClusterFiles files, ClusterConfig cluster, NodeConfig node) throws IOException {
         List<NodeConfig> nodes = new ArrayList<>(cluster.nodes());
@@ -78,7 +72,7 @@ public final class ClusterInitializer {
     }
 
     public static void issueNodeKey(ClusterFiles files, ClusterConfig cluster, NodeConfig node) {
-        new CertificateAuthority(files, cluster.clusterId()).issueNodeKey(node);
+        CertificateAuthority.open(files, files.getAuthorityKeyFile()).issueNodeKey(files, cluster, node);
     }
 
     /** Replaces cluster.toml and, if the gateways have changed, the endpoints in client.toml. */

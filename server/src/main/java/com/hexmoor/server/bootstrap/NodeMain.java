@@ -9,6 +9,7 @@ import com.hexmoor.server.cluster.RemovedNodeException;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.HeapPrefaulter;
+import com.hexmoor.server.process.Signals;
 import com.hexmoor.server.process.disk.DataDirectory;
 import com.hexmoor.server.process.disk.SyncFailure;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
 import java.util.Locale;
@@ -69,6 +71,7 @@ public final class NodeMain {
             Map<String, String> overrides,
             Consumer<NodeRuntime> migration)
             throws IOException, InterruptedException {
+        Signals.ignoreReloadSignals();
         // The DNS cache is limited to 1 s, because by default the JVM remembers a replaced machine's old address for 30
         // s.
         Security.setProperty("networkaddress.cache.ttl", "1");
@@ -105,15 +108,18 @@ public final class NodeMain {
                     "data directory " + dataDirectory + " needs a migration; use hexmoor node");
         }
         process.start(NodeFactory::createNode);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, log), "shutdown"));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, files, log), "shutdown"));
         NodeWarmUp.prepareNode(process);
         process.getRemoval().join();
         log.log(Level.INFO, "node_removed");
         System.exit(0);
     }
 
-    private static void shutDown(NodeProcess process, EventLog log) {
+    private static void shutDown(NodeProcess process, ClusterFiles files, EventLog log) {
         log.log(Level.INFO, "node_stopping");
+        if (!process.getRemoval().isDone() && !Files.exists(files.getStopMarkerFile())) {
+            process.leaveLoadBalancers().join();
+        }
         boolean isGraceful = process.shutDown()
                 .completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();

@@ -45,12 +45,10 @@ import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.WorkerPool;
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -69,7 +67,7 @@ import org.jspecify.annotations.Nullable;
 /** The production runtime of one node: real time, sockets, files and threads. */
 final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private static final int MAX_IO_THREADS = 8;
-    private static final long ADDRESS_POLL_MILLIS = 1000;
+    private static final long FILE_POLL_MILLIS = 1000;
     private static final long CLIENT_DRAIN_TIMEOUT_SECONDS = 5;
 
     private final ClusterConfig cluster;
@@ -92,8 +90,11 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
 
     private final Membership membership;
     private final ConnectionTable connections;
-    private final ScheduledExecutorService addressPoller =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("addresses", true));
+    private final BufferBudget clientBudget;
+    private final HttpResources httpResources;
+    private final HttpLifecycle httpLifecycle;
+    private final ScheduledExecutorService filePoller =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("configuration", true));
     private volatile ClientContention contention = ClientContention.HIGH;
     private final CompletableFuture<Void> removal = new CompletableFuture<>();
 
@@ -132,7 +133,16 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         transport.setCluster(membership.getCluster());
         loop = transport.getLoop();
         control = new ControlClient(transport);
-        connections = new ConnectionTable(self.role() == Role.GATEWAY ? getMaxClientConnections() : 256);
+        Settings settings = cluster.settings();
+        boolean isGateway = self.role() == Role.GATEWAY;
+        ConnectionLimits limits = transport.getLimits();
+        connections = new ConnectionTable(
+                isGateway ? limits.getMaxClientCount(cluster.nodes().size()) : limits.getMaxMonitoringCount());
+        clientBudget = new BufferBudget(
+                settings.getInt(SettingKeys.CLIENT_BUFFER_BYTES, Math.clamp(getMemoryBytes() / 4, 48 << 20, 1 << 30)));
+        int maxBodyBytes = isGateway ? settings.get(SettingKeys.MAX_HTTP_BODY_BYTES) : 1024;
+        httpResources = new HttpResources(clientBudget, maxBodyBytes, coreCount, () -> contention);
+        httpLifecycle = new HttpLifecycle(transport, httpResources);
     }
 
     /** Binds all ports but that of {@link #acceptClients}, and then creates the node on its thread. */
@@ -162,13 +172,16 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         loop.startWork(() -> {
             ProcessMetrics.registerAll(this, transport, this::getStatus);
             membership.setNode(nodeFactory.apply(this));
-            var _ = addressPoller.scheduleWithFixedDelay(
-                    this::pollAddresses, ADDRESS_POLL_MILLIS, ADDRESS_POLL_MILLIS, TimeUnit.MILLISECONDS);
+            httpLifecycle.startWhenReady(
+                    () -> self.role() != Role.GATEWAY || getNode().getStatus().ready());
+            var _ = filePoller.scheduleWithFixedDelay(
+                    this::pollFiles, FILE_POLL_MILLIS, FILE_POLL_MILLIS, TimeUnit.MILLISECONDS);
             return membership::doWork;
         });
     }
 
-    private void pollAddresses() {
+    private void pollFiles() {
+        transport.reloadKeys();
         Layout fileLayout = transport.readClusterFile().layout();
         loop.post(() -> membership.updateAddresses(fileLayout));
     }
@@ -188,6 +201,13 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         return loop.compute(() -> getNode().getStatus()).join();
     }
 
+    /** See {@link HttpLifecycle#leaveLoadBalancers}. It completes at once on a node that is no gateway. */
+    CompletableFuture<Void> leaveLoadBalancers() {
+        return self.role() == Role.GATEWAY
+                ? httpLifecycle.leaveLoadBalancers(cluster.settings().get(SettingKeys.GATEWAY_STOP_DELAY_MILLIS))
+                : CompletableFuture.completedFuture(null);
+    }
+
     /** Asks the node to stop; the future completes after its last messages have been passed to the sockets. */
     CompletableFuture<Boolean> shutDown() {
         var stopped = new CompletableFuture<Boolean>();
@@ -203,7 +223,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     /** Closes the sockets and releases the data directory. */
     void close() throws IOException, InterruptedException {
         transport.close();
-        addressPoller.shutdownNow();
+        filePoller.shutdownNow();
         disk.close();
     }
 
@@ -216,38 +236,20 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     }
 
     private void listenForClients(ClientConnector connector, OperationsRoutes operations) {
-        Settings settings = cluster.settings();
         boolean isGateway = self.role() == Role.GATEWAY;
-        int maxBodyBytes = isGateway ? settings.get(SettingKeys.MAX_HTTP_BODY_BYTES) : 1024;
-
-        var budget = new BufferBudget(
-                settings.getInt(SettingKeys.CLIENT_BUFFER_BYTES, Math.clamp(getMemoryBytes() / 4, 48 << 20, 1 << 30)));
-        var resources =
-                new HttpResources(budget, maxBodyBytes, Runtime.getRuntime().availableProcessors(), () -> contention);
         Map<EventLoop, HttpRoutes> routesByThread = new ConcurrentHashMap<>();
         transport.listenForHttp(connections, channel -> {
             HttpRoutes routes = routesByThread.computeIfAbsent(
                     channel.eventLoop(),
                     eventLoop -> operations.createRoutes(
-                            isGateway ? new HttpApi(connector, eventLoop) : HttpRoutes.NOT_FOUND));
-            HttpConnection.install(channel, routes, resources, log);
+                            isGateway
+                                    ? httpLifecycle.deferUntilStarted(new HttpApi(connector, eventLoop), eventLoop)
+                                    : HttpRoutes.NOT_FOUND));
+            HttpConnection.install(channel, routes, httpResources, log);
         });
         if (isGateway) {
-            clientPortBinder = () -> transport.listenForClients(connections, budget, this);
+            clientPortBinder = () -> transport.listenForClients(connections, clientBudget, this);
         }
-    }
-
-    /** Leaves file descriptors for links to nodes, so that clients cannot cut the gateway off. */
-    private int getMaxClientConnections() {
-        long descriptorCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? system.getMaxFileDescriptorCount()
-                : Integer.MAX_VALUE;
-        long availableCount = Math.max(
-                descriptorCount / 2,
-                descriptorCount - 512 - 4L * cluster.nodes().size());
-        long memoryCount = new ConnectionLimits(cluster.settings(), getMemoryBytes()).getMaxClientCount();
-        return (int) Math.min(
-                cluster.settings().get(SettingKeys.MAX_CLIENT_CONNECTIONS), Math.min(availableCount, memoryCount));
     }
 
     /** Returns a future that completes when this node learns that it has been removed from the cluster. */
@@ -268,14 +270,13 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
 
     private NodeStatus getStatus() {
         NodeStatus status = getNode().getStatus();
-        return clientPortBinder == null || !status.ready()
-                ? status
-                : new NodeStatus(
-                        false,
-                        false,
-                        status.position(),
-                        List.of(),
-                        List.of("it is warming up, and accepts no client yet"));
+        if (!status.ready() || (clientPortBinder == null && !httpLifecycle.isStopping())) {
+            return status;
+        }
+        String problem = httpLifecycle.isStopping()
+                ? "the gateway is shutting down"
+                : "it is warming up, and accepts no client yet";
+        return new NodeStatus(false, false, status.position(), List.of(), List.of(problem));
     }
 
     @Override

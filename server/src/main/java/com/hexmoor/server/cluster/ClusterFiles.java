@@ -28,6 +28,16 @@ public record ClusterFiles(Path directory) {
         return directory.resolve("ca-key.pem");
     }
 
+    /** Returns the key of the authority that a rotation has added to ca.pem, until it issues the node keys. */
+    public Path getNextAuthorityKeyFile() {
+        return directory.resolve("ca-key.next.pem");
+    }
+
+    /** Returns the file that exists while a local cluster stops as a whole, so that no gateway waits for a load balancer. */
+    public Path getStopMarkerFile() {
+        return directory.resolve(".stopping");
+    }
+
     /** Returns the file with a node's private key and certificate. */
     public Path getNodeKeyFile(String nodeId) {
         return directory.resolve("keys").resolve(nodeId + ".pem");

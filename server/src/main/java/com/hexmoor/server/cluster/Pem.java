@@ -11,8 +11,9 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
-import java.util.regex.Matcher;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Reads and writes the PEM blocks of P-256 keys and their certificates. */
@@ -22,10 +23,19 @@ public final class Pem {
 
     private Pem() {}
 
+    /** Returns the first certificate of file. */
     public static X509Certificate readCertificate(Path file) {
+        return readCertificates(file).getFirst();
+    }
+
+    public static List<X509Certificate> readCertificates(Path file) {
         try {
-            var encoded = new ByteArrayInputStream(readBlock(file, CERTIFICATE));
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(encoded);
+            var certificates = new ArrayList<X509Certificate>();
+            for (byte[] block : readBlocks(file, CERTIFICATE)) {
+                certificates.add((X509Certificate)
+                        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(block)));
+            }
+            return certificates;
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException(file + " has an invalid certificate: " + e.getMessage(), e);
         }
@@ -33,14 +43,20 @@ public final class Pem {
 
     public static PrivateKey readPrivateKey(Path file) {
         try {
-            return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(readBlock(file, PRIVATE_KEY)));
+            return KeyFactory.getInstance("EC")
+                    .generatePrivate(new PKCS8EncodedKeySpec(
+                            readBlocks(file, PRIVATE_KEY).getFirst()));
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException(file + " has an invalid private key", e);
         }
     }
 
-    public static String encodeCertificate(byte[] encoded) {
-        return encodeBlock(CERTIFICATE, encoded);
+    public static String encodeCertificate(X509Certificate certificate) {
+        try {
+            return encodeBlock(CERTIFICATE, certificate.getEncoded());
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("cannot encode the certificate: " + e.getMessage(), e);
+        }
     }
 
     public static String encodePrivateKey(PrivateKey key) {
@@ -52,14 +68,17 @@ public final class Pem {
         return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
     }
 
-    private static byte[] readBlock(Path file, String label) {
+    private static List<byte[]> readBlocks(Path file, String label) {
         try {
-            Matcher block = Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END")
-                    .matcher(Files.readString(file));
-            if (!block.find()) {
+            List<byte[]> blocks = Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END")
+                    .matcher(Files.readString(file))
+                    .results()
+                    .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+                    .toList();
+            if (blocks.isEmpty()) {
                 throw new IllegalArgumentException(file + " has no " + label + " block");
             }
-            return Base64.getMimeDecoder().decode(block.group(1));
+            return blocks;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -127,6 +127,22 @@ public final class SettingKeys {
             "How long reads continue [without a sequencer](security.md#tokens), and so how long a revoked "
                     + "token can read on an isolated gateway."));
 
+    public static final Setting.WithDefault<Long> GATEWAY_STOP_DELAY_MILLIS = register(new Setting.WithDefault<>(
+            "gateway_stop_delay_millis",
+            SettingType.ofLong(0, 600_000),
+            5000L,
+            OPERATOR,
+            "After SIGTERM a gateway fails `/readyz` and [keeps serving](proxies.md#how-a-gateway-stops) for this long. "
+                    + "A load balancer must notice within it."));
+
+    public static final Setting.WithDefault<String> TLS_EXTRA_NAMES = register(
+            new Setting.WithDefault<>(
+                    "tls_extra_names",
+                    SettingType.HOST_NAMES,
+                    "",
+                    OPERATOR,
+                    "More names in the gateways' certificates, such as [one that they share](proxies.md#one-name-for-all-gateways)."));
+
     public static final Setting.WithDefault<Long> ELECTION_TIMEOUT_MILLIS = register(new Setting.WithDefault<>(
             "election_timeout_millis",
             SettingType.ofLong(5, MAX_INT),

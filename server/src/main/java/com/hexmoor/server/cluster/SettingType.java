@@ -18,6 +18,10 @@ public record SettingType<T>(String expectation, Predicate<String> isValid, Func
     /** ClusterValidator compares the ids with the cluster's nodes. */
     static final SettingType<String> NODE_IDS = ofText("a list of node ids", _ -> true);
 
+    static final SettingType<String> HOST_NAMES = ofText(
+            "host names or IP addresses, separated by commas",
+            text -> Settings.splitList(text).stream().allMatch(SettingType::isHostName));
+
     static final SettingType<String> SECRET = ofText("64 hexadecimal digits", text -> text.matches("\\p{XDigit}{64}"));
 
     static SettingType<Integer> ofInt(int minimum, int maximum) {
@@ -39,6 +43,11 @@ public record SettingType<T>(String expectation, Predicate<String> isValid, Func
                     "setting " + settingName + " is \"" + text + "\" but must be " + expectation);
         }
         return parser.apply(text);
+    }
+
+    private static boolean isHostName(String name) {
+        return name.matches("\\p{XDigit}{0,4}(:\\p{XDigit}{0,4}){2,7}")
+                || name.matches("(\\*\\.)?([\\p{Alnum}-]{1,63}\\.){0,16}[\\p{Alnum}-]{1,63}");
     }
 
     private static SettingType<String> ofText(String expectation, Predicate<String> isValid) {

@@ -22,8 +22,15 @@ public record Settings(Map<String, String> values) {
 
     /** Returns the ids of the sequencers that the operator declares to have a current disk. */
     public List<String> getTrustedSequencers() {
-        String ids = get(SettingKeys.TRUSTED_SEQUENCERS).strip();
-        return ids.isEmpty() ? List.of() : List.of(ids.split("\\s*,\\s*", -1));
+        return splitList(get(SettingKeys.TRUSTED_SEQUENCERS));
+    }
+
+    public List<String> getExtraNames() {
+        return splitList(get(SettingKeys.TLS_EXTRA_NAMES));
+    }
+
+    static List<String> splitList(String text) {
+        return text.isBlank() ? List.of() : List.of(text.strip().split("\\s*,\\s*", -1));
     }
 
     public boolean isSet(Setting<?> setting) {

@@ -31,7 +31,9 @@ public record ClusterStatus(List<NodeReport> nodes) {
             List<ReplicaReport> replicas,
             List<String> problems,
             List<String> warnings,
-            @Nullable Double diskDaysLeft) {
+            @Nullable Double diskDaysLeft,
+            @Nullable String version,
+            @Nullable String keyFingerprint) {
         private NodeReport withMessages(List<String> newProblems, List<String> newWarnings) {
             return new NodeReport(
                     id,
@@ -45,7 +47,9 @@ public record ClusterStatus(List<NodeReport> nodes) {
                     replicas,
                     newProblems,
                     newWarnings,
-                    diskDaysLeft);
+                    diskDaysLeft,
+                    version,
+                    keyFingerprint);
         }
     }
 

@@ -14,6 +14,7 @@ import com.hexmoor.server.process.net.ManagedLink;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.Release;
 import com.hexmoor.server.schema.CheckSecret;
 import com.hexmoor.server.schema.GetStatus;
 import com.hexmoor.server.schema.SecretVerdict;
@@ -71,7 +72,9 @@ public final class ControlServer implements ManagedLink.Listener {
     }
 
     private StatusReply createStatusReply(GetStatus request) {
-        StatusReply.Builder reply = StatusReplies.startReply(status.get());
+        StatusReply.Builder reply = StatusReplies.startReply(status.get())
+                .setVersion(Release.VERSION)
+                .setKeyFingerprint(transport.getKeys().computeFingerprint());
         Layout layout = transport.getCluster().layout();
         if (request.hasLayoutVersion() && request.getLayoutVersion() < layout.version()) {
             reply.setLayout(ByteString.copyFrom(layout.toBytes()));

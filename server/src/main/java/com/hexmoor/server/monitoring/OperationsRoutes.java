@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -48,15 +49,20 @@ public final class OperationsRoutes {
     public HttpRoutes createRoutes(HttpRoutes fallback) {
         return exchange -> {
             HttpRequest request = exchange.getRequest();
-            String path = new QueryStringDecoder(request.uri()).rawPath();
+            String target = new QueryStringDecoder(request.uri()).rawPath();
+            boolean isOptions = request.method().equals(HttpMethod.OPTIONS);
+            // HAProxy's default health check is "OPTIONS /".
+            String path = isOptions && (target.equals("/") || target.equals("*")) ? "/readyz" : target;
             if (!PATHS.contains(path)) {
                 return fallback.handle(exchange);
             }
-            if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
-                FullHttpResponse response =
-                        HttpResponses.createProblem(HttpResponseStatus.METHOD_NOT_ALLOWED, path + " allows GET");
-                response.headers().set(HttpHeaderNames.ALLOW, "GET, HEAD");
-                return CompletableFuture.completedFuture(response);
+            boolean isAnswered = isOptions
+                    ? path.equals("/readyz")
+                    : request.method().equals(HttpMethod.GET)
+                            || request.method().equals(HttpMethod.HEAD);
+            if (!isAnswered) {
+                return CompletableFuture.completedFuture(
+                        HttpResponses.describeMethods(request.method(), List.of(HttpMethod.GET)));
             }
             String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
             return CompletableFuture.supplyAsync(

@@ -10,6 +10,7 @@ import com.hexmoor.server.process.NodeLoop;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.schema.GetStatus;
+import com.hexmoor.server.schema.StatusReply;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -69,16 +70,16 @@ public final class StatusCollector {
         GetStatus request = GetStatus.newBuilder()
                 .setLayoutVersion(cluster.layout().version())
                 .build();
-        List<CompletableFuture<NodeStatus>> replies = new ArrayList<>();
+        List<CompletableFuture<StatusReply>> replies = new ArrayList<>();
         BlockingQueue<Boolean> successes = new LinkedBlockingQueue<>();
         List<NodeConfig> nodes = cluster.findActiveNodes();
         for (NodeConfig node : nodes) {
-            CompletableFuture<NodeStatus> reply = control.requestStatus(node.index(), request)
+            CompletableFuture<StatusReply> reply = control.requestStatus(node.index(), request)
                     .thenApply(body -> {
                         if (body.hasLayout()) {
                             onNewerLayout.accept(Layout.decode(SchemaMessages.readField(body.getLayout())));
                         }
-                        return StatusReplies.toStatus(body);
+                        return body;
                     });
             reply.whenComplete((_, failure) -> successes.add(failure == null));
             replies.add(reply);
@@ -106,13 +107,15 @@ public final class StatusCollector {
     }
 
     private static ClusterStatus.NodeReport createReport(
-            ClusterConfig cluster, NodeConfig node, Future<NodeStatus> reply) {
+            ClusterConfig cluster, NodeConfig node, Future<StatusReply> reply) {
         Future.State state = reply.state();
         String problem = state == Future.State.RUNNING
                 ? "does not answer: it is paused, overloaded or cut off"
                 : "does not answer: the connection failed";
         boolean isUp = state == Future.State.SUCCESS;
-        NodeStatus status = isUp ? reply.resultNow() : new NodeStatus(false, false, 0, List.of(), List.of(problem));
+        NodeStatus status = isUp
+                ? StatusReplies.toStatus(reply.resultNow())
+                : new NodeStatus(false, false, 0, List.of(), List.of(problem));
         List<ClusterStatus.ReplicaReport> replicas = status.replicas().stream()
                 .map(replica -> new ClusterStatus.ReplicaReport(
                         replica.ledger(),
@@ -135,6 +138,8 @@ public final class StatusCollector {
                 replicas,
                 status.problems(),
                 status.warnings(),
-                status.diskDaysLeft());
+                status.diskDaysLeft(),
+                isUp ? reply.resultNow().getVersion() : null,
+                isUp ? reply.resultNow().getKeyFingerprint() : null);
     }
 }

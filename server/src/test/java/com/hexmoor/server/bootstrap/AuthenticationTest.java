@@ -52,9 +52,10 @@ class AuthenticationTest {
     void nodePortAcceptsOnlyThisClustersNodeKeys(String provider) throws Exception {
         nodes = new TestNodes(directory.resolve("own"), Topology.LOOPBACK_HOST, Map.of("tls_provider", provider));
         var foreign = new TestNodes(directory.resolve("foreign"), Topology.LOOPBACK_HOST, Map.of());
-        // The subject and issuer names are right here, and only the signature is wrong.
+        // The subject is right here, but the issuer is another authority.
         var sameNames = new ClusterFiles(directory.resolve("same-names"));
-        CertificateAuthority.create(sameNames, nodes.readCluster().clusterId()).issueNodeKey(nodes.getNode(1));
+        CertificateAuthority.create(sameNames, nodes.readCluster().clusterId())
+                .issueNodeKey(sameNames, nodes.readCluster(), nodes.getNode(1));
         RecordingNode node = nodes.start(0);
         int port = nodes.getNode(0).port();
         byte[] preamble = LinkPurpose.NODE.encodePreamble();

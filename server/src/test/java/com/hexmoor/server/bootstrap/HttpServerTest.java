@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpServerTest {
     private static final String EMPTY_BODY = "{\"transfers\":[]}";
@@ -43,7 +45,13 @@ class HttpServerTest {
         nodes = new TestNodes(
                 directory,
                 Topology.LOOPBACK_HOST,
-                Map.of("max_http_body_bytes", "400000", "client_buffer_bytes", "100000"));
+                Map.of(
+                        "max_http_body_bytes",
+                        "400000",
+                        "client_buffer_bytes",
+                        "100000",
+                        "gateway_stop_delay_millis",
+                        "600000"));
     }
 
     @AfterEach
@@ -89,6 +97,33 @@ class HttpServerTest {
 
         assertThat(sendGetUntilChecked(0, "/metrics", "revoked")).startsWith("HTTP/1.1 401");
         assertThat(sendGet(0, "/metrics", TestNodes.VALID_TOKEN)).startsWith("HTTP/1.1 200");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OPTIONS,/", "OPTIONS,*", "OPTIONS,/readyz", "HEAD,/readyz", "GET,/readyz"})
+    void healthChecksFollowTheReadiness(String method, String target) throws Exception {
+        NodeProcess gateway = nodes.start(TestNodes.GATEWAY).process;
+        String request = method + " " + target + " HTTP/1.0\r\n\r\n";
+        assertThat(exchange(TestNodes.GATEWAY, request))
+                .startsWith("HTTP/1.1 200")
+                .containsPattern("date: \\w{3}, .* GMT");
+
+        var _ = gateway.leaveLoadBalancers();
+
+        assertThat(exchange(TestNodes.GATEWAY, request)).startsWith("HTTP/1.1 503");
+    }
+
+    @Test
+    void apiRoutesAnswerHeadAndOptions() throws Exception {
+        nodes.start(TestNodes.GATEWAY);
+        String head = formatHead(TestNodes.VALID_TOKEN, "Connection: close");
+
+        assertThat(exchange(TestNodes.GATEWAY, head.replace("POST /v1/transfers", "HEAD /openapi.json")))
+                .startsWith("HTTP/1.1 200")
+                .endsWith("\r\n\r\n");
+        assertThat(exchange(TestNodes.GATEWAY, head.replace("POST", "OPTIONS")))
+                .startsWith("HTTP/1.1 200")
+                .contains("allow: POST, OPTIONS");
     }
 
     @Test

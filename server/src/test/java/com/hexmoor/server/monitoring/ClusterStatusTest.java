@@ -38,6 +38,8 @@ class ClusterStatusTest {
                 List.of(),
                 List.of("IOException: /srv/archive"),
                 List.of("/srv/data is nearly full"),
+                null,
+                null,
                 null);
         ClusterStatus redacted = new ClusterStatus(List.of(node)).redactMessages();
 
@@ -60,6 +62,8 @@ class ClusterStatusTest {
                 List.of(replica),
                 List.of(),
                 List.of(),
+                null,
+                null,
                 null);
     }
 }

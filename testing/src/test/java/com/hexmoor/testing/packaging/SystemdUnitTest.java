@@ -43,9 +43,9 @@ class SystemdUnitTest {
     }
 
     @Test
-    void nodeRestartsUnlessItIsRemovedOrItsFsyncFailed() {
+    void nodeRestartsUnlessItIsRemovedOrMisconfiguredOrItsFsyncFailed() {
         assertThat(directives.getProperty("Restart")).isEqualTo("on-failure");
-        assertThat(directives.getProperty("RestartPreventExitStatus")).isEqualTo("74");
+        assertThat(directives.getProperty("RestartPreventExitStatus")).isEqualTo("1 2 74");
     }
 
     @ParameterizedTest

@@ -16,7 +16,6 @@ import com.hexmoor.server.process.net.ClientConnector;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
@@ -52,7 +51,8 @@ public final class HttpApi implements HttpRoutes {
 
     private CompletableFuture<FullHttpResponse> routeRequest(HexmoorClient client, HttpExchange exchange) {
         exchange.setPrincipal(client.getPrincipal());
-        HttpMethod method = exchange.getRequest().method();
+        HttpMethod requested = exchange.getRequest().method();
+        HttpMethod method = requested.equals(HttpMethod.HEAD) ? HttpMethod.GET : requested;
         String uri = exchange.getRequest().uri();
         // The parameter limit is lifted, because Netty would silently drop the parameters beyond its default count; the
         // URI's length is limited anyway.
@@ -65,7 +65,7 @@ public final class HttpApi implements HttpRoutes {
         } catch (IllegalArgumentException _) {
             throw ApiRequest.createInvalid("the URI " + Texts.quote(uri) + " has a malformed percent escape");
         }
-        List<String> allowedMethods = new ArrayList<>();
+        List<HttpMethod> allowedMethods = new ArrayList<>();
         for (Route route : ApiHandlers.ROUTES) {
             Map<String, String> parameters = route.matchPath(path);
             if (parameters != null && route.method().equals(method)) {
@@ -79,7 +79,7 @@ public final class HttpApi implements HttpRoutes {
                                 exchange,
                                 System.nanoTime() + timeout.toNanos()));
             } else if (parameters != null) {
-                allowedMethods.add(route.method().name());
+                allowedMethods.add(route.method());
             }
         }
         if (allowedMethods.isEmpty()) {
@@ -87,11 +87,7 @@ public final class HttpApi implements HttpRoutes {
                     ResultCode.NOT_FOUND,
                     "no route has the path " + Texts.quote(target.path()) + "; see /openapi.json");
         }
-        String allowed = String.join(", ", allowedMethods);
-        FullHttpResponse response =
-                HttpResponses.createProblem(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path allows only " + allowed);
-        response.headers().set(HttpHeaderNames.ALLOW, allowed);
-        return CompletableFuture.completedFuture(response);
+        return CompletableFuture.completedFuture(HttpResponses.describeMethods(method, allowedMethods));
     }
 
     /** Runs route unless the cluster has lost the history in the request's header, and adds the current mark to its response. */

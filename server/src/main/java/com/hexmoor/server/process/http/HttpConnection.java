@@ -12,10 +12,12 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -25,8 +27,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.ReferenceCountUtil;
 import java.lang.System.Logger.Level;
+import java.time.Instant;
+import java.util.Date;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -258,10 +263,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void consumeMessage(HttpObject message) {
         Throwable failure = message.decoderResult().cause();
-        HexmoorException malformed = null;
+        RuntimeException malformed = null;
         if (failure != null) {
-            malformed =
-                    new HexmoorException(ResultCode.INVALID_REQUEST, "malformed HTTP request: " + failure.getMessage());
+            malformed = createDecodingRefusal(failure);
             dropInput();
         }
         isBodyConsumed = message instanceof LastHttpContent;
@@ -274,6 +278,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private static RuntimeException createDecodingRefusal(Throwable failure) {
+        String message = "malformed HTTP request: " + failure.getMessage();
+        return failure instanceof TooLongHttpHeaderException
+                ? new HttpExchange.RefusalException(HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE, message)
+                : new HexmoorException(ResultCode.INVALID_REQUEST, message);
+    }
+
     private void consumeContent(HttpContent content, HttpExchange target) {
         awaitsContinue = false;
         if (!isBodyConsumed) {
@@ -282,7 +293,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         target.addContent(content);
     }
 
-    private void startExchange(HttpRequest request, @Nullable HexmoorException malformed) {
+    private void startExchange(HttpRequest request, @Nullable RuntimeException malformed) {
         if (!request.uri().startsWith("/")) {
             request.setUri(ABSOLUTE_TARGET.matcher(request.uri()).replaceFirst("/"));
         }
@@ -334,8 +345,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         idleTicks = 0;
         // The connection closes if 100 Continue is outstanding, because a client that was not told to continue may or
         // may not send its body.
-        boolean keepAlive =
-                HttpUtil.isKeepAlive(request) && !isDraining && !awaitsContinue && !(isInputEnded && input.isEmpty());
+        boolean keepAlive = HttpUtil.isKeepAlive(request)
+                && resources.allowsKeepAlive()
+                && !isDraining
+                && !awaitsContinue
+                && !(isInputEnded && input.isEmpty());
+        response.headers().set(HttpHeaderNames.DATE, DateFormatter.format(Date.from(Instant.now())));
         HttpUtil.setContentLength(response, response.content().readableBytes());
         HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
         if (request.method().equals(HttpMethod.HEAD)) {

@@ -77,7 +77,7 @@ public final class HttpExchange {
         this.request = request;
         this.resources = resources;
         this.onBodyRequested = onBodyRequested;
-        isReadOnly = request.method().equals(HttpMethod.GET);
+        isReadOnly = request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
         reservation = resources.budget.createReservation(MONITORING_OWNER);
     }
 

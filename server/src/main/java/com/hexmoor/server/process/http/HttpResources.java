@@ -23,6 +23,9 @@ public final class HttpResources {
     /** On a link that is slower than a principal's rate, this bounds its bytes in flight, and so the others' delay. */
     final ConcurrencyLimiter uploads;
 
+    /** Once set, each response closes its connection. */
+    private volatile boolean isStopping;
+
     public HttpResources(BufferBudget budget, int maxBodyBytes, int coreCount, Supplier<ClientContention> contention) {
         this.budget = budget;
         this.maxBodyBytes = maxBodyBytes;
@@ -31,5 +34,13 @@ public final class HttpResources {
         bandwidth = new BandwidthLimiter(coreCount * PRINCIPAL_BYTES_PER_CORE_SECOND, System::nanoTime, contention);
         discardBandwidth = new BandwidthLimiter(
                 coreCount * PRINCIPAL_BYTES_PER_CORE_SECOND / 4, System::nanoTime, () -> ClientContention.HIGH);
+    }
+
+    public void endKeepAlive() {
+        isStopping = true;
+    }
+
+    boolean allowsKeepAlive() {
+        return !isStopping;
     }
 }

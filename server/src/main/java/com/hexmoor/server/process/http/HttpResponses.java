@@ -7,9 +7,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Builders of complete HTTP responses. */
@@ -23,6 +26,18 @@ public final class HttpResponses {
     static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, ByteBuf body) {
         var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
         response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        return response;
+    }
+
+    /** Answers OPTIONS, or a method that the path lacks. methods are those of the path's routes. */
+    public static FullHttpResponse describeMethods(HttpMethod requested, List<HttpMethod> methods) {
+        String allowed = methods.stream()
+                .map(method -> method.equals(HttpMethod.GET) ? "GET, HEAD" : method.name())
+                .collect(Collectors.joining(", ", "", ", OPTIONS"));
+        FullHttpResponse response = requested.equals(HttpMethod.OPTIONS)
+                ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK)
+                : createProblem(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path allows only " + allowed);
+        response.headers().set(HttpHeaderNames.ALLOW, allowed);
         return response;
     }
 

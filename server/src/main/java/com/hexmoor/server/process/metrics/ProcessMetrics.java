@@ -6,9 +6,11 @@ import com.hexmoor.server.process.net.TrafficCounters;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.Release;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** The metrics that every node has. */
@@ -26,7 +28,9 @@ public final class ProcessMetrics {
                 "role",
                 self.role().getName(),
                 "zone",
-                Integer.toString(self.zone()));
+                Integer.toString(self.zone()),
+                "version",
+                Release.VERSION);
         runtime.registerMetric(
                 "node_ready", "1 if the node is ready.", () -> status.get().ready() ? 1 : 0);
         runtime.registerMetric(
@@ -46,7 +50,7 @@ public final class ProcessMetrics {
         runtime.registerMetric(
                 "certificate_expiry_seconds",
                 "Unix time at which the node's or the authority's certificate expires.",
-                () -> (double) transport.getCertificateExpiry().getEpochSecond());
+                () -> (double) transport.getKeys().getExpiry().getEpochSecond());
         registerTransport(runtime, transport);
         registerJvm(runtime);
     }
@@ -80,11 +84,8 @@ public final class ProcessMetrics {
         runtime.registerMetric("heap_max_bytes", "The heap limit.", () -> (double) jvm.maxMemory());
         runtime.registerMetric(
                 "gc_seconds_total",
-                "Time in garbage collections.",
-                () -> ManagementFactory.getGarbageCollectorMXBeans().stream()
-                                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                                .sum()
-                        / 1e3);
+                "Time in garbage collection pauses.",
+                () -> sumPauseMillis(ManagementFactory.getGarbageCollectorMXBeans()) / 1e3);
         runtime.registerMetric(
                 "cpu_seconds_total",
                 "CPU time of the process.",
@@ -94,5 +95,13 @@ public final class ProcessMetrics {
                                 .orElse(Duration.ZERO)
                                 .toNanos()
                         / 1e9);
+    }
+
+    /** ZGC and Shenandoah report their concurrent time in beans named "... Cycles". G1's "Concurrent GC" has only pauses. */
+    static long sumPauseMillis(List<GarbageCollectorMXBean> collectors) {
+        return collectors.stream()
+                .filter(collector -> !collector.getName().endsWith("Cycles"))
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
     }
 }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.process.net;
 
+import com.hexmoor.client.AddressSelector;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.NodeConfig;
@@ -8,7 +9,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -20,7 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,7 @@ final class AddressBook {
     /** Far below the timeout of any connection attempt. */
     private static final long LOOKUP_TIMEOUT_MILLIS = 100;
 
-    private final BiFunction<String, Integer, InetSocketAddress> resolveHost;
+    private final AddressSelector selector;
     private final Map<Integer, InetSocketAddress> lastAddresses = new ConcurrentHashMap<>();
     private final Path clusterFile;
     private final EventLog log;
@@ -44,15 +46,11 @@ final class AddressBook {
     private @Nullable FileTime unreadableTime;
 
     AddressBook(Path clusterFile, ClusterConfig cluster, EventLog log) {
-        this(clusterFile, cluster, log, InetSocketAddress::new);
+        this(clusterFile, cluster, log, InetAddress::getAllByName);
     }
 
-    AddressBook(
-            Path clusterFile,
-            ClusterConfig cluster,
-            EventLog log,
-            BiFunction<String, Integer, InetSocketAddress> resolveHost) {
-        this.resolveHost = resolveHost;
+    AddressBook(Path clusterFile, ClusterConfig cluster, EventLog log, AddressSelector.HostLookup hostLookup) {
+        selector = new AddressSelector(hostLookup);
         this.clusterFile = clusterFile;
         this.cluster = cluster;
         this.log = log;
@@ -74,12 +72,13 @@ final class AddressBook {
 
     private InetSocketAddress lookUp(NodeConfig peer) {
         NodeConfig current = reloadIfChanged().layout().findNode(peer.id()).orElse(peer);
-        InetSocketAddress address = resolveHost.apply(current.host(), current.port());
-        if (address.isUnresolved()) {
-            throw new IllegalStateException("host " + current.host() + " has no address");
+        try {
+            InetSocketAddress address = selector.selectAddress(current.host(), current.port());
+            lastAddresses.put(peer.index(), address);
+            return address;
+        } catch (UnknownHostException | InterruptedException e) {
+            throw new IllegalStateException("host " + current.host() + " has no address", e);
         }
-        lastAddresses.put(peer.index(), address);
-        return address;
     }
 
     synchronized ClusterConfig reloadIfChanged() {

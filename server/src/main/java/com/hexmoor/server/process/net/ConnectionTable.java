@@ -31,12 +31,18 @@ public final class ConnectionTable {
 
     private final int maxCount;
     private final int maxOwnedCount;
+    private final int maxAnonymousCount;
     private final SequencedSet<Slot> anonymousSlots = new LinkedHashSet<>();
     private final Map<String, SequencedSet<Slot>> slotsByOwner = new HashMap<>();
     private int ownedCount;
     private boolean isDraining;
 
     public ConnectionTable(int maxCount) {
+        this(maxCount, maxCount);
+    }
+
+    ConnectionTable(int maxCount, int maxAnonymousCount) {
+        this.maxAnonymousCount = maxAnonymousCount;
         this.maxCount = maxCount;
         maxOwnedCount = maxCount - Math.ceilDiv(maxCount, ANONYMOUS_DIVISOR);
     }
@@ -72,7 +78,8 @@ public final class ConnectionTable {
         if (isDraining) {
             channel.eventLoop().execute(channel::close);
         }
-        Channel replaced = ownedCount + anonymousSlots.size() < maxCount ? null : evictSlot(anonymousSlots.getFirst());
+        boolean hasRoom = ownedCount + anonymousSlots.size() < maxCount && anonymousSlots.size() < maxAnonymousCount;
+        Channel replaced = hasRoom ? null : evictSlot(anonymousSlots.getFirst());
         var slot = new Slot(channel);
         anonymousSlots.add(slot);
         channel.attr(SLOT).set(slot);

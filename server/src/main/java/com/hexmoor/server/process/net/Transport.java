@@ -8,7 +8,9 @@ import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.NodeLoop;
+import com.hexmoor.server.process.tls.NodeKeys;
 import com.hexmoor.server.process.tls.TlsContexts;
+import com.hexmoor.server.process.tls.TlsReloader;
 import com.hexmoor.server.runtime.Link;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -25,10 +27,11 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
-import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,7 +46,9 @@ public final class Transport {
     private final NodeConfig self;
     private final NodeLoop loop;
     private final EventLog log;
-    private final TlsContexts tls;
+    private final TlsReloader tls;
+    private final ConnectionLimits limits;
+    private final List<Channel> clientListeners = new CopyOnWriteArrayList<>();
     private final AddressBook addresses;
     private final Consumer<Throwable> onFatalError;
     private final EventLoopGroup ioThreads;
@@ -67,7 +72,8 @@ public final class Transport {
         this.log = log;
         this.onFatalError = onFatalError;
         Settings settings = cluster.settings();
-        tls = TlsContexts.load(files, cluster, self);
+        tls = new TlsReloader(files, cluster, self, log);
+        limits = ConnectionLimits.createForThisProcess(settings);
         addresses = new AddressBook(files.getClusterFile(), cluster, log);
         throttle = new InboundThrottle(settings.getLong(
                 SettingKeys.INBOUND_BUFFER_BYTES,
@@ -88,35 +94,40 @@ public final class Transport {
         Link link = handler.createLink(peer, listener, false);
         CompletableFuture<InetSocketAddress> address = addresses.resolve(node);
         if (eventLoop.inEventLoop()) {
-            handler.connect(tls.toNodes(), address);
+            handler.connect(tls.getContexts().toNodes(), address);
         } else {
-            eventLoop.execute(() -> handler.connect(tls.toNodes(), address));
+            eventLoop.execute(() -> handler.connect(tls.getContexts().toNodes(), address));
         }
         return link;
     }
 
     public void listenForNodes(Function<LinkPurpose, ManagedLink.Listener> listeners) {
         var connections = new ConnectionTable(
-                new ConnectionLimits(cluster.settings(), Runtime.getRuntime().maxMemory())
-                        .getMaxNodePortCount(cluster.nodes().size()));
+                limits.getMaxNodePortCount(cluster.nodes().size()), limits.getMaxUnauthenticatedCount());
         listen(
                 self.port(),
-                tls.fromNodes(),
+                TlsContexts::fromNodes,
                 connections,
                 channel -> startLink(new AcceptedNodeHandler(this, channel, listeners)));
     }
 
     public void listenForClients(ConnectionTable connections, BufferBudget budget, ManagedLink.Listener listener) {
-        listen(
+        clientListeners.add(listen(
                 self.clientPort(),
-                tls.fromClients(),
+                TlsContexts::fromClients,
                 connections,
-                channel -> startLink(new AcceptedClientHandler(this, channel, listener, budget)));
+                channel -> startLink(new AcceptedClientHandler(this, channel, listener, budget))));
     }
 
     /** Serves plain HTTP if this node listens only on loopback, and HTTPS otherwise. */
     public void listenForHttp(ConnectionTable connections, Consumer<Channel> initializer) {
-        listen(self.httpPort(), self.isLoopback() ? null : tls.fromClients(), connections, initializer);
+        clientListeners.add(
+                listen(self.httpPort(), self.isLoopback() ? null : TlsContexts::fromClients, connections, initializer));
+    }
+
+    /** Closes the listeners of the HTTP port and the client port. Their connections stay open. */
+    public void closeClientListeners() {
+        clientListeners.forEach(Channel::close);
     }
 
     /** Closes every socket and ends the threads. */
@@ -142,8 +153,17 @@ public final class Transport {
         return loop;
     }
 
-    public Instant getCertificateExpiry() {
-        return tls.expiry();
+    public NodeKeys getKeys() {
+        return tls.getContexts().keys();
+    }
+
+    /** See {@link TlsReloader#reloadKeys}. */
+    public void reloadKeys() {
+        tls.reloadKeys();
+    }
+
+    public ConnectionLimits getLimits() {
+        return limits;
     }
 
     public InboundThrottle getThrottle() {
@@ -196,8 +216,11 @@ public final class Transport {
         handler.start();
     }
 
-    private void listen(
-            int port, @Nullable SslContext context, ConnectionTable connections, Consumer<Channel> initializer) {
+    private Channel listen(
+            int port,
+            @Nullable Function<TlsContexts, SslContext> selectContext,
+            ConnectionTable connections,
+            Consumer<Channel> initializer) {
         var address = self.isLoopback() ? new InetSocketAddress(self.host(), port) : new InetSocketAddress(port);
         ChannelFuture binding = new ServerBootstrap()
                 .group(ioThreads)
@@ -214,6 +237,7 @@ public final class Transport {
                             reportRefused(replaced, "port " + port + " is at its connection limit");
                             replaced.close();
                         }
+                        SslContext context = selectContext == null ? null : selectContext.apply(tls.getContexts());
                         // Only the JDK's engine needs the compactor, because the native engine keeps an incomplete
                         // record in its own buffer.
                         if (context instanceof JdkSslContext) {
@@ -231,5 +255,6 @@ public final class Transport {
             throw new IllegalStateException(
                     "cannot listen on port " + port + ": " + binding.cause().getMessage(), binding.cause());
         }
+        return binding.channel();
     }
 }

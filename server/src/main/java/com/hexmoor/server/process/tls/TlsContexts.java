@@ -1,10 +1,5 @@
 package com.hexmoor.server.process.tls;
 
-import com.hexmoor.server.cluster.ClusterConfig;
-import com.hexmoor.server.cluster.ClusterFiles;
-import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.cluster.NodeIdentity;
-import com.hexmoor.server.cluster.Pem;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import io.netty.channel.Channel;
@@ -14,20 +9,17 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLException;
 
 /**
  * A node's TLS 1.3 contexts. Between nodes both sides present a certificate of the cluster's authority, and the link
- * handlers check its subject in place of a host name. expiry is the earlier of that certificate's and the authority's.
+ * handlers check its subject in place of a host name.
  */
-public record TlsContexts(SslContext toNodes, SslContext fromNodes, SslContext fromClients, Instant expiry) {
+public record TlsContexts(SslContext toNodes, SslContext fromNodes, SslContext fromClients, NodeKeys keys) {
     /** Returns BoringSSL where it is available; journal/transport.md compares the providers. */
     public static SslProvider selectProvider(Settings settings) {
         boolean prefersJdk = settings.get(SettingKeys.TLS_PROVIDER).equals("jdk");
@@ -39,32 +31,34 @@ public record TlsContexts(SslContext toNodes, SslContext fromNodes, SslContext f
         return context.newHandler(channel.alloc(), ForkJoinPool.commonPool());
     }
 
-    public static TlsContexts load(ClusterFiles files, ClusterConfig cluster, NodeConfig self) throws SSLException {
-        Path keyFile = files.getNodeKeyFile(self.id());
-        PrivateKey key = Pem.readPrivateKey(keyFile);
-        X509Certificate certificate = Pem.readCertificate(keyFile);
-        if (!self.equals(NodeIdentity.findNode(cluster, certificate.getSubjectX500Principal()))) {
-            throw new IllegalArgumentException(keyFile + " certifies " + certificate.getSubjectX500Principal()
-                    + ", not node " + self.id() + " of cluster " + cluster.clusterId());
+    /** Returns contexts for changed, which is this object if the keys are equal. Throws IllegalArgumentException if they are unusable. */
+    public TlsContexts replaceKeys(NodeKeys changed, Settings settings) throws SSLException {
+        if (changed.equals(keys)) {
+            return this;
         }
-        X509Certificate authority = Pem.readCertificate(files.getAuthorityCertificateFile());
-        SslProvider provider = selectProvider(cluster.settings());
+        changed.requireUsable();
+        return create(changed, settings);
+    }
+
+    public static TlsContexts create(NodeKeys keys, Settings settings) throws SSLException {
+        PrivateKey key = keys.key();
+        X509Certificate certificate = keys.certificate();
+        List<X509Certificate> authorities = keys.authorities();
+        SslProvider provider = selectProvider(settings);
         return new TlsContexts(
                 build(
                         provider,
                         SslContextBuilder.forClient()
                                 .keyManager(key, certificate)
-                                .trustManager(authority)
+                                .trustManager(authorities)
                                 .endpointIdentificationAlgorithm(null)),
                 build(
                         provider,
                         SslContextBuilder.forServer(key, certificate)
-                                .trustManager(authority)
+                                .trustManager(authorities)
                                 .clientAuth(ClientAuth.REQUIRE)),
-                build(provider, SslContextBuilder.forServer(key, certificate).trustManager(authority)),
-                Collections.min(List.of(
-                        certificate.getNotAfter().toInstant(),
-                        authority.getNotAfter().toInstant())));
+                build(provider, SslContextBuilder.forServer(key, certificate).trustManager(authorities)),
+                keys);
     }
 
     private static SslContext build(SslProvider provider, SslContextBuilder builder) throws SSLException {

@@ -98,6 +98,13 @@ class HttpConnectionTest {
     }
 
     @Test
+    void headersAboveTheLimitGetStatus431() {
+        sendText("GET / HTTP/1.1\r\na: " + "b".repeat(9000) + "\r\n\r\n");
+
+        assertThat(readResponses()).startsWith("HTTP/1.1 431");
+    }
+
+    @Test
     void repeatedHeaderFieldsAreRefused() {
         sendText("GET / HTTP/1.1\r\n" + "expect:\r\n".repeat(500) + "\r\n");
 

@@ -14,6 +14,7 @@ import java.io.PrintStream;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,19 +61,21 @@ class AddressBookTest {
         ClusterConfig cluster =
                 new Topology(List.of("USD"), 1, 1, 0).createCluster(new UUID(0, 1), "", new Settings(Map.of()));
         NodeConfig peer = cluster.nodes().getFirst();
-        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
-        var answer = new AtomicReference<>(CompletableFuture.completedFuture(address));
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), peer.port());
+        var answer = new AtomicReference<>(CompletableFuture.completedFuture(true));
         var addresses = new AddressBook(
-                directory.resolve("cluster.toml"),
-                cluster,
-                new EventLog("relay-0", Level.ERROR, System.err),
-                (_, _) -> answer.get().join());
+                directory.resolve("cluster.toml"), cluster, new EventLog("relay-0", Level.ERROR, System.err), host -> {
+                    if (!answer.get().join()) {
+                        throw new UnknownHostException(host);
+                    }
+                    return new InetAddress[] {address.getAddress()};
+                });
         assertThat(addresses.resolve(peer)).succeedsWithin(TIMEOUT).isEqualTo(address);
 
         answer.set(new CompletableFuture<>());
         assertThat(addresses.resolve(peer)).succeedsWithin(TIMEOUT).isEqualTo(address);
 
-        answer.get().complete(InetSocketAddress.createUnresolved("peer", 1));
+        answer.get().complete(false);
         assertThat(addresses.resolve(peer)).succeedsWithin(TIMEOUT).isEqualTo(address);
     }
 }

@@ -8,6 +8,8 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Pem;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.process.EventLog;
+import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +27,36 @@ class TlsContextsTest {
         CertificateAuthority authority = CertificateAuthority.create(files, cluster.clusterId());
         // A certificate's times are whole seconds.
         Thread.sleep(1100);
-        authority.issueNodeKey(node);
+        authority.issueNodeKey(files, cluster, node);
 
-        assertThat(TlsContexts.load(files, cluster, node).expiry())
+        assertThat(NodeKeys.read(files, cluster, node).getExpiry())
                 .isEqualTo(Pem.readCertificate(files.getAuthorityCertificateFile())
                         .getNotAfter()
                         .toInstant())
                 .isBefore(Pem.readCertificate(files.getNodeKeyFile(node.id()))
                         .getNotAfter()
                         .toInstant());
+    }
+
+    @Test
+    void keyOfAnUntrustedAuthorityIsIgnoredUntilItsCertificateArrives(@TempDir Path directory) throws Exception {
+        ClusterConfig cluster =
+                new Topology(List.of("USD"), 1, 1, 0).createCluster(new UUID(0, 1), "", new Settings(Map.of()));
+        NodeConfig node = cluster.nodes().getFirst();
+        var files = new ClusterFiles(directory);
+        CertificateAuthority first = CertificateAuthority.create(files, cluster.clusterId());
+        first.issueNodeKey(files, cluster, node);
+        var reloader = new TlsReloader(files, cluster, node, new EventLog(node.id(), Level.ERROR, System.err));
+        TlsContexts initial = reloader.getContexts();
+
+        CertificateAuthority second = CertificateAuthority.generate(cluster.clusterId());
+        second.issueNodeKey(files, cluster, node);
+        reloader.reloadKeys();
+        assertThat(reloader.getContexts()).isSameAs(initial);
+
+        CertificateAuthority.writeCertificates(files, List.of(first.getCertificate(), second.getCertificate()));
+        reloader.reloadKeys();
+        assertThat(reloader.getContexts().keys().certificate().getIssuerX500Principal())
+                .isEqualTo(second.getCertificate().getSubjectX500Principal());
     }
 }
