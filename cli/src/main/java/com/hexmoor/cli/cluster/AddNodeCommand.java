@@ -26,7 +26,11 @@ import picocli.CommandLine.Option;
         name = "add-node",
         description = "Add a node, issue its key, and print its id and host. On a local cluster, also start it.")
 final class AddNodeCommand extends LayoutCommand {
-    @Option(names = "--role", required = true, paramLabel = "ROLE", description = "gateway, relay, ledger or standby.")
+    @Option(
+            names = "--role",
+            required = true,
+            paramLabel = "ROLE",
+            description = "gateway, relay, ledger or standby.")
     Role role = Role.LEDGER;
 
     @Option(names = "--zone", required = true, paramLabel = "Z", description = "0, 1 or 2.")
@@ -111,7 +115,7 @@ final class AddNodeCommand extends LayoutCommand {
     private int choosePort(Layout current, String chosenHost, boolean isLocal) throws IOException {
         if (isLocal) {
             return PortAllocator.claimPorts(
-                    role == Role.GATEWAY ? 3 : 2, getFiles().directory().toRealPath());
+                    role.hasClientPort() ? 3 : 2, getFiles().directory().toRealPath());
         }
         return current.nodes().stream()
                 .filter(node -> node.host().equals(chosenHost))

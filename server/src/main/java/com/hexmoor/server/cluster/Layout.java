@@ -86,6 +86,33 @@ public record Layout(
         return !role.hostsReplicas() && repair.isReplaced(nodeIndex) ? Role.SPARE : role;
     }
 
+    /** Returns whether the node has no work: it is removed, a spare, a replaced relay or gateway, or has no replica. */
+    public boolean isIdle(int nodeIndex) {
+        NodeConfig node = nodes.get(nodeIndex);
+        return isRemoved(nodeIndex)
+                || getRunningRole(nodeIndex) == Role.SPARE
+                || (node.role().hostsReplicas() && node.ledgers().isEmpty());
+    }
+
+    /** Returns whether a process that started with the layout earlier must restart: it has another role, or another root relay. */
+    public boolean requiresRestart(int nodeIndex, Layout earlier) {
+        Role role = getRunningRole(nodeIndex);
+        int zone = nodes.get(nodeIndex).zone();
+        return !isRemoved(nodeIndex)
+                && (role != earlier.getRunningRole(nodeIndex)
+                        || (role == Role.RELAY
+                                && getRootRelay(zone).index()
+                                        != earlier.getRootRelay(zone).index()));
+    }
+
+    /** Returns the first relay of zone that is in service. */
+    public NodeConfig getRootRelay(int zone) {
+        return findNodes(Role.RELAY).stream()
+                .filter(relay -> relay.zone() == zone)
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Returns the nodes that are not removed and run the logic of role, in index order. */
     public List<NodeConfig> findNodes(Role role) {
         return nodes.stream()

@@ -201,10 +201,7 @@ public final class LayoutChanges {
         var change = new LayoutChanges(layout);
         NodeConfig node = layout.getNode(id);
         require(
-                layout.findNodes(Role.RELAY).stream()
-                        .filter(relay -> relay.zone() == node.zone())
-                        .limit(1)
-                        .noneMatch(node::equals),
+                !node.equals(layout.getRootRelay(node.zone())),
                 "node %s is the first relay of its zone; replace it first with hexmoor cluster drain",
                 id);
         change.removedNodes.add(node.index());

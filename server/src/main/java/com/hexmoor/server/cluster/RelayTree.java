@@ -37,7 +37,7 @@ public record RelayTree(ClusterConfig cluster) {
     }
 
     public NodeConfig getRoot(int zone) {
-        return findRelays(zone).getFirst();
+        return cluster.layout().getRootRelay(zone);
     }
 
     /** Returns the roots in index order. */

@@ -286,8 +286,9 @@ public final class LedgerNode implements HostingNode {
     private ByteWriter encodeDurablePositions(List<ReplicaHost> reportedHosts) {
         boolean lacksCapacity =
                 freeDiskBytes < diskReserveBytes || services.memory().getAccountRatio() > MAX_MOVE_ACCOUNT_RATIO;
-        var report =
-                DurablePositions.newBuilder().setAccountQuota(services.memory().getAccountCapacity());
+        var report = DurablePositions.newBuilder()
+                .setAccountQuota(services.memory().getAccountCapacity())
+                .setLacksCapacity(lacksCapacity || hosts.stream().anyMatch(ReplicaHost::isMoveRefused));
         for (ReplicaHost host : reportedHosts) {
             report.addReplicas(DurablePositions.Replica.newBuilder()
                     .setLedger(host.ledger)

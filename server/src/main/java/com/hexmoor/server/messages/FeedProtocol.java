@@ -13,8 +13,8 @@ public final class FeedProtocol {
 
     /**
      * Feed: whether the relay is live, the varint start of its window, its varint evicted position, and the varint ledgers
-     * that must attach to the root too. Root to leaf: the first, the third, and whether the
-     * root is isolated. Between roots: the first.
+     * that must attach to the root too. Root to leaf: the first, the third, whether the
+     * root is isolated, and a varint with a bit for each zone whose root is silent. Between roots: the first.
      */
     public static final int STATUS = 0;
 

@@ -49,6 +49,7 @@ import com.hexmoor.server.schema.ReportRoots;
 import com.hexmoor.server.schema.SecretVerdict;
 import com.hexmoor.server.schema.ShadowEndpoints;
 import com.hexmoor.server.schema.SiblingStatusProto;
+import com.hexmoor.server.schema.SilentNodes;
 import com.hexmoor.server.schema.SnapshotOffer;
 import com.hexmoor.server.schema.StateMatch;
 import com.hexmoor.server.schema.StatusReply;
@@ -210,6 +211,8 @@ public enum MessageType {
     FETCH_LOG_END(90, FetchLogEnd.class),
 
     LOG_END(91, LogEnd.class),
+
+    SILENT_NODES(100, SilentNodes.class),
 
     OPEN_SNAPSHOT(92, OpenSnapshotSession.class),
 

@@ -1,25 +1,33 @@
 package com.hexmoor.server.relay;
 
+import static com.hexmoor.server.cluster.ClusterConfig.ZONE_COUNT;
+
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.Arrays;
 
-/** Finds whether a root follows the log while it hears no other root that does. */
+/** Finds the zones whose roots a root does not hear while it follows the log. It is isolated if it hears none. */
 final class IsolationDetector {
     private final NodeRuntime runtime;
-    private long silentSinceNanos;
+    private final long[] silentSinceNanos = new long[ZONE_COUNT];
     private long lastUpdateNanos;
-    private boolean isIsolated;
+    private int silentZones;
 
     IsolationDetector(NodeRuntime runtime) {
         this.runtime = runtime;
-        silentSinceNanos = runtime.getNanoTime();
-        lastUpdateNanos = silentSinceNanos;
+        lastUpdateNanos = runtime.getNanoTime();
+        Arrays.fill(silentSinceNanos, lastUpdateNanos);
     }
 
-    /** Handles the heartbeat of another root that follows the log. */
-    void onHeartbeat(long nowNanos) {
-        silentSinceNanos = nowNanos;
-        isIsolated = false;
+    /** Handles the heartbeat of another zone's root that follows the log. */
+    void onHeartbeat(int zone, long nowNanos) {
+        silentSinceNanos[zone] = nowNanos;
+        silentZones &= ~(1 << zone);
+    }
+
+    /** Returns a bit for each zone whose root is silent. */
+    int getSilentZones() {
+        return silentZones;
     }
 
     /** Returns whether the root is isolated. It must be called at least once in each heartbeat interval. */
@@ -28,9 +36,15 @@ final class IsolationDetector {
         boolean wasPaused = nowNanos - lastUpdateNanos > FeedProtocol.getHeartbeatIntervalNanos(runtime.getCluster());
         lastUpdateNanos = nowNanos;
         if (wasPaused || !followsLog) {
-            silentSinceNanos = nowNanos;
+            Arrays.fill(silentSinceNanos, nowNanos);
         }
-        isIsolated |= nowNanos - silentSinceNanos > FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster());
-        return isIsolated;
+        long timeoutNanos = FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster());
+        for (int zone = 0; zone < ZONE_COUNT; zone++) {
+            if (nowNanos - silentSinceNanos[zone] > timeoutNanos
+                    && zone != runtime.getSelf().zone()) {
+                silentZones |= 1 << zone;
+            }
+        }
+        return Integer.bitCount(silentZones) == ZONE_COUNT - 1;
     }
 }

@@ -30,6 +30,7 @@ final class LeafRole implements TreeRole {
     private SectionWriter output;
     private boolean isRestartRequested;
     private boolean isRootIsolated;
+    private int silentZones;
     private long rootLiveUntilNanos;
     private long rootEvictedPosition;
     private long nextTickNanos;
@@ -71,6 +72,10 @@ final class LeafRole implements TreeRole {
 
     @Override
     public void onRelayMessage(Link from, ByteReader message, long nowNanos) {
+        if (!from.equals(link)) {
+            // The sender's layout is older, and has this relay as a root.
+            return;
+        }
         SectionWriter.decodeSections(message, (kind, subject, body) -> {
             switch (kind) {
                 case FeedProtocol.STATUS -> {
@@ -79,6 +84,7 @@ final class LeafRole implements TreeRole {
                             : 0;
                     rootEvictedPosition = body.readVarint();
                     isRootIsolated = body.readBoolean();
+                    silentZones = body.readVarintAsInt();
                 }
                 case FeedProtocol.RESTART_PUBLICATIONS -> isRestartRequested = true;
                 case FeedProtocol.PUBLISH -> deferred.add(Publication.decode(subject, body), nowNanos);
@@ -142,6 +148,11 @@ final class LeafRole implements TreeRole {
     @Override
     public boolean isIsolated() {
         return isRootIsolated;
+    }
+
+    @Override
+    public int getSilentZones() {
+        return silentZones;
     }
 
     @Override

@@ -180,6 +180,7 @@ public final class LedgerPeers {
                 monitors.remove(ledger);
                 setServed(ledger, false);
             } else {
+                monitor.setSilentZones(role.getSilentZones());
                 ledgers.put(ledger, monitor.update(window, role.isIsolated(), nowNanos, this::setPublishing));
             }
         });

@@ -36,6 +36,9 @@ public final class RelayNode implements Node {
     /** Whether server follows the log; until the first batch arrives, it is a placeholder at the log's start. */
     private boolean following;
 
+    /** Set once the layout needs this process to restart. A relay's subscription and evaluation depend on its zone's root. */
+    private boolean isRetired;
+
     private long nextResultsNanos;
     private long lastHealthNanos;
 
@@ -50,6 +53,9 @@ public final class RelayNode implements Node {
         gateways = context.gateways();
 
         server = new FeedServer(context, LogCursor.START);
+        if (server.role instanceof RootRole) {
+            assembler.requireMultiLedgerRecords();
+        }
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
         runtime.registerMetric(
                 "hexmoor_relay_ticks_total", "Ticks that sent slices or reads.", () -> server.sender.tickCount);
@@ -76,7 +82,9 @@ public final class RelayNode implements Node {
 
     @Override
     public void onMessage(Link link, ByteReader message) {
-        assembler.onMessage(link, message);
+        if (!isRetired) {
+            assembler.onMessage(link, message);
+        }
     }
 
     private void routeMessage(Link link, ByteReader message) {
@@ -119,6 +127,9 @@ public final class RelayNode implements Node {
 
     @Override
     public void onClusterChanged(ClusterConfig previous) {
+        isRetired |=
+                runtime.getCluster().layout().requiresRestart(runtime.getSelf().index(), previous.layout());
+        server.role.onClusterChanged();
         context.ticks().setCluster(runtime.getCluster());
         server.peers.updateAssignment();
         lastHealthNanos = 0;
@@ -126,6 +137,9 @@ public final class RelayNode implements Node {
 
     @Override
     public long doWork(long nowNanos) {
+        if (isRetired) {
+            return Long.MAX_VALUE;
+        }
         long receivedPosition = server.getReceivedCursor().position();
         if (server.role.getLeadNanos(receivedPosition, nowNanos) > MAX_PEER_LEAD_NANOS) {
             log.leaveSlowSequencer(nowNanos);

@@ -35,7 +35,7 @@ final class RootRole implements TreeRole {
     /** A healthy zone needs no shared outcome, so they go in few messages. */
     private static final long SHARING_INTERVAL_NANOS = 8_000_000;
 
-    /** voterIndex is 0 or 1. */
+    /** voterIndex is 0 or 1. It belongs to the root's zone, so a root and its substitute have one vote. */
     private record OtherRoot(int voterIndex, PublicationQueue sharedOutcomes) {}
 
     private static final class Leaf {
@@ -83,9 +83,18 @@ final class RootRole implements TreeRole {
         this.ticks = ticks;
         this.rootLinks = rootLinks;
         isolation = new IsolationDetector(runtime);
-        for (NodeConfig root : new RelayTree(runtime.getCluster()).findRoots()) {
-            if (root.zone() != runtime.getSelf().zone()) {
-                otherRoots.put(root.index(), new OtherRoot(otherRoots.size(), new PublicationQueue()));
+        onClusterChanged();
+    }
+
+    @Override
+    public void onClusterChanged() {
+        int ownZone = runtime.getSelf().zone();
+        List<NodeConfig> roots = new RelayTree(runtime.getCluster()).findRoots();
+        otherRoots.keySet().retainAll(roots.stream().map(NodeConfig::index).toList());
+        for (NodeConfig root : roots) {
+            if (root.zone() != ownZone) {
+                int voterIndex = root.zone() < ownZone ? root.zone() : root.zone() - 1;
+                otherRoots.computeIfAbsent(root.index(), _ -> new OtherRoot(voterIndex, new PublicationQueue()));
             }
         }
     }
@@ -117,7 +126,11 @@ final class RootRole implements TreeRole {
     public void onRelayMessage(Link link, ByteReader message, long nowNanos) {
         OtherRoot root = otherRoots.get(link.getPeer());
         if (root == null) {
-            onLeafMessage(getOrAddLeaf(link), message, nowNanos);
+            // A relay of another zone is a replaced root that does not know it yet.
+            if (runtime.getCluster().getPeer(link.getPeer()).zone()
+                    == runtime.getSelf().zone()) {
+                onLeafMessage(getOrAddLeaf(link), message, nowNanos);
+            }
             return;
         }
         SectionWriter.decodeSections(message, (kind, subject, body) -> {
@@ -126,7 +139,8 @@ final class RootRole implements TreeRole {
                 case FeedProtocol.PUBLISH -> root.sharedOutcomes.add(Publication.decode(subject, body), nowNanos);
                 case FeedProtocol.STATUS -> {
                     if (body.readBoolean()) {
-                        isolation.onHeartbeat(nowNanos);
+                        isolation.onHeartbeat(
+                                runtime.getCluster().getPeer(link.getPeer()).zone(), nowNanos);
                     }
                 }
                 default -> throw new IllegalStateException("unknown section kind=" + kind + " from another root");
@@ -148,6 +162,11 @@ final class RootRole implements TreeRole {
     @Override
     public boolean isIsolated() {
         return evaluator.isIsolated();
+    }
+
+    @Override
+    public int getSilentZones() {
+        return isolation.getSilentZones();
     }
 
     @Override
@@ -257,7 +276,8 @@ final class RootRole implements TreeRole {
                     .addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT)
                     .writeBoolean(followsLog)
                     .writeVarint(getEvictedPosition())
-                    .writeBoolean(isIsolated());
+                    .writeBoolean(isIsolated())
+                    .writeVarint(getSilentZones());
             // The request follows the status, which says how the leaf must forward the restarted publications.
             if (leaf.needsRestart) {
                 leaf.needsRestart = false;

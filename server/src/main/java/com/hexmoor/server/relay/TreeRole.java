@@ -39,5 +39,10 @@ sealed interface TreeRole permits RootRole, LeafRole {
     /** Returns whether the zone's root hears no other root, and so needs two copies of every ledger. */
     boolean isIsolated();
 
+    /** Returns a bit for each other zone whose root this zone's root does not hear. */
+    int getSilentZones();
+
+    default void onClusterChanged() {}
+
     void close();
 }

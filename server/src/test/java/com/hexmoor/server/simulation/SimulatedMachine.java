@@ -20,6 +20,7 @@ public final class SimulatedMachine {
     private SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
     private Consumer<Throwable> failureHandler = this::reportFailure;
+    private Runnable restartHandler = () -> {};
     private long memoryBytes = 4 << 20;
     private long taskDelayNanos = 300 * Scheduler.MICROSECOND;
     private long clockOffsetMillis;
@@ -100,10 +101,30 @@ public final class SimulatedMachine {
 
     /** Starts a graceful stop, as SIGTERM does. */
     public void shutDown() {
+        shutDown(() -> {});
+    }
+
+    /** Stops the process gracefully and runs the restart handler, as a real process replaces itself. */
+    void restartInNewRole() {
+        shutDown(restartHandler);
+    }
+
+    /** Sets what starts the next process after the layout has changed this node's role. By default, nothing does. */
+    public void setRestartHandler(Runnable restartHandler) {
+        this.restartHandler = restartHandler;
+    }
+
+    private void shutDown(Runnable onStopped) {
         trace("shutdown");
         SimulatedProcess stopping = getRunningProcess();
         stopping.execute(() -> stopping.getNode()
-                .shutDown(() -> cluster.getScheduler().schedule(0, () -> stopping.dispatch(this::crash))));
+                .shutDown(() -> cluster.getScheduler()
+                        .schedule(
+                                0,
+                                () -> stopping.dispatch(() -> {
+                                    crash();
+                                    onStopped.run();
+                                }))));
     }
 
     public void pause() {

@@ -45,6 +45,10 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     private String delayedQueuePrefix = "";
     private long queueDelayNanos;
     private @Nullable Membership membership;
+
+    /** Null once a restart is scheduled. */
+    private @Nullable Layout startLayout;
+
     private boolean alive = true;
     private boolean paused;
     private boolean workRequested;
@@ -301,11 +305,16 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
         execute(() -> {
             membership = new Membership(
                     this, disk, machine.getFileConfig(), machine.getConfig().id(), this::onClusterChanged);
+            startLayout = membership.getCluster().layout();
             membership.setNode(nodeFactory.apply(this));
         });
     }
 
     private void onClusterChanged(ClusterConfig changed) {
+        if (startLayout != null && changed.layout().requiresRestart(getAddress(), startLayout)) {
+            startLayout = null;
+            scheduler.schedule(0, () -> dispatch(machine::restartInNewRole));
+        }
         cluster.onLayoutAdopted(changed.layout());
         if (changed.layout().isRemoved(getAddress())) {
             scheduler.schedule(0, () -> dispatch(machine::shutDown));

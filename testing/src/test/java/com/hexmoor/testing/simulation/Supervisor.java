@@ -23,11 +23,9 @@ final class Supervisor {
 
     Supervisor(SimulationContext context) {
         this.context = context;
-        for (SimulatedMachine machine : context.getCluster().getMachines()) {
-            machine.setFailureHandler(failure -> onFailure(machine, failure));
-        }
+        context.getCluster().getMachines().forEach(this::setHandlers);
         context.getCluster().setMachineListener(machine -> {
-            machine.setFailureHandler(failure -> onFailure(machine, failure));
+            setHandlers(machine);
             scheduleStart(machine, context.getRandom().drawLogUniform(1, 2000) * MILLISECOND);
         });
     }
@@ -79,6 +77,12 @@ final class Supervisor {
                                     .getConfig()
                                     .id() + " logged " + event);
         }
+    }
+
+    private void setHandlers(SimulatedMachine machine) {
+        machine.setFailureHandler(failure -> onFailure(machine, failure));
+        machine.setRestartHandler(
+                () -> scheduleStart(machine, context.getRandom().drawLogUniform(10, 2000) * MILLISECOND));
     }
 
     private void onFailure(SimulatedMachine machine, Throwable failure) {

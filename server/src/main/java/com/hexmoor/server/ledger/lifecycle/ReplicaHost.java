@@ -325,6 +325,10 @@ public final class ReplicaHost {
         return isDurable() && conflicts.getUnresolved() == null;
     }
 
+    public boolean isMoveRefused() {
+        return admission.isRefused();
+    }
+
     /** Returns whether a sibling's disk may now be replaced. */
     public boolean isReady() {
         return isServing() && !isBackfilling() && getReplica().maintenance.getDamagedSegmentCount() == 0;

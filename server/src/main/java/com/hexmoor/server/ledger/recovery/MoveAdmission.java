@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.recovery;
 
+import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -11,7 +12,7 @@ public final class MoveAdmission {
     public static final String REFUSAL = " does not fit in the heap: ";
 
     private static final long POLL_INTERVAL_NANOS = 1_000_000_000;
-    /** After this many polls without an answer, a target that has executed input continues, as it may be the last copy. */
+    /** After this many polls without an answer, a target continues if it has executed input, as it may be the last copy. So does that of a repair, which the leader has checked against the logged account count. */
     private static final int MAX_UNANSWERED_POLL_COUNT = 3;
 
     private static final long UNKNOWN = -1;
@@ -41,11 +42,14 @@ public final class MoveAdmission {
         if (!runtime.getCluster().layout().isMoveTarget(runtime.getSelf().index(), ledger)) {
             // The admission is reset, because a node that starts with an old layout can still become a target.
             isAdmitted = false;
+            isRefused = false;
             accountCount = UNKNOWN;
             pollCount = 0;
             return true;
         }
-        isAdmitted |= executedPosition > 0 && accountCount == UNKNOWN && pollCount > MAX_UNANSWERED_POLL_COUNT;
+        isAdmitted |= accountCount == UNKNOWN
+                && pollCount > MAX_UNANSWERED_POLL_COUNT
+                && (executedPosition > 0 || isRepair());
         if (!isAdmitted && nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
             pollCount++;
@@ -65,6 +69,10 @@ public final class MoveAdmission {
         }
     }
 
+    public boolean isRefused() {
+        return isRefused;
+    }
+
     public @Nullable String getProblem() {
         if (isAdmitted || pollCount == 0) {
             return null;
@@ -77,6 +85,13 @@ public final class MoveAdmission {
                         + (accountCount == UNKNOWN
                                 ? " waits for another replica to report its number of accounts"
                                 : " waits to reserve heap until the node's other ledgers have loaded");
+    }
+
+    private boolean isRepair() {
+        Layout layout = runtime.getCluster().layout();
+        return layout.findMove(ledger)
+                .filter(move -> layout.repair().isReplaced(move.source()))
+                .isPresent();
     }
 
     private void reserveAccounts() {

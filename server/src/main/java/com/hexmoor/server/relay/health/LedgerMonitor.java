@@ -1,7 +1,9 @@
 package com.hexmoor.server.relay.health;
 
 import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RelayTree;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.HeapAllowance;
@@ -60,6 +62,8 @@ public final class LedgerMonitor {
     /** Likewise for two voters that serve. */
     private long servingMajorityNanos;
 
+    private int silentZones;
+
     public LedgerMonitor(NodeRuntime runtime, long servedSincePosition) {
         this.runtime = runtime;
         this.servedSincePosition = servedSincePosition;
@@ -78,6 +82,11 @@ public final class LedgerMonitor {
     public List<ReplicaPeer> getReaders() {
         readers.removeIf(reader -> !reader.node.link.isOpen());
         return readers;
+    }
+
+    /** silentZones has a bit for each zone that is down, for which a standby may count toward the majority. */
+    public void setSilentZones(int silentZones) {
+        this.silentZones = silentZones;
     }
 
     public void removeReplica(ReplicaPeer replica) {
@@ -195,6 +204,11 @@ public final class LedgerMonitor {
                 secondLagNanos = replica.lagNanos;
             }
         }
+        ReplicaPeer standby = servingCount == 1 ? findStandbyForSilentZone() : null;
+        if (standby != null) {
+            servingCount++;
+            secondLagNanos = Math.max(secondLagNanos, standby.lagNanos);
+        }
         ReplicaReport fastest = live.isEmpty() ? null : live.getFirst().report;
         long majorityLagNanos = live.isEmpty() ? 0 : Math.max(live.getFirst().lagNanos, secondLagNanos);
         ReplicaPeer allowanceSource = findAllowanceSource(majorityLagNanos + MAX_ALLOWANCE_LAG_NANOS);
@@ -208,6 +222,25 @@ public final class LedgerMonitor {
                 liveNodes,
                 describeLoad(),
                 allowanceSource == null ? HeapAllowance.UNKNOWN : computeAllowance(allowanceSource, majorityLagNanos));
+    }
+
+    /** Returns the fastest standby that serves on another machine than the only serving voter, if another zone is down. */
+    private @Nullable ReplicaPeer findStandbyForSilentZone() {
+        NodeConfig voter =
+                live.stream().filter(this::isServingVoter).findFirst().orElseThrow().node.config;
+        if ((silentZones & ~(1 << voter.zone())) == 0) {
+            return null;
+        }
+        return live.stream()
+                .filter(replica -> {
+                    NodeConfig node = replica.node.config;
+                    return node.role() == Role.STANDBY
+                            && !NodeConfig.isShadow(node.index())
+                            && Objects.requireNonNull(replica.report).serving()
+                            && (node.isLoopback() || !node.host().equals(voter.host()));
+                })
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the replica or standby with the smallest allowance of those with at most maxLagNanos, so that waiting work fits on each. */

@@ -11,12 +11,18 @@ import java.util.BitSet;
  *
  * @param recipients the indexes of the nodes other than the leader to which the gateway sent a copy
  * @param omittedLedgers the ledgers of which this copy may lack records
+ * @param hasMultiLedgerRecords whether it has every multi-ledger record, also those of omittedLedgers
  * @param checksumDifference the exclusive or of the checksums of this copy and of the whole chunk
  */
-public record ChunkCopy(BitSet recipients, Batch.Chunk chunk, BitSet omittedLedgers, int checksumDifference) {
+public record ChunkCopy(
+        BitSet recipients,
+        Batch.Chunk chunk,
+        BitSet omittedLedgers,
+        boolean hasMultiLedgerRecords,
+        int checksumDifference) {
     /** Creates a copy of the whole chunk. */
     public ChunkCopy(BitSet recipients, Batch.Chunk chunk) {
-        this(recipients, chunk, new BitSet(0), 0);
+        this(recipients, chunk, new BitSet(0), true, 0);
     }
 
     static ChunkCopy decode(ByteReader in) {
@@ -24,6 +30,7 @@ public record ChunkCopy(BitSet recipients, Batch.Chunk chunk, BitSet omittedLedg
                 BitSet.valueOf(in.readSizedBytes()),
                 Batch.Chunk.decode(in),
                 BitSet.valueOf(in.readSizedBytes()),
+                in.readBoolean(),
                 in.readInt());
     }
 
@@ -35,6 +42,8 @@ public record ChunkCopy(BitSet recipients, Batch.Chunk chunk, BitSet omittedLedg
 
     ByteWriter encodeMessage(ByteWriter out) {
         chunk.encode(MessageType.CHUNK_COPY.startMessage(out.clear()).writeSizedBytes(recipients.toByteArray()));
-        return out.writeSizedBytes(omittedLedgers.toByteArray()).writeInt(checksumDifference);
+        return out.writeSizedBytes(omittedLedgers.toByteArray())
+                .writeBoolean(hasMultiLedgerRecords)
+                .writeInt(checksumDifference);
     }
 }

@@ -71,7 +71,12 @@ public final class ChunkFilter {
                     records.getLength());
             BitSet omittedLedgers = selections.get(index).omittedLedgers();
             int checksumDifference = checksum ^ ChunkId.computeFrom(filtered).checksum();
-            copies.add(new ChunkCopy(original.recipients(), filtered, omittedLedgers, checksumDifference));
+            copies.add(new ChunkCopy(
+                    original.recipients(),
+                    filtered,
+                    omittedLedgers,
+                    selections.get(index).isRoot() || omittedLedgers.isEmpty(),
+                    checksumDifference));
         }
         return copies;
     }

@@ -40,6 +40,7 @@ public final class MessageAssembler {
     private final Set<Link> closedLinks = new HashSet<>();
     private final ByteWriter out = new ByteWriter();
     private BitSet requiredLedgers = new BitSet();
+    private boolean requiresMultiLedgerRecords;
     private long fetchedCount;
 
     public MessageAssembler(NodeRuntime runtime, ChunkCache cache, BiConsumer<Link, ByteReader> receiver) {
@@ -60,6 +61,11 @@ public final class MessageAssembler {
             requiredLedgers = ledgers;
             queues.values().forEach(queue -> queue.forEach(message -> message.dropCopiesWithout(ledgers)));
         }
+    }
+
+    /** Makes a root relay ignore the copies of a gateway whose older layout has it as a leaf. */
+    public void requireMultiLedgerRecords() {
+        requiresMultiLedgerRecords = true;
     }
 
     /** Handles any message of the node, from its type on. */
@@ -123,7 +129,8 @@ public final class MessageAssembler {
     }
 
     private void onCopy(Link link, ChunkCopy copy) {
-        if (copy.omittedLedgers().intersects(requiredLedgers)) {
+        if (copy.omittedLedgers().intersects(requiredLedgers)
+                || (requiresMultiLedgerRecords && !copy.hasMultiLedgerRecords())) {
             return;
         }
         ChunkId id = copy.computeId();

@@ -93,7 +93,7 @@ final class NodeLayout {
     /** A node that restarted with an older layout could delete a replica that it has gained since, or run in its earlier role, so those cases block. */
     private void saveLayout(Layout next) {
         if (next.isRemoved(selfIndex)
-                || next.getRunningRole(selfIndex) != cluster.layout().getRunningRole(selfIndex)
+                || next.requiresRestart(selfIndex, layout)
                 || !next.nodes().get(selfIndex).ledgers().equals(getSelf().ledgers())) {
             store.saveLayout(next);
             return;
