@@ -32,6 +32,22 @@ public final class SettingKeys {
             "The time between two uploads of a ledger's tail, at most 20,000. Lower it for a more recent "
                     + "backup, at the cost of more requests."));
 
+    public static final Setting.WithDefault<Long> REPAIR_DELAY_MILLIS = register(new Setting.WithDefault<>(
+            "repair_delay_millis",
+            SettingType.ofLong(1000, 1L << 40),
+            300_000L,
+            OPERATOR,
+            "A node that is silent for this long is replaced, and a site that has been back for this long gets its"
+                    + " work back. Keep it above the time of a reboot."));
+
+    public static final Setting.WithDefault<Integer> REPAIR_CONCURRENT_MOVES = register(
+            new Setting.WithDefault<>(
+                    "repair_concurrent_moves",
+                    SettingType.ofInt(1, 1000),
+                    8,
+                    OPERATOR,
+                    "While this many replicas are moving, repair and drains start a move only for a ledger without a majority."));
+
     public static final Setting.Derived<Long> HISTORY_LOCAL_BYTES = register(new Setting.Derived<>(
             "history_local_bytes",
             SettingType.ofLong(0, MAX_LONG),
