@@ -32,6 +32,22 @@ public final class SettingKeys {
             "The time between two uploads of a ledger's tail, at most 20,000. Lower it for a more recent "
                     + "backup, at the cost of more requests."));
 
+    public static final Setting.WithDefault<Long> REPAIR_DELAY_MILLIS = register(new Setting.WithDefault<>(
+            "repair_delay_millis",
+            SettingType.ofLong(1000, 1L << 40),
+            300_000L,
+            OPERATOR,
+            "A node that is silent for this long is replaced, and a site that has been back for this long gets its"
+                    + " work back. Keep it above the time of a reboot."));
+
+    public static final Setting.WithDefault<Integer> REPAIR_CONCURRENT_MOVES = register(
+            new Setting.WithDefault<>(
+                    "repair_concurrent_moves",
+                    SettingType.ofInt(1, 1000),
+                    8,
+                    OPERATOR,
+                    "While this many replicas are moving, repair and drains start a move only for a ledger without a majority."));
+
     public static final Setting.Derived<Long> HISTORY_LOCAL_BYTES = register(new Setting.Derived<>(
             "history_local_bytes",
             SettingType.ofLong(0, MAX_LONG),
@@ -127,13 +143,29 @@ public final class SettingKeys {
             "How long reads continue [without a sequencer](security.md#tokens), and so how long a revoked "
                     + "token can read on an isolated gateway."));
 
+    public static final Setting.WithDefault<Long> GATEWAY_STOP_DELAY_MILLIS = register(new Setting.WithDefault<>(
+            "gateway_stop_delay_millis",
+            SettingType.ofLong(0, 600_000),
+            5000L,
+            OPERATOR,
+            "After SIGTERM a gateway fails `/readyz` and [keeps serving](proxies.md#how-a-gateway-stops) for this long. "
+                    + "A load balancer must notice within it."));
+
+    public static final Setting.WithDefault<String> TLS_EXTRA_NAMES = register(
+            new Setting.WithDefault<>(
+                    "tls_extra_names",
+                    SettingType.HOST_NAMES,
+                    "",
+                    OPERATOR,
+                    "More names in the gateways' certificates, such as [one that they share](proxies.md#one-name-for-all-gateways)."));
+
     public static final Setting.WithDefault<Long> ELECTION_TIMEOUT_MILLIS = register(new Setting.WithDefault<>(
             "election_timeout_millis",
             SettingType.ofLong(5, MAX_INT),
             100L,
             OPERATOR,
-            "The shortest election timeout; heartbeats are five times as frequent. Raise it if the network's "
-                    + "delay causes elections."));
+            "The shortest election timeout; heartbeats are five times as frequent. Twice the measured round trip "
+                    + "between sequencers applies if that is longer."));
 
     public static final Setting.WithDefault<Long> LINK_TIMEOUT_MILLIS = register(new Setting.WithDefault<>(
             "link_timeout_millis",
@@ -141,6 +173,23 @@ public final class SettingKeys {
             5000L,
             OPERATOR,
             "Silence after which a link between nodes closes; whole seconds, at least 3."));
+
+    public static final Setting.WithDefault<String> ZONE_SCOPE = register(new Setting.WithDefault<>(
+            "zone_scope",
+            SettingType.ofChoice("local", "region"),
+            "local",
+            OPERATOR,
+            "With `region`, which `init` sets for [regions](regions.md), a transfer crosses to a zone once for each "
+                    + "of its sequencers. With `local`, busy gateways also send it to the relays, which relieves "
+                    + "the sequencers."));
+
+    public static final Setting.WithDefault<Integer> SIMULATED_ROUND_TRIP_MILLIS = register(new Setting.WithDefault<>(
+            "simulated_round_trip_millis",
+            SettingType.ofInt(0, 1000),
+            0,
+            OPERATOR,
+            "Adds this round trip to the links between zones, to try [regions](regions.md) on one machine. "
+                    + "It applies only to nodes on a loopback address."));
 
     public static final Setting.WithDefault<String> TRUSTED_SEQUENCERS = register(new Setting.WithDefault<>(
             "trusted_sequencers",
@@ -172,14 +221,6 @@ public final class SettingKeys {
             DEVELOPER,
             "The mean rate at which a replica's [checkpoints](internals/storage.md#checkpoints) rehash accounts "
                     + "that have not changed."));
-
-    public static final Setting.WithDefault<String> ACCOUNT_PARTITIONS = register(new Setting.WithDefault<>(
-            "account_partitions",
-            SettingType.ofChoice("on", "off"),
-            "off",
-            DEVELOPER,
-            "With `on`, four or more workers share the accounts of one busy ledger, which can raise its rate "
-                    + "on a host with idle cores."));
 
     public static final Setting.WithDefault<String> ADAPTIVE_WORKERS = register(new Setting.WithDefault<>(
             "adaptive_workers",

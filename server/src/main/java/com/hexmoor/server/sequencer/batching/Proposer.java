@@ -214,7 +214,8 @@ public final class Proposer {
     /** Appends command unless it is obsolete, or returns its refusal. It requires {@link #canAppendCommand}. */
     public Reply.@Nullable Failure executeCommand(AdminCommand command) {
         if (command.entryType() == SequencerState.TIME_ENTRY) {
-            return advanceTimePast(new ByteReader(command.payload()).readSignedVarint());
+            var payload = new ByteReader(command.payload());
+            return advanceTimePast(payload.readSignedVarint(), payload.readBoolean());
         }
         if (command.isObsolete(state.getTokens(), getLayout())) {
             return null;
@@ -254,11 +255,16 @@ public final class Proposer {
 
     /** Retires the source of move, unless a change of the layout is still uncommitted. */
     public void finishMove(Layout.Move move) {
-        if (getLayout().version() == runtime.getCluster().layout().version() && !runtime.isLayoutDisputed()) {
-            appendCommand(
-                    SequencerState.LAYOUT_ENTRY,
-                    LayoutChanges.finishMove(getLayout(), move).toBytes());
+        changeLayout(LayoutChanges.finishMove(runtime.getCluster().layout(), move));
+    }
+
+    /** Appends next, the successor of this node's layout. Returns false instead while a change is still uncommitted. */
+    public boolean changeLayout(Layout next) {
+        if (getLayout().version() != runtime.getCluster().layout().version() || runtime.isLayoutDisputed()) {
+            return false;
         }
+        appendCommand(SequencerState.LAYOUT_ENTRY, next.toBytes());
+        return true;
     }
 
     /** Appends the chunks whose time is confirmed, and returns when the next batch is due. An idle leader does not wait. */
@@ -325,7 +331,7 @@ public final class Proposer {
     }
 
     /** Refuses with OVERLOADED if a later attempt will succeed. */
-    private Reply.@Nullable Failure advanceTimePast(long cutoffMillis) {
+    private Reply.@Nullable Failure advanceTimePast(long cutoffMillis, boolean isRateLimited) {
         long clockMillis = clockRounds.getConfirmedEpochMillis();
         if (state.getTimeMillis() > cutoffMillis) {
             return null;
@@ -339,7 +345,8 @@ public final class Proposer {
             return new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
         }
         // Entries that only advance the time are rate-limited, because readers must not fill an idle log.
-        boolean isTooSoon = timeEntryPosition == state.getPosition()
+        boolean isTooSoon = isRateLimited
+                && timeEntryPosition == state.getPosition()
                 && clockMillis < state.getTimeMillis() + MAX_CUTOFF_WAIT_MILLIS;
         if (clockMillis <= cutoffMillis || isTooSoon) {
             return new Reply.Failure(ErrorCode.OVERLOADED, "the log has not passed the time yet");
