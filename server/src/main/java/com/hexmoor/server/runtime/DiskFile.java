@@ -12,10 +12,10 @@ public interface DiskFile extends AutoCloseable {
     int read(long fileOffset, byte[] target, int offset, int length);
 
     /**
-     * Copies bytes of a file that no longer changes without a system call, or returns false. Uncached pages delay garbage
-     * collections while they load, so the bytes should be in the page cache.
+     * Reads up to 4 KiB of a file that no longer changes if they are in the page cache, and otherwise returns false. While nearly all
+     * of a file is cached, only some calls check that, so another may wait for the disk.
      */
-    default boolean tryReadMapped(long fileOffset, byte[] target, int length) {
+    default boolean tryReadCached(long fileOffset, byte[] target, int length) {
         return false;
     }
 

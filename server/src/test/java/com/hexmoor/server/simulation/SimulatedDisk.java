@@ -1,5 +1,6 @@
 package com.hexmoor.server.simulation;
 
+import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
@@ -59,6 +60,8 @@ public final class SimulatedDisk implements Disk {
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private int operationsUntilCrash = -1;
     private @Nullable Consumer<SimulatedFile> nextSyncFailure;
+
+    private PageCache pageCache = PageCache.PARTIAL;
 
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
@@ -316,6 +319,20 @@ public final class SimulatedDisk implements Disk {
             return file.read(fileOffset, target, offset, length);
         }
 
+        /** A partial page cache has all, half or none of a file, depending on its size, so that this needs no random draw. */
+        @Override
+        public boolean tryReadCached(long fileOffset, byte[] target, int length) {
+            long fileHash = BitMixer.mix(getOpenFile().getSize());
+            boolean isCached = switch (pageCache) {
+                case FULL -> true;
+                case EMPTY -> false;
+                case PARTIAL -> (fileHash & 1) == 0 || ((fileHash & 2) == 0 && (fileOffset >>> 10 & 1) == 0);
+            };
+            return isCached
+                    && !getOpenFile().hasUnreadableSector(fileOffset, length)
+                    && file.read(fileOffset, target, 0, length) == length;
+        }
+
         @Override
         public void write(long fileOffset, byte[] source, int offset, int length) {
             countOperation();
@@ -357,5 +374,16 @@ public final class SimulatedDisk implements Disk {
             }
             return file;
         }
+    }
+
+    /** Which reads succeed without the disk. */
+    public enum PageCache {
+        FULL,
+        PARTIAL,
+        EMPTY
+    }
+
+    public void setPageCache(PageCache pageCache) {
+        this.pageCache = pageCache;
     }
 }

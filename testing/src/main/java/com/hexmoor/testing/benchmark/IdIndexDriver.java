@@ -6,6 +6,7 @@ import com.hexmoor.server.ledger.ids.IdCheckListener;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.ledger.ids.IdRecords;
+import com.hexmoor.server.ledger.ids.ReadAheadChecks;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
 
     private static final long RETRY_OFFSET = 1L << 40;
     private static final long IDS_PER_MILLISECOND = 128;
+    private static final int MAX_READ_AHEAD_IDS = 4096;
     private static final byte[] PAYLOAD = new byte[40];
 
     final IdIndex index;
@@ -30,6 +32,7 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
     private final BenchmarkRuntime runtime;
     private final boolean isOrdered;
     private long pendingCount;
+    private long searchedPosition;
     private long[] hashes = {};
 
     IdIndexDriver(BenchmarkRuntime runtime, byte @Nullable [] manifest, long memoryBytes, boolean isOrdered) {
@@ -45,6 +48,7 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
     }
 
     void claimIds(long firstPosition, int count) {
+        awaitReadAhead(firstPosition, count);
         if (hashes.length < count) {
             hashes = new long[count];
         }
@@ -115,16 +119,46 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
         queue.execute(() -> task.accept(getMatcher()), onDone);
     }
 
-    private void submit(long position, long firstPosition) {
+    private IdKey createKey(long firstPosition) {
         long hash = hashId(firstPosition);
         long high = isOrdered ? (firstPosition / IDS_PER_MILLISECOND) << 16 | 0x7000 | (hash & 0xFFF) : hash;
         long low = isOrdered ? Long.MIN_VALUE | hash >>> 2 : hash * 0x9E3779B97F4A7C15L;
-        long result = index.claim(hash, 1, high, low, position);
+        return new IdKey(hash, 1, high, low);
+    }
+
+    private void submit(long position, long firstPosition) {
+        IdKey key = createKey(firstPosition);
+        long result = index.claim(key.hash(), key.space(), key.high(), key.low(), position);
         if (result >= 0) {
             checkFirstPosition(position, result == IdIndex.FRESH ? position : result);
         } else {
+            resolveClaim(position, firstPosition, result);
+        }
+    }
+
+    private void resolveClaim(long position, long firstPosition, long claimResult) {
+        IdKey key = createKey(firstPosition);
+        // A retry's position is out of order, so it must not meet the searches of the fresh ids.
+        if (position == firstPosition && index.isKnownUnused(key, position, claimResult)) {
+            index.claimFresh(key, position);
+        } else {
             pendingCount++;
-            index.startCheck(new IdKey(hash, 1, high, low), position, result, PAYLOAD);
+            index.startCheck(key, position, claimResult, PAYLOAD);
+        }
+    }
+
+    /** Searches for the fresh ids from firstPosition on as far ahead as a replica would, and waits for the first count of them. */
+    private void awaitReadAhead(long firstPosition, int count) {
+        ReadAheadChecks readAhead = index.getReadAhead();
+        searchedPosition = Math.max(searchedPosition, firstPosition - 1);
+        while (readAhead.isEnabled()
+                && searchedPosition < firstPosition + MAX_READ_AHEAD_IDS
+                && readAhead.hasCapacity(firstPosition - 1)) {
+            searchedPosition++;
+            index.startReadAhead(createKey(searchedPosition), searchedPosition, () -> PAYLOAD);
+        }
+        if (searchedPosition >= firstPosition) {
+            runUntil(() -> !readAhead.isSearchingThrough(firstPosition + count - 1));
         }
     }
 

@@ -31,6 +31,12 @@ final class ColdCheck {
     final @Nullable IdLookup lookup;
 
     State state = State.SEARCH;
+    /** Whether it is a lookup for which the execution of an operation waits. */
+    boolean isReadAhead;
+
+    /** Whether its search has needed the disk. */
+    boolean hasMissedCache;
+
     /** Whether the filter left open that the runs which it covers hold the key. */
     boolean mayBeFiltered;
     /** Whether the search continues after a candidate, because the first was another id's. */
@@ -89,6 +95,11 @@ final class ColdCheck {
     /** Returns the heap of a lookup or of its cached result. */
     static int estimateBytes(byte[] payload) {
         return payload.length + 200;
+    }
+
+    /** Returns whether execution waits for it, so that it precedes other lookups. */
+    boolean isUrgent() {
+        return lookup == null || isReadAhead;
     }
 
     long getOldestCandidate() {

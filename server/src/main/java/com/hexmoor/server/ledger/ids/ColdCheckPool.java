@@ -47,7 +47,7 @@ final class ColdCheckPool {
         private Batch(Worker worker, List<ColdCheck> checks) {
             this.worker = worker;
             this.checks = checks;
-            hasLookups = checks.getFirst().lookup != null;
+            hasLookups = !checks.getFirst().isUrgent();
             queuedNanos = checks.getFirst().queuedNanos;
         }
     }
@@ -74,7 +74,7 @@ final class ColdCheckPool {
 
     /** Returns false for a retry's lookup above the memory limit. Queries have a limit of their own. */
     boolean tryAdd(ColdCheck check) {
-        if (check.lookup == null) {
+        if (check.isUrgent()) {
             operationCount++;
             return operations.add(check);
         }

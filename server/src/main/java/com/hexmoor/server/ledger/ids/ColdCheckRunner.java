@@ -21,9 +21,6 @@ final class ColdCheckRunner {
     private static final int RETRY_COUNT = 32;
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
 
-    /** A read from the page cache takes a tenth of this. */
-    private static final long SLOW_READ_NANOS = 30_000;
-
     /** The checks that are done, and the lookups that have failed. */
     final ArrayDeque<ColdCheck> finished = new ArrayDeque<>();
 
@@ -84,6 +81,12 @@ final class ColdCheckRunner {
             cache.applyTo(check);
         }
         boolean needsArchive = needsArchive(check);
+        if (check.isReadAhead && (needsArchive || check.hasFailed)) {
+            // The operation gets a check of its own, which delays no other.
+            check.hasFailed = true;
+            finished.add(check);
+            return;
+        }
         check.isSlow |= needsArchive || check.hasFailed;
         if (needsArchive && check.lookup != null) {
             check.lookup.onArchiveNeeded(check.state == ColdCheck.State.MATCH);
@@ -221,14 +224,11 @@ final class ColdCheckRunner {
     private void runSearches(ColdCheckPool pool, ColdSearch search, List<ColdCheck> checks, IdView view) {
         try {
             if (!isClosed) {
-                long startNanos = runtime.getNanoTime();
-                search.findCandidates(view, checks, isDiskSlow);
-                // Prefetching makes reads look faster, so a slow disk counts as slow down to a lower threshold.
-                long thresholdNanos = search.readCount * (isDiskSlow ? SLOW_READ_NANOS / 4 : SLOW_READ_NANOS);
+                search.findCandidates(view, checks);
                 if (pool.equals(archived)) {
                     checks.forEach(check -> check.hasFailed = check.state == ColdCheck.State.ARCHIVE_SEARCH);
-                } else if (search.readCount > 1) {
-                    isDiskSlow = runtime.getNanoTime() - startNanos > thresholdNanos;
+                } else {
+                    isDiskSlow = search.hasMissedCache;
                 }
             }
         } catch (CorruptDataException exception) {

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class ColdSearch {
     /** The reads of runs and partitions in the last batch. */
     int readCount;
+
+    /** Whether one of them has missed the page cache. */
+    boolean hasMissedCache;
+
     /** The last batch's reads of each sealed file. */
     final Map<SealedName, Integer> sealedReadCounts = new TreeMap<>();
 
@@ -27,7 +31,6 @@ final class ColdSearch {
     private final int maxRangePageCount;
 
     private final IdEntries entries = new IdEntries();
-    private boolean prefetches;
 
     /** Without archive, a check that needs it ends in {@link ColdCheck.State#ARCHIVE_SEARCH}. */
     ColdSearch(
@@ -43,11 +46,10 @@ final class ColdSearch {
         this.archive = archive;
     }
 
-    /** If isDiskSlow, it starts a file's reads together, which costs a second system call for each. */
-    void findCandidates(IdView view, List<ColdCheck> checks, boolean isDiskSlow) {
+    void findCandidates(IdView view, List<ColdCheck> checks) {
         readCount = 0;
         sealedReadCounts.clear();
-        prefetches = isDiskSlow;
+        hasMissedCache = false;
         for (ColdCheck check : checks) {
             check.clearCandidates();
             check.viewPosition = view.sealedPosition;
@@ -191,13 +193,19 @@ final class ColdSearch {
         return summary;
     }
 
+    /** Starts all reads that miss the page cache before it waits for the first, so that the disk has a deep queue. */
     private void searchFile(IdFile file, IdLayout layout, List<ColdCheck> checks) {
-        if (prefetches && checks.size() > 1) {
-            for (ColdCheck check : checks) {
-                file.handle.prefetch(getPage(layout, check) * IdLayout.PAGE_BYTES, 2 * IdLayout.PAGE_BYTES);
+        List<ColdCheck> uncached = new ArrayList<>();
+        IdLayout.PageSource cache = file.handle::tryReadCached;
+        for (ColdCheck check : checks) {
+            if (!trySearchPages(cache, file.name, layout, check)) {
+                file.handle.prefetch(getPage(layout, check) * IdLayout.PAGE_BYTES, IdLayout.PAGE_BYTES);
+                check.hasMissedCache = true;
+                hasMissedCache = true;
+                uncached.add(check);
             }
         }
-        searchPages(prefetches ? file : file::readCached, file.name, layout, checks);
+        searchPages(file, file.name, layout, uncached);
     }
 
     /** A request costs more than a megabyte of its data, so the checks of nearby pages share one. */
@@ -232,13 +240,22 @@ final class ColdSearch {
     }
 
     private void searchPages(IdLayout.PageReader reader, String name, IdLayout layout, List<ColdCheck> checks) {
-        for (ColdCheck check : checks) {
-            long key = getKey(check);
-            entries.count = 0;
-            readCount += layout.readRange(reader, name, key, key + 1, entries);
-            for (int index = 0; index < entries.count; index++) {
-                check.addCandidate(entries.values[index] >>> IdSource.TAG_BITS);
-            }
+        IdLayout.PageSource source = (offset, target, length) -> {
+            reader.read(offset, target, length);
+            return true;
+        };
+        checks.forEach(check -> trySearchPages(source, name, layout, check));
+    }
+
+    private boolean trySearchPages(IdLayout.PageSource source, String name, IdLayout layout, ColdCheck check) {
+        int blockCount = layout.findKey(source, name, getKey(check), entries);
+        if (blockCount == IdLayout.REFUSED) {
+            return false;
         }
+        readCount += blockCount;
+        for (int index = 0; index < entries.count; index++) {
+            check.addCandidate(entries.values[index] >>> IdSource.TAG_BITS);
+        }
+        return true;
     }
 }

@@ -24,13 +24,6 @@ final class IdFile implements IdLayout.PageReader {
         ChecksummedBlock.readFully(handle, name, offset, target, length);
     }
 
-    /** Like {@link #read}, for pages that are probably in the page cache. The file must be complete. */
-    void readCached(long offset, byte[] target, int length) {
-        if (!handle.tryReadMapped(offset, target, length)) {
-            read(offset, target, length);
-        }
-    }
-
     byte[] readAll() {
         byte[] bytes = new byte[Math.toIntExact(handle.getSize())];
         read(0, bytes, bytes.length);

@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * from the recent claims, and intervals prove it absent from the older ones. What they cannot prove becomes a cold check,
  * which reads files in the background. docs/ids.md describes the design.
  *
- * <p>One thread at a time may use it. {@link #prefetchAll}, {@link #claim}, {@link #claimFresh} and {@link #startCheck}
- * touch nothing outside the index, so a worker may call them. Only opening reads id files on the calling thread.
+ * <p>One thread at a time may use it. The methods from {@link #prefetchAll} to {@link #startCheck}
+ * touch nothing outside the index, so a worker may call them. Only opening waits for the disk on the calling thread.
  */
 public final class IdIndex {
     // The results of a lookup, besides a position.
@@ -78,6 +79,8 @@ public final class IdIndex {
     private final IdFilterRebuilder rebuilder;
     private final ColdCheckRunner runner;
     private final ColdChecks checks;
+    private final CachedSearch cachedSearch;
+    private final ReadAheadChecks readAhead;
     private final @Nullable IdArchiveMonitor monitor;
     private final ArchivedIntervals archivedIntervals;
     private final ClaimDigests digests;
@@ -148,6 +151,8 @@ public final class IdIndex {
                 records,
                 this::claimFresh,
                 key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()));
+        cachedSearch = new CachedSearch(tiers, partitions);
+        readAhead = new ReadAheadChecks(runtime, tiers);
         archivedIntervals = new ArchivedIntervals(directory.queue, partitions);
         digestBuilder = new DigestBuilder(runtime, records, directory, archivedIntervals, digests);
         monitor = archive == null ? null : new IdArchiveMonitor(runtime, archive);
@@ -211,6 +216,7 @@ public final class IdIndex {
 
     /** Loads the memory that claiming the first count hashes needs, and overwrites them. The caller must consume the result. */
     public long prefetchAll(long[] hashes, int count) {
+        readAhead.addClaims(count);
         return buffers.getActive().prefetchAll(hashes, count) + filter.prefetchAll(hashes, count);
     }
 
@@ -229,6 +235,30 @@ public final class IdIndex {
         return result;
     }
 
+    /**
+     * Returns true if a search ahead of execution, or the page cache, shows that key is unused.
+     *
+     * @param claimResult the negative number that {@link #claim} has just returned
+     */
+    public boolean isKnownUnused(IdKey key, long position, long claimResult) {
+        if (checks.hasLeader(key.hash(), key.space(), key.high(), key.low())) {
+            return false;
+        }
+        boolean mayBeFiltered = claimResult == MAY_BE_FILTERED;
+        ReadAheadChecks.Search search = readAhead.findResult(key, position);
+        if (search != null && search.getOriginal() != null) {
+            return false;
+        }
+        return (search != null && search.provesAbsence(mayBeFiltered))
+                || cachedSearch.provesAbsence(key, mayBeFiltered);
+    }
+
+    /** Returns the decided first use of key, if a search ahead of the execution of position has found one. */
+    public IdRecords.@Nullable Original findKnownOriginal(IdKey key, long position) {
+        ReadAheadChecks.Search search = readAhead.findResult(key, position);
+        return search == null ? null : search.getOriginal();
+    }
+
     /** Claims a key that {@link #claim} has left open at position, and that is known to be unused. */
     public void claimFresh(IdKey key, long position) {
         baseStateHash -= IdKey.hashClaim(key.space(), key.high(), key.low(), position);
@@ -244,7 +274,22 @@ public final class IdIndex {
      * @param payload the operation, which the index keeps
      */
     public void startCheck(IdKey key, long position, long claimResult, byte[] payload) {
+        readAhead.addSlowClaim();
         addCheck(new ColdCheck(key, position, payload, null), claimResult);
+    }
+
+    public ReadAheadChecks getReadAhead() {
+        return readAhead;
+    }
+
+    /** Starts a search if the claim of a later operation at position would need one. Positions must ascend. */
+    public void startReadAhead(IdKey key, long position, Supplier<byte[]> copyPayload) {
+        long result = findInMemory(key.hash(), key.space(), key.high(), key.low(), filter.mayContain(key.hash()));
+        if (result < 0
+                ? !checks.hasLeader(key.hash(), key.space(), key.high(), key.low())
+                : result != FRESH && !records.isInMemory(result)) {
+            addCheck(readAhead.addSearch(key, position, copyPayload.get()), result);
+        }
     }
 
     /** Passes the position of key's first use, {@link #NOT_FOUND} or {@link #UNAVAILABLE} to onResult, now or later. */
@@ -457,7 +502,7 @@ public final class IdIndex {
                 partitions.getCatalog().intervals().getCount(),
                 sealedFiles.getUnarchivedCount(),
                 checks.getStartedCount(),
-                runner.getReadCount(),
+                runner.getReadCount() + cachedSearch.getReadCount(),
                 archive == null ? 0 : archive.getDamagedCount(),
                 jobs.getWrittenBytes());
     }

@@ -34,6 +34,17 @@ final class IdLayout {
         void read(long offset, byte[] target, int length);
     }
 
+    /** Reads one page at offset, or returns false if that would block. */
+    interface PageSource {
+        boolean tryRead(long offset, byte[] target, int length);
+    }
+
+    /** What {@link #findKey} returns if its source has refused a page. */
+    static final int REFUSED = -1;
+
+    /** The unit in which a disk is read. */
+    private static final int DISK_BLOCK_PAGES = 4096 / PAGE_BYTES;
+
     final long entryCount;
     final long firstPosition;
     final long lastPosition;
@@ -185,28 +196,39 @@ final class IdLayout {
         return index;
     }
 
-    /** Appends the entries with keys in [fromKey, toKey) to into, and returns the number of reads. name is for errors. */
-    int readRange(PageReader reader, String name, long fromKey, long toKey, IdEntries into) {
+    /** Replaces the entries of into by those with key, and returns the number of disk blocks that it has read, or REFUSED. name is for errors. */
+    int findKey(PageSource source, String name, long key, IdEntries into) {
+        into.count = 0;
+        byte[] bytes = into.getPageBuffer(PAGE_BYTES + PADDING_BYTES);
+        long homePage = key / pageKeySpan;
+        for (long page = homePage; ; page++) {
+            if (!source.tryRead(page * PAGE_BYTES, bytes, PAGE_BYTES)) {
+                return REFUSED;
+            }
+            long nextKey = verifyPage(bytes, 0, name, page, fingerprint);
+            decodePage(bytes, 0, getStartKey(page + 1), key, key + 1, into);
+            if (nextKey > key) {
+                return (int) (page / DISK_BLOCK_PAGES - homePage / DISK_BLOCK_PAGES) + 1;
+            }
+        }
+    }
 
+    /** Appends the entries with keys in [fromKey, toKey) to into. name is for errors. */
+    void readRange(PageReader reader, String name, long fromKey, long toKey, IdEntries into) {
         long page = fromKey / pageKeySpan;
         // One page more than the homes nearly always covers the overflow.
-        long endPage = (toKey - 1) / pageKeySpan + 2;
-        int readCount = 0;
-        for (; page < pageCount; endPage = page + 2) {
+        for (long endPage = (toKey - 1) / pageKeySpan + 2; page < pageCount; endPage = page + 2) {
             int length = Math.toIntExact((Math.min(endPage, pageCount) - page) * PAGE_BYTES);
             byte[] bytes = into.getPageBuffer(length + PADDING_BYTES);
             reader.read(page * PAGE_BYTES, bytes, length);
-            readCount++;
-            long nextKey = 0;
             for (int start = 0; start < length; start += PAGE_BYTES, page++) {
-                nextKey = verifyPage(bytes, start, name, page, fingerprint);
+                long nextKey = verifyPage(bytes, start, name, page, fingerprint);
                 decodePage(bytes, start, getStartKey(page + 1), fromKey, toKey, into);
                 if (nextKey >= toKey) {
-                    return readCount;
+                    return;
                 }
             }
         }
-        return readCount;
     }
 
     /** Appends all entries of the page at start in bytes to into, and returns its lower bound of the keys on later pages. */

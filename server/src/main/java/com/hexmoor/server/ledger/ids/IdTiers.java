@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * The local runs and their merge policy. The filter covers the runs of open partitions and the hot runs. When it is full,
- * the hot runs are evicted into at most two cold runs, each of which costs a cold check one read.
+ * the hot runs are evicted into one cold run, which costs a fresh id one read. Once that is too large to rewrite each time, there are two.
  */
 final class IdTiers {
     private static final int MERGE_RATIO = 8;
@@ -18,11 +18,14 @@ final class IdTiers {
     /** Once cold runs exist, false positives only add to their reads. */
     private static final int EVICTION_BITS_PER_KEY = 20;
 
+    /** An eviction rewrites the oldest cold run too, while that has at most this many times the evicted ids. */
+    private static final int MAX_REWRITE_RATIO = 48;
+
     private static final int UNPACED_RUN_COUNT = 32;
     private static final int BACKLOG_RUN_COUNT = 64;
 
-    /** The smallest domains may keep this fraction of the hot ids through an eviction. */
-    private static final int RETAINED_SHARE_DIVISOR = 4;
+    /** The smallest domains may keep half of the filter through an eviction, at this density. */
+    private static final int RETAINED_BITS_PER_KEY = 12;
 
     final HotDomains hotDomains;
 
@@ -158,8 +161,8 @@ final class IdTiers {
             mergeRuns(List.copyOf(cold.runs), cold, cold);
         }
         BitSet retainedTags = selectRetainedTags(localIntervals);
-        List<IdRun> evictionInputs =
-                selectEvictionInputs(retainedTags.isEmpty() ? 0 : HotDomains.countIds(localIntervals, retainedTags));
+        List<IdRun> evictionInputs = selectEvictionInputs(
+                retainedTags.isEmpty() ? 0 : HotDomains.countIds(localIntervals, retainedTags), spareBytes);
         if (evictionInputs.isEmpty() || IdRunList.countBytes(evictionInputs) > spareBytes) {
             mergeRuns(hot.selectMergeInputs(MERGE_RATIO, minRunEntryCount, spareBytes), hot, hot);
         } else if (hot.mergingRuns.isEmpty()) {
@@ -172,13 +175,12 @@ final class IdTiers {
     /** Returns none unless an eviction may be due, and the tags of the hot runs can be kept. */
     private BitSet selectRetainedTags(IdIntervals localIntervals) {
         if (isEvicting
-                || !isFilterFull()
+                || !isFilterFull(0)
                 || hot.runs.isEmpty()
                 || !IdRunList.createMergedLayout(hot.runs, 1, true, 0).hasTags) {
             return new BitSet();
         }
-        return hotDomains.selectRetainedTags(
-                localIntervals, filterBitCount / EVICTION_BITS_PER_KEY / RETAINED_SHARE_DIVISOR);
+        return hotDomains.selectRetainedTags(localIntervals, filterBitCount / 2 / RETAINED_BITS_PER_KEY);
     }
 
     /** Replaces inputs by one cold run, and by one hot run of the hot entries with retainedTags. */
@@ -197,9 +199,11 @@ final class IdTiers {
                 List.copyOf(hot.runs), retainedTags, retained -> startMerge(inputs, evicted, retained, hot, cold));
     }
 
-    private boolean isFilterFull() {
-        int bitsPerKey = coldRuns.isEmpty() ? FIRST_EVICTION_BITS_PER_KEY : EVICTION_BITS_PER_KEY;
-        return filteredCount * bitsPerKey > filterBitCount;
+    private boolean isFilterFull(long retainedCount) {
+        long neededBitCount = coldRuns.isEmpty()
+                ? filteredCount * FIRST_EVICTION_BITS_PER_KEY
+                : (filteredCount - retainedCount) * EVICTION_BITS_PER_KEY + retainedCount * RETAINED_BITS_PER_KEY;
+        return neededBitCount > filterBitCount;
     }
 
     /** Each eviction rewrites the newer cold run, so writes are least if it grows to sqrt(2 * older * evicted). */
@@ -212,14 +216,16 @@ final class IdTiers {
         return newerCount * newerCount * EVICTION_BITS_PER_KEY >= 2 * olderCount * (double) filterBitCount;
     }
 
-    /** Returns the hot runs and the newer cold runs if the filter is full, and otherwise none. */
-    private List<IdRun> selectEvictionInputs(long retainedCount) {
+    /** Returns the hot runs and the cold runs to rewrite with them if the filter is full, and otherwise none. */
+    private List<IdRun> selectEvictionInputs(long retainedCount, long spareBytes) {
         long evictedCount = IdRunList.countEntries(hot.runs) - retainedCount;
         List<IdRun> inputs = new ArrayList<>();
-        if (!isEvicting && isFilterFull() && 3 * evictedCount >= filteredCount - retainedCount) {
+        if (!isEvicting && isFilterFull(retainedCount) && 3 * evictedCount >= filteredCount - retainedCount) {
             inputs.addAll(hot.runs);
+            boolean rewritesAll = IdRunList.countEntries(cold.runs) <= MAX_REWRITE_RATIO * evictedCount
+                    && IdRunList.countBytes(cold.runs) + IdRunList.countBytes(hot.runs) <= spareBytes;
             cold.runs.stream()
-                    .skip(1)
+                    .skip(rewritesAll ? 0 : 1)
                     .filter(run -> !cold.mergingRuns.contains(run))
                     .forEach(inputs::add);
         }

@@ -7,6 +7,7 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Slice;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.ObjLongConsumer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class Inbox {
     private int historyItemBytes = Integer.MAX_VALUE;
     private long byteCount;
     private RecordVerifier.Listener batchListener = (_, _) -> {};
+    private ObjLongConsumer<ByteReader> sliceListener = (_, _) -> {};
     /** Pairs of a position and a time, for each offered record whose time differs from the previous one's. */
     private final LongArrayList batchStarts = new LongArrayList();
 
@@ -69,6 +71,11 @@ public final class Inbox {
     /** Has listener called for the first added record with each batch time. */
     void setBatchListener(RecordVerifier.Listener listener) {
         batchListener = listener;
+    }
+
+    /** Has listener called with the items and the start position of each added slice. */
+    void setSliceListener(ObjLongConsumer<ByteReader> listener) {
+        sliceListener = listener;
     }
 
     /** Returns whether the next item cannot be executed yet. */
@@ -110,8 +117,9 @@ public final class Inbox {
             return Admission.HASH_MISMATCH;
         }
         cursor = hasItems ? slice.end() : slice.end().withInputHash(start.inputHash());
-        add(new SliceItem(
-                detachIfBacklogged(slice.items()), cursor, live, slice.items().getRemaining()));
+        ByteReader items = detachIfBacklogged(slice.items());
+        sliceListener.accept(items, start.position());
+        add(new SliceItem(items, cursor, live, items.getRemaining()));
         return Admission.ADDED;
     }
 

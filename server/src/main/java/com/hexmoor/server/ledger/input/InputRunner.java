@@ -7,6 +7,7 @@ import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.engine.SliceInput;
+import com.hexmoor.server.ledger.engine.plan.SliceIdSearch;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.HeapAllowance;
@@ -49,6 +50,7 @@ public final class InputRunner {
     private final Inbox inbox;
     private final History history;
     private final IdIndex idIndex;
+    private final SliceIdSearch idSearch;
     private final BalanceReader balances;
     private final HistoryPrefetcher prefetcher;
     /** What a byte of history counts in a turn. It is larger for quieter ledgers, so that all advance at one rate. */
@@ -111,6 +113,8 @@ public final class InputRunner {
         inbox.setRestoredPosition(runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION));
         inbox.setCursor(engine.getCursor());
         inbox.setBatchListener(engine::announceRecord);
+        idSearch = new SliceIdSearch(idIndex, history);
+        inbox.setSliceListener(idSearch::addSlice);
         prefetcher = new HistoryPrefetcher(history, inbox, storedOutcomeCheck, memory.getMaxInboxBytes());
         balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"), memory);
     }
@@ -233,7 +237,10 @@ public final class InputRunner {
     /** Does the part of this turn's execution that needs no node thread. {@link #doWork} must follow. */
     void executeOnWorker(long nowNanos) {
         try {
-            while (turnBytes < TURN_BYTES && canExecuteOnWorker(inbox.peek()) && !isBlocked()) {
+            while (turnBytes < TURN_BYTES
+                    && canExecuteOnWorker(inbox.peek())
+                    && !isBlocked()
+                    && !awaitsIdSearch(nowNanos)) {
                 turnBytes += executeItem(nowNanos, false);
             }
             memory.setGraphBytes(estimateOperationBytes());
@@ -259,8 +266,14 @@ public final class InputRunner {
                 || memory.checkAccountLimit(engine.getAccountCount());
     }
 
+    private boolean awaitsIdSearch(long nowNanos) {
+        return inbox.peek() instanceof Inbox.SliceItem slice
+                && idSearch.delaysSlice(slice.end().position(), nowNanos);
+    }
+
     private long executeInput(long nowNanos, boolean diskFull) {
         while (prepareInput()) {
+            idSearch.startSearches(engine.getCursor().position());
             // Results free memory, and those that would lift the cap may wait behind slices.
             boolean blocked = diskFull || isBlocked() || inbox.isAwaitingVerdict();
             ByteReader earlyResults = blocked ? inbox.takeEarlyResults() : null;
@@ -270,6 +283,9 @@ public final class InputRunner {
             }
             if (blocked) {
                 return nowNanos + BLOCKED_INTERVAL_NANOS;
+            }
+            if (awaitsIdSearch(nowNanos)) {
+                return idSearch.getTimeoutNanos();
             }
             if (turnBytes >= TURN_BYTES) {
                 return nowNanos;
@@ -336,6 +352,7 @@ public final class InputRunner {
                 && slices.size() < MAX_JOINED_SLICES
                 && inbox.peek() instanceof Inbox.SliceItem next
                 && !engine.crossesBoundary(next.end())
+                && !awaitsIdSearch(nowNanos)
                 && initialBytes - inbox.getPayloadBytes() + next.getByteCount() <= maxJoinedBytes) {
             inbox.remove();
             slices.add(takeSliceInput(next, nowNanos));

@@ -18,11 +18,18 @@ final class ChannelFile implements DiskFile {
 
     static final int WRITEBACK_CHUNK_BYTES = 128 << 10;
 
+    // After this many hits in the page cache, only one read in an interval is a system call, and the others use the
+    // mapping.
+    private static final int TRUSTED_HIT_COUNT = 256;
+    private static final int CHECKED_READ_INTERVAL = 16;
+
     private final Path path;
     private final FileChannel channel;
     private final Consumer<Throwable> onFatalError;
     private final FileMapping mapping;
     private @Nullable PageCacheHints hints;
+    /** Threads may lose each other's updates. */
+    private long consecutiveHitCount;
 
     ChannelFile(Path path, FileChannel channel, Consumer<Throwable> onFatalError) {
         this.path = path;
@@ -65,8 +72,19 @@ final class ChannelFile implements DiskFile {
     }
 
     @Override
-    public boolean tryReadMapped(long fileOffset, byte[] target, int length) {
-        return mapping.tryRead(fileOffset, target, length);
+    public boolean tryReadCached(long fileOffset, byte[] target, int length) {
+        long hitCount = consecutiveHitCount++;
+        if (hitCount >= TRUSTED_HIT_COUNT
+                && hitCount % CHECKED_READ_INTERVAL != 0
+                && mapping.tryRead(fileOffset, target, length)) {
+            return true;
+        }
+        PageCacheHints opened = openHints();
+        boolean isCached = opened != null && opened.tryReadCached(fileOffset, target, length);
+        if (!isCached) {
+            consecutiveHitCount = 0;
+        }
+        return isCached;
     }
 
     @Override

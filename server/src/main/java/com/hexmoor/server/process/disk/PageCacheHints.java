@@ -11,6 +11,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks Linux to read, write back or evict parts of one file, without waiting. FileChannel has no such calls and
@@ -42,6 +43,9 @@ final class PageCacheHints {
     /** Negative if the file could not be opened. */
     private final int descriptor;
 
+    /** Threads may each create one. */
+    private @Nullable CachedReads cachedReads;
+
     PageCacheHints(Path path) {
         try (Arena arena = Arena.ofConfined()) {
             descriptor = (int) LibC.OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
@@ -57,6 +61,15 @@ final class PageCacheHints {
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call madvise", failure);
         }
+    }
+
+    boolean tryReadCached(long fileOffset, byte[] target, int length) {
+        CachedReads reads = cachedReads;
+        if (reads == null) {
+            reads = new CachedReads(descriptor);
+            cachedReads = reads;
+        }
+        return reads.tryRead(fileOffset, target, length);
     }
 
     void startRead(long fileOffset, long length) {

@@ -132,6 +132,18 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
         execute(log.size());
     }
 
+    /** Starts the searches of keys, and submits each after a pause of up to maxPauseNanos and after its search. */
+    void submitAfterReadAhead(List<IdKey> keys, long maxPauseNanos) {
+        for (int offset = 0; offset < keys.size(); offset++) {
+            index.startReadAhead(keys.get(offset), log.size() + offset + 1L, () -> PAYLOAD);
+        }
+        for (IdKey key : keys) {
+            harness.runFor(random.nextLong(maxPauseNanos));
+            harness.runUntil(() -> !index.getReadAhead().isSearchingThrough(log.size() + 1L));
+            submit(key);
+        }
+    }
+
     void submitFresh(IdPattern pattern, int count) {
         for (int remaining = count; remaining > 0; remaining--) {
             submit(pattern.createKey(log.size(), random));
@@ -326,7 +338,13 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
         IdKey key = log.get((int) position - 1);
         index.prefetchAll(new long[] {key.hash()}, 1);
         long result = index.claim(key.hash(), key.space(), key.high(), key.low(), position);
-        if (result == IdIndex.FRESH || (result > 0 && isInMemory(result))) {
+        Original original = result == IdIndex.FRESH ? null : index.findKnownOriginal(key, position);
+        if (result < 0 && index.isKnownUnused(key, position, result)) {
+            index.claimFresh(key, position);
+            checkFirstPosition(position, position);
+        } else if (original != null) {
+            checkFirstPosition(position, original.position());
+        } else if (result == IdIndex.FRESH || (result > 0 && isInMemory(result))) {
             checkFirstPosition(position, result == IdIndex.FRESH ? position : result);
         } else {
             index.startCheck(key, position, result, PAYLOAD);

@@ -5,15 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdIndexTest {
     private static final int DISK_RESERVE_BYTES = 1 << 20;
@@ -78,6 +80,7 @@ class IdIndexTest {
     @Test
     void randomIdsWithinTheBudgetRarelyNeedColdChecks() {
         var fixture = new IdIndexFixture(1, 4 << 20, Map.of("id_partition_positions", "16384"));
+        fixture.harness.getDisk().setPageCache(SimulatedDisk.PageCache.EMPTY);
         fixture.submitSteadily(IdPattern.RANDOM, 200_000);
         fixture.completeCheckpoint();
         fixture.harness.runFor(10 * Scheduler.SECOND);
@@ -100,7 +103,6 @@ class IdIndexTest {
     }
 
     @Test
-    @ExpectedFailure("cold checks of a large principal")
     void onePrincipalsIdsCostALargeOneNoColdChecks() {
         assertThat(countChecksOfLargePrincipal(0)).isLessThan(10);
         assertThat(countChecksOfLargePrincipal(50_000))
@@ -113,6 +115,7 @@ class IdIndexTest {
     void findsRetainedAndEvictedIdsThroughPowerLosses() {
         var fixture =
                 new IdIndexFixture(8, 32 << 10, Map.of("id_partition_positions", "1024", "id_buffer_entries", "256"));
+        fixture.harness.getDisk().setPageCache(SimulatedDisk.PageCache.EMPTY);
         for (int round = 0; round < 12; round++) {
             for (int step = 0; step < 40; step++) {
                 for (int count = 0; count < 100; count++) {
@@ -138,6 +141,7 @@ class IdIndexTest {
     private static long countChecksOfLargePrincipal(int otherIdCount) {
         var fixture =
                 new IdIndexFixture(2, 64 << 10, Map.of("id_partition_positions", "4096", "id_buffer_entries", "1024"));
+        fixture.harness.getDisk().setPageCache(SimulatedDisk.PageCache.EMPTY);
         for (int round = 0; round < 7; round++) {
             countChecksOfNewIds(fixture);
         }
@@ -149,6 +153,7 @@ class IdIndexTest {
     private static long countChecksAfterOtherIds(int otherIdCount) {
         var fixture =
                 new IdIndexFixture(2, 64 << 10, Map.of("id_partition_positions", "4096", "id_buffer_entries", "1024"));
+        fixture.harness.getDisk().setPageCache(SimulatedDisk.PageCache.EMPTY);
         long checkCount = countChecksOfNewIds(fixture);
         fixture.submitSteadily(IdPattern.RANDOM, otherIdCount);
         return checkCount + countChecksOfNewIds(fixture);
@@ -162,6 +167,60 @@ class IdIndexTest {
         }
         fixture.awaitChecks();
         return fixture.index.getStatistics().checkCount() - previousCount;
+    }
+
+    @Test
+    void freshIdsInCachedRunsNeedNoColdCheck() {
+        var fixture = createFixturePastTheFilter(SimulatedDisk.PageCache.FULL);
+        assertThat(fixture.index.getStatistics().checkCount()).isZero();
+        assertThat(fixture.index.getReadAhead().isEnabled()).isFalse();
+    }
+
+    @Test
+    void readAheadLeavesNoColdCheckForFreshIdsOrRetries() {
+        var fixture = createFixturePastTheFilter(SimulatedDisk.PageCache.EMPTY);
+        assertThat(fixture.index.getReadAhead().isEnabled()).isTrue();
+        long checkCount = fixture.index.getStatistics().checkCount();
+        fixture.submitAfterReadAhead(
+                IntStream.range(0, 100)
+                        .mapToObj(number -> number % 2 == 0
+                                ? fixture.log.get(100 * number)
+                                : IdPattern.RANDOM.createKey(0, fixture.random))
+                        .toList(),
+                1);
+        assertThat(fixture.index.getStatistics().checkCount()).isEqualTo(checkCount);
+    }
+
+    /** Each id is used twice after both of its searches, so far apart that its first use may be flushed or evicted by then. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 600, 12_000})
+    void readAheadDoesNotHideALaterClaim(int distance) {
+        var fixture = createFixturePastTheFilter(SimulatedDisk.PageCache.PARTIAL);
+        List<IdKey> keys = Stream.generate(() -> IdPattern.RANDOM.createKey(0, fixture.random))
+                .limit(distance)
+                .toList();
+        fixture.submitAfterReadAhead(Stream.concat(keys.stream(), keys.stream()).toList(), Scheduler.SECOND / 200);
+        fixture.checkLookups(50);
+    }
+
+    private static IdIndexFixture createFixturePastTheFilter(SimulatedDisk.PageCache pageCache) {
+        var fixture =
+                new IdIndexFixture(2, 16 << 10, Map.of("id_partition_positions", "1024", "id_buffer_entries", "256"));
+        fixture.harness.getDisk().setPageCache(pageCache);
+        fixture.submitSteadily(IdPattern.RANDOM, 15_000);
+        fixture.harness.runFor(Scheduler.SECOND);
+        assertThat(fixture.index.getStatistics().coldCount()).isPositive();
+        return fixture;
+    }
+
+    @Test
+    void randomIdsCostOneReadUntilTheColdRunIsLarge() {
+        var fixture = createFixturePastTheFilter(SimulatedDisk.PageCache.EMPTY);
+        long previousReadCount = fixture.index.getStatistics().readCount();
+        fixture.submitSteadily(IdPattern.RANDOM, 20_000);
+        // One id in 32 has the version of a UUID, and its small domain stays in the filter.
+        assertThat(fixture.index.getStatistics().readCount() - previousReadCount)
+                .isBetween(19_000L, 21_500L);
     }
 
     @Test

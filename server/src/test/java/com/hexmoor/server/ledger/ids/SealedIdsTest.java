@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,7 @@ class SealedIdsTest {
         IdIndexFixture fixture = createArchivedFixture(IdPattern.MIXED, 150_000);
         IdIndex.Statistics before = fixture.index.getStatistics();
         assertThat(before.coldCount()).isPositive();
+        fixture.harness.getDisk().setPageCache(SimulatedDisk.PageCache.EMPTY);
         assertThat(before.coldCount() + before.hotCount()).isBetween(45_000L, 55_000L);
 
         fixture.getArchive().setFailureProbability(1);

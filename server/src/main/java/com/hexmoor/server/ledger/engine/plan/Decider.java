@@ -7,6 +7,7 @@ import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.runtime.OutcomeConflictException;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
@@ -135,11 +136,16 @@ public final class Decider {
             throw new OutcomeConflictException(
                     position, plan.getKnownOutcome(operation), "in a history, but reuses an id here");
         }
-        history.read(plan.originalPositions[operation], record);
-        if (plan.hasSameContent[operation]) {
-            recorder.recordRepeat(position, record.position, record.timeMillis, record.outcome);
+        IdRecords.Original original = plan.originals[operation];
+        if (original.hasSameContent()) {
+            int outcome = original.outcome();
+            if (outcome == Outcome.UNDECIDED) {
+                history.read(original.position(), record);
+                outcome = record.outcome;
+            }
+            recorder.recordRepeat(position, original.position(), original.timeMillis(), outcome);
         } else {
-            recorder.recordOriginal(position, record.position, record.timeMillis);
+            recorder.recordOriginal(position, original.position(), original.timeMillis());
             finishOperation(plan, operation, Outcome.getConflict(plan.isOpen(operation)));
         }
     }

@@ -5,10 +5,11 @@ import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdKey;
+import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
 
-/** Claims the ids of plans. It uses only memory, and leaves what that cannot decide to a cold check. */
+/** Claims the ids of plans. It never waits for the disk, and leaves what it cannot decide to a cold check. */
 final class IdChecker extends Padded {
     private final IdIndex index;
     private final History history;
@@ -46,21 +47,32 @@ final class IdChecker extends Padded {
     }
 
     private void resolveClaim(Plan plan, int operation, IdKey key, long claimResult) {
-        if (claimResult < 0 && Outcome.isFirstUse(plan.getKnownOutcome(operation))) {
-            index.claimFresh(key, plan.getPosition(operation));
+        long position = plan.getPosition(operation);
+        if (claimResult < 0
+                && (Outcome.isFirstUse(plan.getKnownOutcome(operation))
+                        || index.isKnownUnused(key, position, claimResult))) {
+            index.claimFresh(key, position);
             return;
         }
         PlanInput input = plan.input;
         int offset = input.payloadOffsets[plan.firstIndex + operation];
         int length = input.payloadLengths[plan.firstIndex + operation];
-        if (claimResult > 0 && history.isInMemory(claimResult)) {
+        IdRecords.Original original = index.findKnownOriginal(key, position);
+        if (original == null && claimResult > 0 && history.isInMemory(claimResult)) {
             history.read(claimResult, record);
-            plan.originalPositions[operation] = claimResult;
-            plan.hasSameContent[operation] = matcher.hasSameContent(record, input.bytes, offset, length);
+            // The original may be decided before this operation runs.
+            original = new IdRecords.Original(
+                    claimResult,
+                    record.timeMillis,
+                    Outcome.UNDECIDED,
+                    matcher.hasSameContent(record, input.bytes, offset, length));
+        }
+        if (original != null) {
+            plan.originals[operation] = original;
             plan.isRepeat[operation] = true;
         } else {
             byte[] payload = Arrays.copyOfRange(input.bytes, offset, offset + length);
-            index.startCheck(key, plan.getPosition(operation), claimResult, payload);
+            index.startCheck(key, position, claimResult, payload);
             plan.isPending[operation] = true;
         }
         plan.routes[operation] = Plan.GENERAL;

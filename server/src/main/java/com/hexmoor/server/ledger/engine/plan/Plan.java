@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.files.SipHashBatch;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.scheduling.LegRead;
@@ -59,9 +60,8 @@ public final class Plan extends Padded {
     /** Whether the operation's id check completes later. */
     boolean[] isPending = {};
 
-    // For a repeat: the position of the record that claimed the id, and whether their contents are equal.
-    long[] originalPositions = {};
-    boolean[] hasSameContent = {};
+    /** For a repeat, the record that claimed the id. If its outcome is UNDECIDED, it is in memory. */
+    IdRecords.Original[] originals = {};
 
     /** For the REMOTE route. */
     long[] packedParticipants = {};
@@ -242,8 +242,7 @@ public final class Plan extends Padded {
         routes = new byte[capacity];
         isRepeat = new boolean[capacity];
         isPending = new boolean[capacity];
-        originalPositions = new long[capacity];
-        hasSameContent = new boolean[capacity];
+        originals = new IdRecords.Original[capacity];
         packedParticipants = new long[capacity];
         descriptors = new int[capacity];
         checkStarts = new int[capacity + 1];
