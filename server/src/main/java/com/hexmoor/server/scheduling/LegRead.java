@@ -39,6 +39,11 @@ public final class LegRead {
         return saturate(unsignedMargin);
     }
 
+    /** Returns the read of a leg of amount that passes at lowestBalance. */
+    public static long encodePassingLeg(long lowestBalance, long overdraftLimit, long amount) {
+        return encodeMargin(lowestBalance + amount + overdraftLimit) & amount >> 63;
+    }
+
     /** Checks that a balance in [low, high] lies in [minimum, maximum]; an empty interval always fails. */
     public static long evaluate(long low, long high, long minimum, long maximum, int code) {
         if (low >= minimum && high <= maximum) {

@@ -3,7 +3,6 @@ package com.hexmoor.server.scheduling.rules;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.Padded;
-import com.hexmoor.server.scheduling.LegRead;
 
 /**
  * The rules for an existing account. Each is stated as an interval that the balance before the operation must lie in, and
@@ -24,11 +23,6 @@ public final class BalanceCheck extends Padded {
     public static boolean passesAtLowerBound(long lowestBalance, long overdraftLimit, long amount) {
         return (lowestBalance + (1L << ORDINARY_BALANCE_BITS)) >>> (ORDINARY_BALANCE_BITS + 1) == 0
                 && ((lowestBalance + amount) & amount >> 63) >= -overdraftLimit;
-    }
-
-    /** Returns the read of a leg that {@link #passesAtLowerBound}. */
-    public static long encodePassingRead(long lowestBalance, long overdraftLimit, long amount) {
-        return LegRead.encodeMargin(lowestBalance + amount + overdraftLimit) & amount >> 63;
     }
 
     /** Sets the check of a leg whose net amount is amount. With overridesState, a frozen or blocked account counts as open. */

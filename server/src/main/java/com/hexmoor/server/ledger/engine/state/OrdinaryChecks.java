@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.engine.state;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.runtime.Padded;
+import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.PendingSums;
 import com.hexmoor.server.scheduling.rules.BalanceCheck;
 
@@ -74,7 +75,7 @@ public final class OrdinaryChecks extends Padded {
             return false;
         }
         if (checks.awaitsOtherLedgers(check)) {
-            checks.reads[check] = BalanceCheck.encodePassingRead(lowestBalance, overdraftLimit, amount);
+            checks.reads[check] = LegRead.encodePassingLeg(lowestBalance, overdraftLimit, amount);
             tag = tag == 0 ? sums.createTag(checks.accounts[check]) : tag;
             checks.handles[check] = sums.addUnorderedLeg(tag, amount);
         }
