@@ -55,7 +55,7 @@ class OrdinaryTransfersTest {
             long overdraftLimit = drawMagnitude();
             long amount = drawSigned();
             long lowest = random.nextBoolean() ? drawSigned() : -overdraftLimit - amount + random.nextInt(-1, 2);
-            long read = BalanceCheck.encodePassingRead(lowest, overdraftLimit, amount);
+            long read = LegRead.encodePassingLeg(lowest, overdraftLimit, amount);
             if (PendingSums.isSummable(amount) && BalanceCheck.passesAtLowerBound(lowest, overdraftLimit, amount)) {
                 passedCount++;
                 BalanceCheck rule = new BalanceCheck().setForLeg(overdraftLimit, Operation.STATE_OPEN, amount, false);
