@@ -1,11 +1,13 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.cli.command.Arguments;
 import com.hexmoor.cli.command.ClusterDirectory;
 import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.backup.HistoryCopy;
 import com.hexmoor.server.backup.ItemMapper;
 import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.backup.RestoreLimit;
 import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.server.bootstrap.ClusterInitializer;
 import com.hexmoor.server.cluster.ArchiveUrl;
@@ -20,6 +22,7 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.process.archive.Archives;
+import com.hexmoor.server.process.tls.CertificateAuthority;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.schema.RestoreOrigin;
 import java.io.IOException;
@@ -48,7 +51,8 @@ import picocli.CommandLine.Spec;
 /** Creates a cluster from the archive of a lost one. */
 @Command(
         name = "restore",
-        description = "Create a new cluster at the last complete position of an archive, and print that position.")
+        description =
+                "Create a new cluster at the last complete position of an archive, or an earlier one, and print that position.")
 public final class RestoreCommand implements Callable<Integer> {
     private static final int TAIL_BYTES = 1 << 20;
     private static final int MAX_PRINTED_KEY_COUNT = 100;
@@ -114,6 +118,22 @@ public final class RestoreCommand implements Callable<Integer> {
                     "Keep the archived tokens valid, even if one may have been revoked before the restored position.")
     boolean keepsTokens;
 
+    @Option(names = "--position", paramLabel = "P", description = "Restore the operations through this position.")
+    @Nullable
+    Long position;
+
+    @Option(
+            names = "--at",
+            paramLabel = "TIME",
+            description = "Restore the operations at or before this RFC 3339 time, or the start of this UTC date.")
+    @Nullable
+    String time;
+
+    @Option(
+            names = "--keep-authority",
+            description = "Keep the old ca.pem valid for members. Copy it and ca-key.pem to the new directory first.")
+    boolean keepsAuthority;
+
     /** The store of the new cluster, and whether that leaves the old one unfenced. An empty url is the local default. */
     private record Destination(String url, boolean isRehearsal) {}
 
@@ -125,7 +145,10 @@ public final class RestoreCommand implements Callable<Integer> {
                 || !overrides.isEmpty()
                 || defersCopy
                 || takesOver
-                || keepsTokens;
+                || keepsTokens
+                || position != null
+                || time != null
+                || keepsAuthority;
         if (resumesCopy ? describesCluster : sourceUrl.isEmpty()) {
             throw new ParameterException(
                     command.commandLine(),
@@ -164,6 +187,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     /** Apart from the trees and the summaries of the ids, it copies nothing that grows with the history. */
     private void createCluster() throws IOException {
+        RestoreLimit limit = parseLimit();
         ArchivedCluster source = new ArchivedClusters(sourceUrl).selectCluster(sourceId, this::printProgress);
         ClusterConfig old = source.readConfiguration();
         checkOverrides(old);
@@ -173,12 +197,13 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         var files =
                 new ClusterFiles(Files.createDirectories(directory.getPath()).toRealPath());
+        CertificateAuthority authority = keepsAuthority ? openOldAuthority(files) : null;
         // The initializer writes cluster.toml last, so an interrupted restore leaves no cluster that could start.
-        ClusterConfig cluster = ClusterInitializer.initialize(files, (randomId, tokenHash) -> {
+        ClusterConfig cluster = ClusterInitializer.initialize(files, authority, (randomId, tokenHash) -> {
             // The low half of a cluster's id salts the hashes in its id index.
             var id = new UUID(randomId.getMostSignificantBits(), old.clusterId().getLeastSignificantBits());
             try (var scratch = new RestoreScratch(files.directory())) {
-                return writeArchive(source, old, files, id, tokenHash, scratch);
+                return writeArchive(source, limit, old, files, id, tokenHash, scratch);
             } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
             }
@@ -193,9 +218,27 @@ public final class RestoreCommand implements Callable<Integer> {
                         : "; give each host cluster.toml, ca.pem and its own keys/ID.pem"));
     }
 
+    private static CertificateAuthority openOldAuthority(ClusterFiles files) {
+        if (!Files.exists(files.getAuthorityCertificateFile()) || !Files.exists(files.getAuthorityKeyFile())) {
+            throw new IllegalArgumentException("--keep-authority needs the old cluster's ca.pem and ca-key.pem in "
+                    + files.directory() + ", because the archive has neither");
+        }
+        return CertificateAuthority.open(files, files.getAuthorityKeyFile());
+    }
+
+    private RestoreLimit parseLimit() {
+        if (position != null && (time != null || position < 1)) {
+            throw new ParameterException(command.commandLine(), "--position must be at least 1, and excludes --at");
+        }
+        return new RestoreLimit(
+                Objects.requireNonNullElse(position, Long.MAX_VALUE),
+                time == null ? Long.MAX_VALUE : Arguments.parseTime(time).toEpochMilli());
+    }
+
     /** Writes the new cluster's archive, and returns its configuration. Every check that can fail precedes the fence. */
     private ClusterConfig writeArchive(
             ArchivedCluster source,
+            RestoreLimit limit,
             ClusterConfig old,
             ClusterFiles files,
             UUID id,
@@ -212,7 +255,8 @@ public final class RestoreCommand implements Callable<Integer> {
         Archive target = openTarget(draft, files);
         printProgress("copying the latest state of the ledgers to the new cluster's archive, "
                 + settings.get(SettingKeys.ARCHIVE_URL));
-        var options = new Restore.Options(acceptsDataLoss, keepsTokens, TAIL_BYTES, COPY_MAPPER, scratch.createSpace());
+        var options = new Restore.Options(
+                acceptsDataLoss, keepsTokens, limit, TAIL_BYTES, COPY_MAPPER, scratch.createSpace());
         RestorePoint point = Restore.copyStartObjects(readBackup(source, scratch), target, options);
         ClusterConfig cluster = createConfiguration(draft, point, files);
         if (hostsFile != null

@@ -12,7 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses command arguments. A wrong one throws IllegalArgumentException that names the expected form. */
-final class Arguments {
+public final class Arguments {
     private static final Pattern ACCOUNT_RANGE = Pattern.compile("([A-Za-z0-9]+|\\*)(?::([0-9]+)(?:-([0-9]+))?)?");
 
     private Arguments() {}
@@ -44,7 +44,7 @@ final class Arguments {
     }
 
     /** Parses an RFC 3339 time, or a date, which means its start in UTC. */
-    static Instant parseTime(String text) {
+    public static Instant parseTime(String text) {
         try {
             return text.contains(":")
                     ? OffsetDateTime.parse(text.replace(' ', 'T')).toInstant()

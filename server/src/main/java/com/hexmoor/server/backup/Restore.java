@@ -31,7 +31,12 @@ public final class Restore {
      * @param tailBytes the approximate size of the objects with the newest records
      */
     public record Options(
-            boolean acceptsDataLoss, boolean keepsTokens, int tailBytes, ItemMapper mapper, ScratchSpace scratch) {}
+            boolean acceptsDataLoss,
+            boolean keepsTokens,
+            RestoreLimit limit,
+            int tailBytes,
+            ItemMapper mapper,
+            ScratchSpace scratch) {}
 
     private record StartSegment(LedgerSource source, TreeEntry entry) {}
 
@@ -44,13 +49,14 @@ public final class Restore {
     private final Set<String> damage = Collections.synchronizedSet(new TreeSet<>());
 
     // Each loss lowers one of these limits.
-    private long maxPosition = Long.MAX_VALUE;
+    private long maxPosition;
     private int maxLedgerCount;
 
     private Restore(Backup backup, Archive target, Options options) {
         this.backup = backup;
         this.options = options;
         mapper = options.mapper();
+        maxPosition = options.limit().position();
         reconciler = new Reconciler(
                 target, backup.stores().stream().map(ObjectSource::ofStore).toList());
         layout = Manifests.decodeLayout(backup.manifest());
@@ -127,6 +133,10 @@ public final class Restore {
         long position = selectPosition(ledgers, notes);
         int firstAbsentIndex =
                 mapper.mapItems(ledgers, ledger -> ledger.existsAt(position)).indexOf(false);
+        if (position < options.limit().position() && options.limit().position() != Long.MAX_VALUE && damage.isEmpty()) {
+            throw createFailure("--position is " + options.limit().position()
+                    + ", but the archive is complete only through position " + position);
+        }
         if (firstAbsentIndex == 0) {
             throw createFailure(Stream.concat(Stream.of("the archive has no complete position yet"), damage.stream())
                     .collect(Collectors.joining("; ")));
@@ -171,8 +181,18 @@ public final class Restore {
                 : allLedgers.stream()
                         .mapToLong(LedgerSource::committedPosition)
                         .reduce(backup.manifest().getPosition(), Math::min);
-        PrefixEnd end = findPrefixEnd(ledgers, committedPosition, reachablePosition);
-        long position = end == null ? reachablePosition : end.position();
+        // The first operation after the time is checked too, because its record proves that no earlier one is missing.
+        long laterPosition = options.limit().findFirstLaterPosition(ledgers, reachablePosition, mapper);
+        long checkedPosition = Math.min(reachablePosition, laterPosition);
+        PrefixEnd end = findPrefixEnd(ledgers, committedPosition, checkedPosition);
+        long position = end == null ? Math.min(checkedPosition, laterPosition - 1) : end.position();
+        if (laterPosition == 1) {
+            throw createFailure("--at is before the first operation");
+        }
+        boolean isAtLimit = end == null && (position == options.limit().position() || position == laterPosition - 1);
+        if (!isAtLimit && options.limit().timeMillis() != Long.MAX_VALUE) {
+            notes.add("warning: the archive proves no operation after --at, so some before it may be lost");
+        }
         long lastKnownPosition = allLedgers.stream()
                 .mapToLong(LedgerSource::getReachablePosition)
                 .reduce(backup.manifest().getPosition(), Math::max);
@@ -187,7 +207,7 @@ public final class Restore {
             notes.add(shortfall + ", but after position " + position + " " + end.cause());
         } else if (position < lastKnownPosition) {
             notes.add(
-                    limitingCodes.isEmpty()
+                    isAtLimit || limitingCodes.isEmpty()
                             ? shortfall
                             : shortfall + ", but the archived history of " + String.join(", ", limitingCodes)
                                     + " ends at position " + position);

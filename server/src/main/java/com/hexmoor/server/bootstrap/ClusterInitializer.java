@@ -17,8 +17,10 @@ import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the configuration, keys and first token of a cluster. */
 public final class ClusterInitializer {
@@ -32,6 +34,12 @@ public final class ClusterInitializer {
     private ClusterInitializer() {}
 
     public static ClusterConfig initialize(ClusterFiles files, Plan plan) {
+        return initialize(files, null, plan);
+    }
+
+    /** Issues the keys with existingAuthority, whose files are in the directory, or with a new one if that is null. */
+    public static ClusterConfig initialize(
+            ClusterFiles files, @Nullable CertificateAuthority existingAuthority, Plan plan) {
         // It proves that client.toml is from an interrupted attempt, and not another cluster's only token.
         Path pendingFile = files.directory().resolve(".cluster.toml.pending");
         for (Path file : List.of(files.getClusterFile(), files.getClientFile())) {
@@ -43,7 +51,8 @@ public final class ClusterInitializer {
         ClusterConfig cluster = plan.createCluster(UUID.randomUUID(), TokenSecrets.hashSecret(token));
         ClusterValidator.validate(cluster);
         Archives.prepareStore(cluster, files.directory());
-        CertificateAuthority.create(files, cluster.clusterId()).issueAllKeys(files, cluster);
+        Objects.requireNonNullElseGet(existingAuthority, () -> CertificateAuthority.create(files, cluster.clusterId()))
+                .issueAllKeys(files, cluster);
         // With an absolute path, a copy of client.toml alone works anywhere on a local cluster's machine.
         Path authorityFile = files.getAuthorityCertificateFile();
         boolean isLocal = cluster.nodes().stream().allMatch(NodeConfig::isLoopback);

@@ -11,6 +11,7 @@ final class RecoveryProcedures {
     }
 
     private static final double PROBABILITY = 0.5;
+    private static final double EARLIER_POINT_PROBABILITY = 0.2;
     private static final int MAX_PROCEDURE_COUNT = 3;
 
     private RecoveryProcedures() {}
@@ -28,8 +29,12 @@ final class RecoveryProcedures {
             switch (procedure) {
                 case STORE_CHANGE -> StoreChange.changeStore(run);
                 case ROLLBACK -> new ClusterRollback(run).rollBackDisks();
-                case RESTORE -> run = new RestoreCheck(run).restoreCluster();
+                case RESTORE -> run = new RestoreCheck(run, false).restoreCluster();
             }
+        }
+        if (random.drawChance(EARLIER_POINT_PROBABILITY)) {
+            run.recordFault("RESTORE_EARLIER_POINT");
+            new RestoreCheck(run, true).restoreCluster();
         }
     }
 }

@@ -4,6 +4,8 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.server.backup.RestoreLimit;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.simulation.Scheduler;
@@ -21,10 +23,12 @@ import java.util.UUID;
 /** Restores what the archive held at a random moment, and checks the new cluster before and after the copy of its history. */
 final class RestoreCheck {
     private final ClusterRun old;
+    private final boolean choosesPoint;
     private final RandomChoices random;
     private final SimulatedArchive source;
 
-    RestoreCheck(ClusterRun old) {
+    RestoreCheck(ClusterRun old, boolean choosesPoint) {
+        this.choosesPoint = choosesPoint;
         this.old = old;
         random = old.context.getRandom();
         source = new SimulatedArchive(random.source());
@@ -47,13 +51,19 @@ final class RestoreCheck {
                         ? Arrays.copyOf(bytes, bytes.length / 2)
                         : bytes);
         Map<String, byte[]> expectedObjects = Map.copyOf(source.getObjects());
-        ClusterRun restored = ClusterRun.startCluster(old.context.createContinuation(createCluster(oldLog)), old.ids);
+        RestoreLimit limit = choosesPoint ? drawLimit(oldLog, archivedPosition) : RestoreLimit.LATEST;
+        long limitPosition = oldLog.stream()
+                .limit(limit.position())
+                .takeWhile(entry -> getTimeMillis(entry) <= limit.timeMillis())
+                .count();
+        ClusterRun restored =
+                ClusterRun.startCluster(old.context.createContinuation(createCluster(oldLog, limit)), old.ids);
         int position = Math.toIntExact(
                 restored.context.getCluster().getConfig().settings().get(SettingKeys.RESTORED_POSITION));
         PromiseViolation.require(
-                position >= archivedPosition,
+                position >= Math.min(archivedPosition, limitPosition) && position <= limitPosition,
                 "a restore reaches the archived position",
-                () -> "position=" + position + " archivedPosition=" + archivedPosition);
+                () -> "position=" + position + " archivedPosition=" + archivedPosition + " " + limit);
         restored.submitRetries(oldLog);
         restored.runTrafficUnderFaults(restored.drawTrafficNanos());
         if (random.drawChance(0.5)) {
@@ -73,18 +83,33 @@ final class RestoreCheck {
         return restored;
     }
 
-    private SimulatedCluster createCluster(List<LogEntry> oldLog) {
+    /** The point is after the workload's setup, which ends before its first transfer. */
+    private RestoreLimit drawLimit(List<LogEntry> oldLog, long archivedPosition) {
+        long setupCount = oldLog.stream()
+                .takeWhile(entry -> !(entry.operation() instanceof Transfer))
+                .count();
+        long position = random.source().nextLong(Math.min(setupCount, archivedPosition), archivedPosition + 1);
+        return random.drawChance(0.5)
+                ? new RestoreLimit(position, Long.MAX_VALUE)
+                : new RestoreLimit(Long.MAX_VALUE, getTimeMillis(oldLog.get((int) position - 1)));
+    }
+
+    private static long getTimeMillis(LogEntry entry) {
+        return Objects.requireNonNull(entry.result().time()).toEpochMilli();
+    }
+
+    private SimulatedCluster createCluster(List<LogEntry> oldLog, RestoreLimit limit) {
         // A restore ends before the wrong records that a diverged replica has proposed, and needs consent for that.
         boolean acceptsDataLoss = old.getDiskDamage().getDivergedCopy() != null;
         SimulatedCluster cluster = SimulatedRestores.createCluster(
                 random.source().nextLong(),
                 SimulatedRestores.readBackup(source),
-                SimulatedRestores.createOptions(acceptsDataLoss, true, (int) random.drawLogUniform(200, 20_000)));
+                SimulatedRestores.createOptions(
+                        acceptsDataLoss, true, limit, (int) random.drawLogUniform(200, 20_000)));
         Scheduler oldScheduler = old.context.getScheduler();
         // Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
         long aheadMillis = oldLog.stream()
-                        .mapToLong(entry ->
-                                Objects.requireNonNull(entry.result().time()).toEpochMilli())
+                        .mapToLong(RestoreCheck::getTimeMillis)
                         .reduce(
                                 SimulatedRestores.readBackup(cluster.getArchive())
                                         .manifest()

@@ -7,8 +7,10 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.Pem;
 import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
 import com.hexmoor.server.objects.ChecksummedObjects;
 import com.hexmoor.server.objects.ObjectReader;
@@ -19,6 +21,7 @@ import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.process.archive.Archives;
+import com.hexmoor.server.process.tls.CertificateAuthority;
 import com.hexmoor.server.runtime.Archive;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -26,6 +29,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +103,54 @@ class RestoreCommandTest {
         assertThat(runRestore(0, "first", "second")).contains("restored at position " + position);
 
         assertThat(loadNewTree("second").findLast(EntryKind.SNAPSHOT)).isNotNull();
+    }
+
+    @Test
+    void positionLimitsTheRestore() throws IOException {
+        assertThat(runRestore(0, "old", "first", "--position", "1234")).contains("restored at position 1234\n");
+        assertThat(runRestore(0, "first", "second")).contains("restored at position 1234\n");
+    }
+
+    @Test
+    void timeLimitIsInclusive() throws IOException {
+        TreeEntry segment =
+                loadOldTree().streamEntries(EntryKind.SEGMENT).toList().get(1);
+        Instant time = Instant.ofEpochMilli(segment.timeMillis());
+
+        assertThat(runRestore(0, "old", "first", "--at", time.toString()))
+                .contains("the last restored operation has the time " + time);
+        assertThat(runRestore(0, "old", "second", "--at", time.minusMillis(1).toString()))
+                .doesNotContain("has the time " + time);
+        assertThat(runRestore(0, "old", "third", "--at", "2200-01-01"))
+                .contains("restored at position " + position, "proves no operation after --at");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1 | --position=9999999           | the archive is complete only through position
+            2 | --position=0                 | must be at least 1
+            2 | --position=9 --at=2030-01-01 | excludes --at
+            1 | --at=1999-01-01              | before the first operation
+            1 | --at=yesterday               | expected a time such as
+            1 | --keep-authority             | needs the old cluster's ca.pem and ca-key.pem
+            """)
+    void impossibleOptionFailsBeforeTheFence(int expectedCode, String options, String cause) throws IOException {
+        assertThat(runRestore(expectedCode, "old", "first", (options + " --take-over").split(" ")))
+                .contains(cause);
+        assertThat(isSourceFenced()).isFalse();
+    }
+
+    @Test
+    void keptAuthoritySignsTheNewKeys() throws Exception {
+        var files = new ClusterFiles(Files.createDirectories(directory.resolve("first-cluster")));
+        CertificateAuthority.create(files, OLD_ID);
+        byte[] oldCertificate = Files.readAllBytes(files.getAuthorityCertificateFile());
+
+        runRestore(0, "old", "first", "--keep-authority");
+
+        assertThat(files.getAuthorityCertificateFile()).hasBinaryContent(oldCertificate);
+        Pem.readCertificate(files.getNodeKeyFile("gateway-0"))
+                .verify(Pem.readCertificate(files.getAuthorityCertificateFile()).getPublicKey());
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.backup.HistoryCopy;
 import com.hexmoor.server.backup.ItemMapper;
 import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.backup.RestoreLimit;
 import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.server.backup.ScratchSpace;
 import com.hexmoor.server.cluster.ClusterConfig;
@@ -47,12 +48,17 @@ final class SimulatedRestores {
     }
 
     static Restore.Options createOptions(boolean acceptsDataLoss, boolean keepsTokens, int tailBytes) {
+        return createOptions(acceptsDataLoss, keepsTokens, RestoreLimit.LATEST, tailBytes);
+    }
+
+    static Restore.Options createOptions(
+            boolean acceptsDataLoss, boolean keepsTokens, RestoreLimit limit, int tailBytes) {
         var scratch = new ScratchSpace(
                 new SimulatedDisk(new SplittableRandom(1)),
                 SCRATCH_HISTORY_BYTES,
                 SCRATCH_HEAP_BYTES,
                 ItemMapper::mapSerially);
-        return new Restore.Options(acceptsDataLoss, keepsTokens, tailBytes, ItemMapper::mapSerially, scratch);
+        return new Restore.Options(acceptsDataLoss, keepsTokens, limit, tailBytes, ItemMapper::mapSerially, scratch);
     }
 
     /** Returns a cluster that has not started, and that reads older objects from source. */
