@@ -96,6 +96,10 @@
             <!-- One test JVM for every ten cores, since a fault test runs a cluster of its own. -->
             <forkCount>0.1C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- Without credentials, the S3 client of a test or of its nodes would ask the machine's metadata service. -->
+            <environmentVariables>
+              <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            </environmentVariables>
             <systemPropertyVariables>
               <hexmoor.checkout>${maven.multiModuleProjectDirectory}</hexmoor.checkout>
             </systemPropertyVariables>

@@ -115,7 +115,7 @@ public final class Archives {
         return switch (ArchiveUrl.parse(url)) {
             case ArchiveUrl.Directory directory ->
                 new DirectoryArchive(baseDirectory.resolve(directory.path()).toAbsolutePath(), subdirectory);
-            case ArchiveUrl.Bucket bucket -> new S3Archive(bucket, subdirectory);
+            case ArchiveUrl.Bucket bucket -> new ProbedArchive(new S3Archive(bucket, subdirectory));
         };
     }
 }

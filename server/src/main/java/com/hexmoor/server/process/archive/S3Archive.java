@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -106,9 +108,11 @@ final class S3Archive implements Archive {
     public long getSize(String key) {
         return runCall(key, client -> {
             try {
-                return client.headObject(
-                                request -> request.bucket(bucket.name()).key(prefix + key))
-                        .contentLength();
+                return Objects.requireNonNull(
+                        client.headObject(
+                                        request -> request.bucket(bucket.name()).key(prefix + key))
+                                .contentLength(),
+                        "the reply to HEAD has no Content-Length");
             } catch (NoSuchKeyException _) {
                 // A reply to HEAD has no error code, so a missing bucket looks the same.
                 // HeadBucket would need access beyond the prefix.
@@ -210,6 +214,10 @@ final class S3Archive implements Archive {
             return call.run(getClient());
         } catch (NoSuchKeyException e) {
             throw new ArchiveException(Kind.MISSING, key, e);
+        } catch (InvalidObjectStateException coldStorage) {
+            // No retry helps, and the store serves the other objects.
+            throw new ArchiveException(
+                    Kind.MISSING, key + " (in a cold storage class; restore it in the store)", coldStorage);
         } catch (ArchiveException | CorruptDataException failureOfContent) {
             throw failureOfContent;
         } catch (RuntimeException | IOException e) {

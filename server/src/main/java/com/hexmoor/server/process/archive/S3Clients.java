@@ -2,11 +2,10 @@ package com.hexmoor.server.process.archive;
 
 import com.hexmoor.server.cluster.ArchiveUrl;
 import java.time.Duration;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
-import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import java.util.concurrent.CompletableFuture;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.endpoints.Endpoint;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
@@ -14,30 +13,34 @@ import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointParams;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Configures the S3 client from the archive's URL, the environment and the profile files, and from nothing else. */
+/** Configures the S3 client from the archive's URL, the environment and the profile files. Only credentials come from elsewhere. */
 final class S3Clients {
     /** The default of 50 is below the number of a ledger node's threads that call the archive. */
     private static final int MAX_CONNECTION_COUNT = 256;
 
     private S3Clients() {}
 
+    /** Throws if there are no credentials yet, because the client would never read a profile file that is absent now. */
     static S3Client createClient(ArchiveUrl.Bucket bucket) {
-        boolean hasCustomEndpoint = bucket.endpoint() != null
-                || System.getenv("AWS_ENDPOINT_URL") != null
-                || System.getenv("AWS_ENDPOINT_URL_S3") != null;
+        DefaultCredentialsProvider credentials = DefaultCredentialsProvider.builder()
+                // This supplier reloads the files, so rotated keys need no restart.
+                .profileFile(ProfileFileSupplier.defaultSupplier())
+                .build();
+        try {
+            credentials.resolveCredentials();
+        } catch (RuntimeException absent) {
+            credentials.close();
+            throw absent;
+        }
         return S3Client.builder()
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .socketTimeout(Duration.ofSeconds(15))
                         .maxConnections(MAX_CONNECTION_COUNT))
-                .credentialsProvider(AwsCredentialsProviderChain.of(
-                        SystemPropertyCredentialsProvider.create(),
-                        EnvironmentVariableCredentialsProvider.create(),
-                        // This supplier reloads the files, so rotated keys need no restart.
-                        ProfileCredentialsProvider.builder()
-                                .profileFile(ProfileFileSupplier.defaultSupplier())
-                                .build()))
+                .credentialsProvider(credentials)
                 .overrideConfiguration(configuration ->
                         configuration.retryStrategy(retries -> retries.retryOnException(S3Clients::isWriteConflict)))
                 // Readers verify the content. The client would report a damaged object as an outage, which nothing
@@ -45,10 +48,17 @@ final class S3Clients {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .region(selectRegion(bucket))
                 .endpointOverride(bucket.endpoint())
-                // A custom endpoint gets path-style requests, because other stores than Amazon's rarely have a DNS name
-                // for each bucket.
-                .forcePathStyle(hasCustomEndpoint)
+                .endpointProvider(S3Clients::resolveEndpoint)
                 .build();
+    }
+
+    /** A custom endpoint from any source gets path-style requests, because other stores rarely have a DNS name for each bucket. */
+    private static CompletableFuture<Endpoint> resolveEndpoint(S3EndpointParams parameters) {
+        return S3EndpointProvider.defaultProvider()
+                .resolveEndpoint(
+                        parameters.endpoint() == null
+                                ? parameters
+                                : parameters.toBuilder().forcePathStyle(true).build());
     }
 
     /** Amazon S3 refuses one of two concurrent conditional writes in this way, and the client does not retry it by default. */

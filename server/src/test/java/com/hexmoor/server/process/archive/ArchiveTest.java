@@ -3,6 +3,7 @@ package com.hexmoor.server.process.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
@@ -149,8 +150,10 @@ class ArchiveTest {
         server.createContext("/", exchange -> replies.remove().handle(exchange));
         server.start();
         try {
-            Archive archive = Archives.openRoot("s3://archive?endpoint=http://127.0.0.1:"
-                    + server.getAddress().getPort());
+            Archive archive = new S3Archive(
+                    (ArchiveUrl.Bucket) ArchiveUrl.parse("s3://archive?endpoint=http://127.0.0.1:"
+                            + server.getAddress().getPort()),
+                    "");
             var target = new byte[2];
 
             assertThat(archive.create("key", ONE_BYTE)).isFalse();
