@@ -137,7 +137,7 @@ public final class LocalCluster {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         List<LocalNode> waiting = new ArrayList<>(selected);
         while (true) {
-            waiting.removeIf(LocalCluster::isReady);
+            waiting.removeIf(node -> isReady(node) || (node.findProcess().isEmpty() && node.wasRemoved()));
             if (waiting.isEmpty()) {
                 return;
             }
@@ -252,7 +252,9 @@ public final class LocalCluster {
             connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
             connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
             try {
-                return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+                // A replaced gateway is gone, and will not become ready.
+                int code = connection.getResponseCode();
+                return code == HttpURLConnection.HTTP_OK || code == HttpURLConnection.HTTP_GONE;
             } finally {
                 connection.disconnect();
             }

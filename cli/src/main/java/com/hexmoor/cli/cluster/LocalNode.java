@@ -13,17 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The process and files of one node of a {@link LocalCluster}. */
 final class LocalNode {
-    /** The same options as in bin/hexmoor; Netty and Agrona need them. */
-    private static final List<String> ACCESS_OPTIONS = List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED");
-
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final long EXEC_TIMEOUT_NANOS = 5_000_000_000L;
 
@@ -51,24 +44,17 @@ final class LocalNode {
             // In its own session, the node gets no signal from the terminal of the command that started it.
             command.add(SETSID.toString());
         }
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(ACCESS_OPTIONS);
-        command.addAll(jvmOptions);
-        Pattern.compile("\\S+")
-                .matcher(System.getenv().getOrDefault("HEXMOOR_JAVA_OPTIONS", ""))
-                .results()
-                .forEach(option -> command.add(option.group()));
-        command.addAll(List.of(
-                LocalNodeMain.class.getName(),
-                files.directory().toString(),
-                config.id(),
-                getDataDirectory().toString()));
+        command.addAll(NodeLauncher.createCommand(
+                jvmOptions,
+                List.of(
+                        files.directory().toString(),
+                        config.id(),
+                        getDataDirectory().toString())));
         var builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
-        // ProcessHandle reads only the first page of a command line, which findProcess needs whole.
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().putAll(NodeLauncher.createEnvironment());
         try {
             Files.createDirectories(directory);
             Process process = builder.start();
@@ -111,6 +97,15 @@ final class LocalNode {
             Files.deleteIfExists(getPidFile());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns whether the process has exited because repair removed its node, which cluster.toml need not say. */
+    boolean wasRemoved() {
+        try (Stream<String> lines = Files.lines(getLogFile(), StandardCharsets.ISO_8859_1)) {
+            return lines.anyMatch(line -> line.contains("node_removed"));
+        } catch (IOException e) {
+            return false;
         }
     }
 

@@ -9,6 +9,7 @@ import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.RemovedNodeException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,10 @@ public final class NodeCommand implements Callable<Integer> {
                 // The launcher then starts the node without options, and it logs its removal and exits 0.
             }
         } else {
-            NodeMain.run(files, nodeId, dataDirectory, settings, NodeMigration::migrateAtStart);
+            ClusterConfig changed = NodeMain.run(files, nodeId, dataDirectory, settings, NodeMigration::migrateAtStart);
+            var arguments = new ArrayList<>(List.of(files.directory().toString(), nodeId, dataDirectory.toString()));
+            settings.forEach((name, value) -> arguments.add(name + "=" + value));
+            NodeLauncher.relaunchNode(changed, nodeId, arguments);
         }
         return 0;
     }

@@ -5,6 +5,7 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.monitoring.ClusterStatus;
 import com.hexmoor.server.monitoring.ClusterStatus.NodeReport;
 import com.hexmoor.server.monitoring.ClusterStatus.ReplicaReport;
+import com.hexmoor.server.monitoring.RepairReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,9 +16,13 @@ final class StatusSummary {
     private static final int MAJORITY = 2;
 
     private final List<NodeReport> nodes;
+    private final List<RepairReport> repairs;
 
     StatusSummary(ClusterStatus status) {
-        nodes = status.nodes();
+        nodes = status.nodes().stream()
+                .filter(node -> !node.role().equals(ClusterStatus.REPLACED_ROLE))
+                .toList();
+        repairs = status.repairs();
     }
 
     List<String> formatLines() {
@@ -29,6 +34,9 @@ final class StatusSummary {
         lines.add("%-12s %7s %7s".formatted("ROLE", "UP", "READY"));
         for (Role role : Role.values()) {
             long count = findNodes(role).count();
+            if (role == Role.SPARE && count == 0) {
+                continue;
+            }
             lines.add("%-12s %7s %7s"
                     .formatted(
                             role.getName(),
@@ -63,6 +71,7 @@ final class StatusSummary {
                 .flatMap(node -> node.warnings().stream().map(warning -> "warning: " + node.id() + ": " + warning))
                 .toList();
         List<String> problems = listProblems();
+        repairs.forEach(repair -> lines.add("repair: " + describeRepair(repair)));
         lines.addAll(warnings);
         lines.addAll(problems);
         if (problems.isEmpty()) {
@@ -91,7 +100,7 @@ final class StatusSummary {
                     .filter(node -> !node.up())
                     .map(NodeReport::id)
                     .toList();
-            if (downIds.size() >= MAJORITY) {
+            if (downIds.size() >= MAJORITY && !hasStandbyForLostZone(ledger)) {
                 problems.add(ledger
                         + " has lost its majority, so its new transfers are refused with ledger_unavailable; it waits for "
                         + String.join(", ", downIds));
@@ -104,6 +113,25 @@ final class StatusSummary {
             }
         }
         return problems;
+    }
+
+    private boolean hasStandbyForLostZone(String ledger) {
+        return countReady(Role.LEDGER, ledger) > 0
+                && countReady(Role.STANDBY, ledger) > 0
+                && !RelayTree.findRoots(findNodes(Role.RELAY).toList(), NodeReport::zone).stream()
+                        .allMatch(NodeReport::up);
+    }
+
+    private static String describeRepair(RepairReport repair) {
+        String node = repair.node() + " (" + repair.role() + ", zone " + repair.zone() + ") ";
+        String substitute = repair.substitute() == null ? "" : " by " + repair.substitute();
+        return node
+                + switch (repair.state()) {
+                    case RepairReport.DISPLACED -> "runs in site " + repair.site();
+                    case RepairReport.REPLACING -> "is being replaced" + substitute;
+                    case RepairReport.REPLACED -> "has been replaced" + substitute;
+                    default -> "is " + repair.state() + (substitute.isEmpty() ? "" : ", and replaced" + substitute);
+                };
     }
 
     private Optional<String> findLeader() {

@@ -21,14 +21,20 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Runs one node as this process, until a signal or a fatal error ends it. */
 public final class NodeMain {
+    /** The system property that marks a JVM whose options were chosen for the layout that its predecessor returned. */
+    public static final String RELAUNCHED_PROPERTY = "hexmoor.relaunched";
+
     /** The exit code after a broken invariant or a failed write, which a restart may cure. */
     private static final int FATAL_ERROR_EXIT_CODE = 70;
 
@@ -45,26 +51,36 @@ public final class NodeMain {
 
     private NodeMain() {}
 
-    /** Runs a node whose data needs no migration; see {@link #runOrExit}. */
+    /** Runs a node whose data needs no migration; see {@link #runOrExit}. It exits if the node needs another process. */
     public static void main(String[] arguments) throws InterruptedException {
         runOrExit(arguments, _ -> {});
+        System.exit(FATAL_ERROR_EXIT_CODE);
     }
 
-    /** arguments are DIRECTORY ID DATA_DIRECTORY. */
-    public static void runOrExit(String[] arguments, Consumer<NodeRuntime> migration) throws InterruptedException {
+    /** Like {@link #run}, with the arguments DIRECTORY ID DATA_DIRECTORY [NAME=VALUE]... */
+    public static ClusterConfig runOrExit(String[] arguments, Consumer<NodeRuntime> migration)
+            throws InterruptedException {
         try {
-            run(new ClusterFiles(Path.of(arguments[0])), arguments[1], Path.of(arguments[2]), Map.of(), migration);
+            Map<String, String> overrides = Arrays.stream(arguments, 3, arguments.length)
+                    .map(setting -> setting.split("=", 2))
+                    .collect(Collectors.toMap(parts -> parts[0], parts -> parts[1]));
+            return run(
+                    new ClusterFiles(Path.of(arguments[0])), arguments[1], Path.of(arguments[2]), overrides, migration);
         } catch (IOException | RuntimeException e) {
             System.err.println("hexmoor: "
                     + (e instanceof IllegalArgumentException || e instanceof IllegalStateException
                             ? e.getMessage()
                             : e));
             System.exit(1);
+            throw new AssertionError(e);
         }
     }
 
-    /** Throws if the node cannot start, and otherwise never returns. migration runs before any port is bound. */
-    public static void run(
+    /**
+     * Throws if the node cannot start. It returns only if the layout has changed the node's role, with that configuration; the
+     * caller must then replace this process. migration runs before any port is bound.
+     */
+    public static ClusterConfig run(
             ClusterFiles files,
             String nodeId,
             Path dataDirectory,
@@ -95,7 +111,12 @@ public final class NodeMain {
             log.log(Level.INFO, "node_removed");
             log.close();
             System.exit(0);
-            return;
+            throw removal;
+        }
+        // The launcher chose this JVM's options by cluster.toml, which may still list the node as a spare.
+        if (process.getSelf().role() != cluster.getNode(nodeId).role() && !Boolean.getBoolean(RELAUNCHED_PROPERTY)) {
+            log.close();
+            return process.getCluster();
         }
         try {
             migration.accept(process);
@@ -108,11 +129,36 @@ public final class NodeMain {
                     "data directory " + dataDirectory + " needs a migration; use hexmoor node");
         }
         process.start(NodeFactory::createNode);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, files, log), "shutdown"));
-        NodeWarmUp.prepareNode(process);
-        process.getRemoval().join();
-        log.log(Level.INFO, "node_removed");
-        System.exit(0);
+        var shutdownHook = new Thread(
+                () -> {
+                    shutDown(process, files, log);
+                    Runtime.getRuntime().halt(0);
+                },
+                "shutdown");
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> NodeWarmUp.prepareNode(process));
+        CompletableFuture.anyOf(process.getRemoval(), process.getRoleChange()).join();
+        if (process.getRemoval().isDone()) {
+            log.log(Level.INFO, "node_removed");
+            System.exit(0);
+        }
+        log.log(
+                Level.INFO,
+                "role_changed",
+                "role",
+                process.getCluster()
+                        .layout()
+                        .getRunningRole(process.getSelf().index())
+                        .getName());
+        stopNode(process, log);
+        try {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException _) {
+            // A signal has arrived meanwhile, so the process must end instead.
+            shutdownHook.join();
+        }
+        log.close();
+        return process.getCluster();
     }
 
     private static void shutDown(NodeProcess process, ClusterFiles files, EventLog log) {
@@ -120,13 +166,16 @@ public final class NodeMain {
         if (!process.getRemoval().isDone() && !Files.exists(files.getStopMarkerFile())) {
             process.leaveLoadBalancers().join();
         }
+        stopNode(process, log);
+        log.close();
+    }
+
+    private static void stopNode(NodeProcess process, EventLog log) {
         boolean isGraceful = process.shutDown()
                 .completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
         LockSupport.parkNanos(SHUTDOWN_FLUSH_NANOS);
         log.log(Level.INFO, "node_stopped", "graceful", isGraceful);
-        log.close();
-        Runtime.getRuntime().halt(0);
     }
 
     /** Stops at once and without shutdown hooks, because the node's state can no longer be trusted. */

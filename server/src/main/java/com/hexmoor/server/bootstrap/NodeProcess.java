@@ -97,6 +97,8 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("configuration", true));
     private volatile ClientContention contention = ClientContention.HIGH;
     private final CompletableFuture<Void> removal = new CompletableFuture<>();
+    private final CompletableFuture<Void> roleChange = new CompletableFuture<>();
+    private final Layout startLayout;
 
     /** Set while a gateway has not bound its client port. */
     private volatile @Nullable Runnable clientPortBinder;
@@ -105,15 +107,18 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     NodeProcess(
             ClusterFiles files,
             ClusterConfig cluster,
-            NodeConfig self,
+            NodeConfig fileSelf,
             Path dataDirectory,
             EventLog log,
             Consumer<Throwable> onFatalError)
             throws IOException {
         this.cluster = cluster;
-        this.self = self;
         this.log = log;
         this.onFatalError = onFatalError;
+        disk = new DataDirectory(dataDirectory, cluster.clusterId(), fileSelf.id(), onFatalError);
+        membership = new Membership(this, disk, cluster, fileSelf.id(), this::onClusterChanged);
+        self = membership.getSelf();
+        startLayout = membership.getCluster().layout();
         int coreCount = Runtime.getRuntime().availableProcessors();
         // A replica has few sockets and needs its cores for workers; the other roles spend theirs on sockets.
         boolean hostsReplicas = self.role().hostsReplicas();
@@ -125,11 +130,9 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
                 .getInt(
                         SettingKeys.IO_THREADS,
                         hostsReplicas ? (coreCount >= 4 ? 1 : 0) : Math.min(coreCount / 2, MAX_IO_THREADS));
-        disk = new DataDirectory(dataDirectory, cluster.clusterId(), self.id(), onFatalError);
         archive = Archives.openConfigured(cluster, files.directory());
         clusterDirectory = files.directory();
-        membership = new Membership(this, disk, cluster, self.id(), this::onClusterChanged);
-        transport = new Transport(files, cluster, self, ioThreadCount, log, onFatalError);
+        transport = new Transport(files, cluster, fileSelf, ioThreadCount, log, onFatalError);
         transport.setCluster(membership.getCluster());
         loop = transport.getLoop();
         control = new ControlClient(transport);
@@ -151,7 +154,8 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         var tokens = new TokenChecker(transport, self, connector, membership::isTokenLeaseExpired, control);
         var controlServer = new ControlServer(transport, this::getStatus, tokens, membership::isTokenRevoked);
         transport.listenForNodes(purpose -> purpose == LinkPurpose.CONTROL ? controlServer : this);
-        listenForClients(connector, new OperationsRoutes(transport, this::getStatus, metrics, tokens, control));
+        listenForClients(
+                connector, new OperationsRoutes(transport, self.index(), this::getStatus, metrics, tokens, control));
         log(
                 Level.INFO,
                 "node_starting",
@@ -247,7 +251,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
                                     : HttpRoutes.NOT_FOUND));
             HttpConnection.install(channel, routes, httpResources, log);
         });
-        if (isGateway) {
+        if (startLayout.getRunningRole(self.index()) == Role.GATEWAY) {
             clientPortBinder = () -> transport.listenForClients(connections, clientBudget, this);
         }
     }
@@ -257,8 +261,16 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         return removal;
     }
 
+    /** Returns a future that completes when the layout needs another process for this node. */
+    CompletableFuture<Void> getRoleChange() {
+        return roleChange;
+    }
+
     private void onClusterChanged(ClusterConfig changed) {
         transport.setCluster(changed);
+        if (changed.layout().requiresRestart(self.index(), startLayout)) {
+            roleChange.complete(null);
+        }
         if (changed.layout().isRemoved(getSelf().index())) {
             removal.complete(null);
         }

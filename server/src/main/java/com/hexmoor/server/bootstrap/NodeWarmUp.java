@@ -22,8 +22,10 @@ final class NodeWarmUp {
     private NodeWarmUp() {}
 
     static void prepareNode(NodeProcess process) {
-
         NodeConfig self = process.getSelf();
+        if (process.getCluster().layout().getRunningRole(self.index()) == Role.SPARE) {
+            return;
+        }
         Thread traffic = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> runTraffic(process));
         if (self.role() == Role.GATEWAY) {
             deferClients(process, traffic);

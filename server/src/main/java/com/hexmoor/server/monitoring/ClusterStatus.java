@@ -15,8 +15,19 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The state of every node, as {@code GET /v1/status} and {@code hexmoor status --json} print it. */
-public record ClusterStatus(List<NodeReport> nodes) {
+public record ClusterStatus(List<NodeReport> nodes, List<RepairReport> repairs) {
+    /** The role that is reported for a node that has been replaced, and has no work left. */
+    public static final String REPLACED_ROLE = "replaced";
+
     private static final String REDACTED_MESSAGE = "the description needs an unscoped token";
+
+    public ClusterStatus {
+        repairs = Objects.requireNonNullElse(repairs, List.of());
+    }
+
+    public ClusterStatus(List<NodeReport> nodes) {
+        this(nodes, List.of());
+    }
 
     /** One node; if it is not up, only its identity is meaningful. ledgers omits those that are still moving to it. */
     public record NodeReport(
@@ -70,7 +81,7 @@ public record ClusterStatus(List<NodeReport> nodes) {
 
     /** Reports the replicas that disagree, which includes those that no majority can outvote. */
     ClusterStatus addHashProblems() {
-        return new ClusterStatus(nodes.stream().map(this::addNodeHashProblems).toList());
+        return new ClusterStatus(nodes.stream().map(this::addNodeHashProblems).toList(), repairs);
     }
 
     private NodeReport addNodeHashProblems(NodeReport node) {
@@ -90,11 +101,13 @@ public record ClusterStatus(List<NodeReport> nodes) {
 
     /** Replaces the text of each problem and warning, which can name files and exceptions. */
     ClusterStatus redactMessages() {
-        return new ClusterStatus(nodes.stream()
-                .map(node -> node.withMessages(
-                        Collections.nCopies(node.problems.size(), REDACTED_MESSAGE),
-                        Collections.nCopies(node.warnings.size(), REDACTED_MESSAGE)))
-                .toList());
+        return new ClusterStatus(
+                nodes.stream()
+                        .map(node -> node.withMessages(
+                                Collections.nCopies(node.problems.size(), REDACTED_MESSAGE),
+                                Collections.nCopies(node.warnings.size(), REDACTED_MESSAGE)))
+                        .toList(),
+                repairs);
     }
 
     public String toJson() {

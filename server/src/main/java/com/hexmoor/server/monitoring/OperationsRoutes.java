@@ -1,5 +1,7 @@
 package com.hexmoor.server.monitoring;
 
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.process.http.HttpResponses;
 import com.hexmoor.server.process.http.HttpRoutes;
 import com.hexmoor.server.process.metrics.MetricRegistry;
@@ -27,6 +29,7 @@ public final class OperationsRoutes {
     private static final long NODE_TIMEOUT_SECONDS = 5;
 
     private final Transport transport;
+    private final int selfIndex;
     private final Supplier<NodeStatus> status;
     private final MetricRegistry metrics;
     private final TokenChecker tokens;
@@ -34,11 +37,13 @@ public final class OperationsRoutes {
 
     public OperationsRoutes(
             Transport transport,
+            int selfIndex,
             Supplier<NodeStatus> status,
             MetricRegistry metrics,
             TokenChecker tokens,
             ControlClient control) {
         this.transport = transport;
+        this.selfIndex = selfIndex;
         this.status = status;
         this.metrics = metrics;
         this.tokens = tokens;
@@ -85,6 +90,10 @@ public final class OperationsRoutes {
         if (path.equals("/healthz")) {
             return createText("ok\n");
         }
+        if (path.equals("/readyz") && isReplacedGateway()) {
+            return HttpResponses.createProblem(
+                    HttpResponseStatus.GONE, "the gateway is out of service; see hexmoor status");
+        }
         if (path.equals("/readyz")) {
             return readOnNodeThread(status).ready()
                     ? createText("ready\n")
@@ -108,6 +117,13 @@ public final class OperationsRoutes {
                         ? createBody("text/plain; version=0.0.4; charset=utf-8", readOnNodeThread(metrics::formatAll))
                         : createBody("application/json", formatStatus(verdict));
         };
+    }
+
+    /** Such a node is healthy, but a load balancer must not use it. */
+    private boolean isReplacedGateway() {
+        Layout layout = transport.getCluster().layout();
+        return layout.nodes().get(selfIndex).role() == Role.GATEWAY
+                && layout.repair().isReplaced(selfIndex);
     }
 
     private String formatStatus(TokenChecker.TokenVerdict verdict) throws InterruptedException {

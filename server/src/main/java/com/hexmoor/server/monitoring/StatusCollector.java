@@ -85,9 +85,11 @@ public final class StatusCollector {
             replies.add(reply);
         }
         waitForAnswers(successes, replies.size());
-        return new ClusterStatus(IntStream.range(0, nodes.size())
-                        .mapToObj(index -> createReport(cluster, nodes.get(index), replies.get(index)))
-                        .toList())
+        return new ClusterStatus(
+                        IntStream.range(0, nodes.size())
+                                .mapToObj(index -> createReport(cluster, nodes.get(index), replies.get(index)))
+                                .toList(),
+                        RepairReport.listRepairs(cluster.layout()))
                 .addHashProblems();
     }
 
@@ -113,6 +115,9 @@ public final class StatusCollector {
                 ? "does not answer: it is paused, overloaded or cut off"
                 : "does not answer: the connection failed";
         boolean isUp = state == Future.State.SUCCESS;
+        // Nothing depends on a replaced node, so it may stay down.
+        boolean isReplaced = cluster.layout().repair().isReplaced(node.index())
+                && cluster.layout().isIdle(node.index());
         NodeStatus status = isUp
                 ? StatusReplies.toStatus(reply.resultNow())
                 : new NodeStatus(false, false, 0, List.of(), List.of(problem));
@@ -125,7 +130,7 @@ public final class StatusCollector {
                 .toList();
         return new ClusterStatus.NodeReport(
                 node.id(),
-                node.role().getName(),
+                isReplaced ? ClusterStatus.REPLACED_ROLE : node.role().getName(),
                 node.zone(),
                 isUp,
                 status.ready(),
@@ -136,7 +141,7 @@ public final class StatusCollector {
                         .map(cluster.ledgers()::get)
                         .toList(),
                 replicas,
-                status.problems(),
+                isReplaced ? List.of() : status.problems(),
                 status.warnings(),
                 status.diskDaysLeft(),
                 isUp ? reply.resultNow().getVersion() : null,

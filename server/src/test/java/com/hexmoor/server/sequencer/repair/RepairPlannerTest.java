@@ -1,0 +1,200 @@
+package com.hexmoor.server.sequencer.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.RepairChanges;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.messages.AccountQuotas;
+import com.hexmoor.server.sequencer.repair.NodeHealth.Liveness;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** The planner's choices in a cluster of four ledgers on two nodes a zone, each on its own host. Each ledger has 100 accounts. */
+class RepairPlannerTest {
+    private static final NodeHealth STABLE = new NodeHealth(Liveness.LIVE, true, false);
+
+    private final ClusterConfig cluster = new Topology(List.of("USD", "EUR", "GBP", "JPY"), 2, 3, 1, 0)
+            .createCluster(new UUID(0, 1), "hash", new Settings(Map.of()));
+    private final Map<String, NodeHealth> healthById = new HashMap<>();
+    private final Map<String, Long> quotasById = new HashMap<>();
+    private Layout layout = cluster.layout()
+            .withNodes(cluster.nodes().stream()
+                    .map(node -> node.withAddress(node.id(), 7400))
+                    .toList());
+    private boolean hasArchive = true;
+    private int maxMoveCount = 8;
+
+    @Test
+    void ownSitesSpareComesBeforeItsFreeCapacityAndThatBeforeAnotherSite() {
+        addSpare("away", 0);
+        setLiveness(Liveness.FAILED, "ledger-0-1");
+        Layout initial = layout;
+        assertThat(planSteps())
+                .containsExactly(
+                        "share the work of ledger-0-1 among its peers", "move USD from ledger-0-1 to ledger-1-1");
+        layout = initial;
+        addSpare("home", 1);
+        assertThat(planSteps()).containsExactly("replace ledger-0-1 with home");
+        assertThat(planSteps()).containsExactly("move USD from ledger-0-1 to home");
+    }
+
+    @Test
+    void movesAreLimitedExceptForALedgerWithoutAMajority() {
+        maxMoveCount = 1;
+        addSpare("spare", 1);
+        setLiveness(Liveness.FAILED, "ledger-1-1");
+        planSteps();
+        assertThat(planSteps()).containsExactly("move EUR from ledger-1-1 to spare");
+        setLiveness(Liveness.SILENT, "ledger-1-2");
+        assertThat(planSteps()).hasSize(2);
+    }
+
+    @Test
+    void ledgerWithoutAMajorityTakesASpareAtOnceButNoSharedNode() {
+        setLiveness(Liveness.SILENT, "ledger-0-1", "ledger-0-2");
+        assertThat(planSteps()).isEmpty();
+        addSpare("first", 2);
+        addSpare("second", 2);
+        assertThat(planSteps()).containsExactly("replace ledger-0-2 with first");
+    }
+
+    @Test
+    void scarceSpareWaitsForASequencerThatStoppedWithAGateway() {
+        addSpare("spare", 0);
+        setLiveness(Liveness.FAILED, "gateway-2");
+        setLiveness(Liveness.FAILING, "sequencer-2");
+        assertThat(planSteps()).isEmpty();
+        setLiveness(Liveness.FAILED, "sequencer-2");
+        assertThat(planSteps()).containsExactly("replace sequencer-2 with spare");
+    }
+
+    @Test
+    void noHostGetsASecondVote() {
+        for (String host : List.of("sequencer-0", "relay-0", "standby-0")) {
+            layout = LayoutChanges.addNode(layout, "on-" + host, Role.SPARE, 0, host, 8000);
+        }
+        setLiveness(Liveness.FAILED, "ledger-0-2", "ledger-1-2");
+        assertThat(planSteps()).containsExactly("replace ledger-0-2 with on-sequencer-0");
+        layout = LayoutChanges.addNode(layout, "on-sequencer-1", Role.SPARE, 1, "sequencer-1", 8000);
+        layout = RepairChanges.drainNode(RepairChanges.drainNode(layout, "on-relay-0"), "on-standby-0");
+        setLiveness(Liveness.FAILED, "sequencer-2");
+        assertThat(planSteps()).noneMatch(step -> step.startsWith("replace sequencer-2"));
+    }
+
+    @Test
+    void nodeWithoutHeapGetsNoReplica() {
+        quotasById.put("ledger-1-1", 399L);
+        setLiveness(Liveness.FAILED, "ledger-0-1");
+        assertThat(planSteps()).isEmpty();
+        assertThat(new RepairPlanner(createView()).findBlockedNodes())
+                .extracting(NodeConfig::id)
+                .containsExactly("ledger-0-1");
+    }
+
+    @Test
+    void moveToAFullNodeIsCancelledAndNotRepeated() {
+        setLiveness(Liveness.FAILED, "ledger-0-1");
+        planSteps();
+        healthById.put("ledger-1-1", new NodeHealth(Liveness.LIVE, true, true));
+        assertThat(planSteps()).containsExactly("cancel the move of USD to ledger-1-1");
+    }
+
+    @Test
+    void moveToTheOnlyPossibleCopyIsKeptWithoutAnArchive() {
+        layout = LayoutChanges.moveReplica(layout, "USD", "ledger-0-1", "ledger-1-1");
+        setLiveness(Liveness.FAILED, "ledger-0-0", "ledger-0-1", "ledger-0-2", "standby-0", "ledger-1-1");
+        hasArchive = false;
+        assertThat(planSteps()).noneMatch(step -> step.startsWith("cancel"));
+        hasArchive = true;
+        assertThat(planSteps()).contains("cancel the move of USD to ledger-1-1");
+    }
+
+    @Test
+    void slotReturnsOnlyToAStableNodeAndWhileTheOtherRootsAreLive() {
+        addSpare("away", 0);
+        setLiveness(Liveness.FAILED, "relay-2");
+        assertThat(planSteps()).containsExactly("replace relay-2 with away");
+        setLiveness(Liveness.LIVE, "relay-2");
+        assertThat(planSteps()).isEmpty();
+        healthById.clear();
+        setLiveness(Liveness.SILENT, "relay-1");
+        assertThat(planSteps()).isEmpty();
+        healthById.clear();
+        assertThat(planSteps()).containsExactly("replace away with relay-2");
+        assertThat(planSteps()).isEmpty();
+    }
+
+    @Test
+    void drainContinuesWhileRepairIsPaused() {
+        layout = RepairChanges.drainNode(RepairChanges.setPaused(layout, true), "gateway-1");
+        setLiveness(Liveness.FAILED, "ledger-0-1");
+        assertThat(planSteps()).containsExactly("share the work of gateway-1 among its peers");
+    }
+
+    @Test
+    void repairedLayoutSurvivesItsEncodings() {
+        addSpare("away", 0);
+        addSpare("unused", 0);
+        layout = RepairChanges.drainNode(layout, "unused");
+        setLiveness(Liveness.FAILED, "relay-2", "ledger-0-1");
+        assertThat(planSteps()).hasSize(3);
+        layout = RepairChanges.setPaused(layout, true);
+        assertThat(Layout.decode(new ByteReader(layout.toBytes()))).isEqualTo(layout);
+        assertThat(ClusterToml.parse(ClusterToml.format(cluster.withLayout(layout)), "test")
+                        .layout())
+                .isEqualTo(layout);
+    }
+
+    private void addSpare(String id, int zone) {
+        layout = LayoutChanges.addNode(layout, id, Role.SPARE, zone, id, 7400);
+    }
+
+    private void setLiveness(Liveness liveness, String... ids) {
+        for (String id : ids) {
+            healthById.put(layout.getNode(id).id(), new NodeHealth(liveness, false, false));
+        }
+    }
+
+    private ClusterView createView() {
+        return new ClusterView(
+                layout,
+                layout.nodes().stream()
+                        .map(node -> healthById.getOrDefault(node.id(), STABLE))
+                        .toList(),
+                new AccountQuotas(
+                        layout.nodes().stream()
+                                .map(node ->
+                                        node.role().hostsReplicas() ? quotasById.getOrDefault(node.id(), 1000L) : 0)
+                                .toList(),
+                        Collections.nCopies(layout.ledgers().size(), 100L)),
+                hasArchive,
+                maxMoveCount);
+    }
+
+    /** Applies steps until the next must wait for a node or a move, and returns their descriptions. */
+    private List<String> planSteps() {
+        var descriptions = new ArrayList<String>();
+        ClusterView view = createView();
+        for (Optional<RepairPlanner.Step> step; (step = new RepairPlanner(view).findNextStep()).isPresent(); ) {
+            descriptions.add(step.get().description());
+            assertThat(descriptions).doesNotHaveDuplicates();
+            view = view.withLayout(step.get().next());
+        }
+        layout = view.layout();
+        return descriptions;
+    }
+}
