@@ -2,14 +2,12 @@ package com.hexmoor.server.messages;
 
 import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
-import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.cluster.tokens.TokenLimits;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.schema.ExecuteCommand;
 import java.util.Objects;
@@ -54,12 +52,12 @@ public record AdminCommand(long callerTokenId, long knownRevocationCount, int en
                 : Layout.decode(new ByteReader(payload)).version() <= layout.version();
     }
 
-    public Reply.@Nullable Failure findRefusal(TokenTable tokens, Layout layout, long maxTokenTableBytes) {
+    public Reply.@Nullable Failure findRefusal(TokenTable tokens, Layout layout, TokenLimits limits, long nowNanos) {
         if (!tokens.isValid(callerTokenId)) {
             return new Reply.Failure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
         }
         if (entryType == TOKEN_ENTRY) {
-            return findTokenRefusal(tokens, maxTokenTableBytes);
+            return findTokenRefusal(tokens, limits, nowNanos);
         }
         try {
             Layout next = Layout.decode(new ByteReader(payload));
@@ -73,7 +71,7 @@ public record AdminCommand(long callerTokenId, long knownRevocationCount, int en
         }
     }
 
-    private Reply.@Nullable Failure findTokenRefusal(TokenTable tokens, long maxTableBytes) {
+    private Reply.@Nullable Failure findTokenRefusal(TokenTable tokens, TokenLimits limits, long nowNanos) {
         TokenTable changed = applyTo(tokens);
         if (changed.getRevocationCount() > tokens.getRevocationCount()) {
             String message = "this is the last unscoped admin token without an expiry; create another first";
@@ -83,22 +81,7 @@ public record AdminCommand(long callerTokenId, long knownRevocationCount, int en
             return new Reply.Failure(
                     ErrorCode.TIMEOUT, "the creation was delayed, and its token may have been revoked since");
         }
-        int byteCount = changed.encode(new ByteWriter()).getLength();
-        Token caller = Objects.requireNonNull(tokens.findById(callerTokenId));
-        if (caller.role() == TokenRole.MEMBER_ADMIN
-                && changed.getApprovalKeys().size() == tokens.getApprovalKeys().size()) {
-            // Members leave an eighth of the table to the admins, and each other as much as they take.
-            int principalBytes = changed.countBytes(caller.principalNumber());
-            if (principalBytes > maxTableBytes - maxTableBytes / 8 - byteCount) {
-                return new Reply.Failure(
-                        ErrorCode.INVALID_REQUEST,
-                        "the principal's tokens would take " + principalBytes
-                                + " bytes, above its share of the token table; revoke unused tokens or use fewer ranges");
-            }
-        }
-        String message = "the tokens would take " + byteCount + " bytes, above the limit of " + maxTableBytes
-                + "; revoke unused tokens or use fewer ranges";
-        return byteCount <= maxTableBytes ? null : new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
+        return limits.admitCreation(Objects.requireNonNull(tokens.findById(callerTokenId)), tokens, changed, nowNanos);
     }
 
     private TokenTable applyTo(TokenTable tokens) {

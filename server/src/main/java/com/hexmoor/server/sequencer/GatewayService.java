@@ -14,6 +14,7 @@ import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Placement;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.messages.SubmittedChunk;
+import com.hexmoor.server.messages.TokenUpdates;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
 import com.hexmoor.server.rpc.chunks.ChunkCopy;
 import com.hexmoor.server.runtime.Link;
@@ -23,7 +24,6 @@ import com.hexmoor.server.schema.CommandDone;
 import com.hexmoor.server.schema.ExecuteCommand;
 import com.hexmoor.server.schema.GatewayHello;
 import com.hexmoor.server.schema.LeaderState;
-import com.hexmoor.server.schema.TokenTableUpdate;
 import com.hexmoor.server.schema.TokenVersion;
 import com.hexmoor.server.sequencer.batching.Proposer;
 import com.hexmoor.server.sequencer.raft.Raft;
@@ -64,8 +64,11 @@ final class GatewayService {
         /** The chunks that have arrived while a token command waits for the pending ones to get their time. */
         final ArrayDeque<SubmittedChunk> deferredChunks = new ArrayDeque<>();
 
-        @Nullable
-        TokenTable sentTokens;
+        /** The checksum of the table that the gateway has, or will have after the updates that are under way. */
+        long tableChecksum;
+
+        /** Whether the gateway has got an update since its last GatewayHello, and in this term. */
+        boolean hasTokenUpdate;
 
         AccountQuotas sentQuotas = AccountQuotas.NONE;
         long nextHeartbeatNanos;
@@ -122,7 +125,7 @@ final class GatewayService {
             gateway.commands.clear();
             gateway.deferredChunks.clear();
             gateway.placements.clear();
-            gateway.sentTokens = null;
+            gateway.hasTokenUpdate = false;
             sendLeaderState(gateway);
         }
     }
@@ -150,15 +153,20 @@ final class GatewayService {
 
     void onMessage(Link link, MessageType type, ByteReader message) {
         if (type == MessageType.HELLO) {
-            long session =
-                    SchemaMessages.parseBody(GatewayHello.parser(), message).getSession();
-            Gateway sender = gateways.computeIfAbsent(link, _ -> new Gateway(link, session));
-            sender.sentTokens = null;
+            GatewayHello hello = SchemaMessages.parseBody(GatewayHello.parser(), message);
+            Gateway sender = gateways.computeIfAbsent(link, _ -> new Gateway(link, hello.getSession()));
+            sender.tableChecksum = hello.getTableChecksum();
+            sender.hasTokenUpdate = false;
             sender.sentQuotas = AccountQuotas.NONE;
             return;
         }
         if (type == MessageType.CHECK_TOKENS) {
-            answerTokenCheck(link, SchemaMessages.parseBody(CheckTokens.parser(), message));
+            CheckTokens check = SchemaMessages.parseBody(CheckTokens.parser(), message);
+            Gateway sender = gateways.get(link);
+            if (sender != null && !sender.hasTokenUpdate) {
+                sender.tableChecksum = check.getTableChecksum();
+            }
+            answerTokenCheck(link, check);
             return;
         }
         Gateway gateway = gateways.get(link);
@@ -325,14 +333,10 @@ final class GatewayService {
         } else {
             reply.setTableVersion(tokens.getVersion());
             if (tokens.getVersion() > check.getTableVersion()) {
-                reply.setTable(encodeTable(tokens));
+                reply.setUpdate(TokenUpdates.createUpdate(tokens, check.getTableChecksum()));
             }
         }
         MessageFragments.sendMessage(link, SchemaMessages.encodeMessage(reply.build()));
-    }
-
-    private static ByteString encodeTable(TokenTable tokens) {
-        return SchemaMessages.toField(tokens.encode(new ByteWriter()));
     }
 
     private void sendLeaderState(Gateway gateway) {
@@ -359,13 +363,12 @@ final class GatewayService {
 
     private void sendTokenReplies(Gateway gateway) {
         TokenTable tokens = committedState.getTokens();
-        if (!tokens.equals(gateway.sentTokens)) {
-            gateway.sentTokens = tokens;
+        if (!gateway.hasTokenUpdate || tokens.getChecksum() != gateway.tableChecksum) {
             MessageFragments.sendMessage(
                     gateway.link,
-                    SchemaMessages.encodeMessage(TokenTableUpdate.newBuilder()
-                            .setTable(encodeTable(tokens))
-                            .build()));
+                    SchemaMessages.encodeMessage(TokenUpdates.createUpdate(tokens, gateway.tableChecksum)));
+            gateway.tableChecksum = tokens.getChecksum();
+            gateway.hasTokenUpdate = true;
         }
         while (!gateway.replies.isEmpty()
                 && gateway.replies.getFirst().index <= raft.getCommitIndex()

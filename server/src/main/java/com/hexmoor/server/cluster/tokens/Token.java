@@ -1,7 +1,6 @@
 package com.hexmoor.server.cluster.tokens;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.TokenRole;
 
@@ -26,6 +25,7 @@ public record Token(
     public static final long NO_EXPIRY = Reply.TokenInfo.NO_EXPIRY;
     private static final int REVOKED = 1;
     private static final int HAS_EXPIRY = 2;
+    private static final int FIXED_BYTES = 110;
 
     public boolean isExpired(long nowMillis) {
         return nowMillis >= expiresAtMillis;
@@ -36,17 +36,17 @@ public record Token(
         return principalNumber == TokenTable.SYSTEM_PRINCIPAL && role == TokenRole.MONITOR;
     }
 
-    public void encode(ByteWriter out) {
-        out.writeVarint(id).writeString(hash).writeString(principal).writeVarint(principalNumber);
-        out.writeByte(role.getWireValue());
-        scope.encode(out);
-        out.writeByte((revoked ? REVOKED : 0) | (expiresAtMillis == NO_EXPIRY ? 0 : HAS_EXPIRY));
-        if (expiresAtMillis != NO_EXPIRY) {
-            out.writeSignedVarint(expiresAtMillis);
-        }
+    /** Returns what this token counts toward the table's limit. It bounds both its memory and its encoding. */
+    public long countBytes() {
+        return FIXED_BYTES + scope.countBytes();
     }
 
-    public static Token decode(ByteReader in) {
+    Token toRevoked(long newPrincipalNumber) {
+        return new Token(id, hash, principal, newPrincipalNumber, role, Scope.UNRESTRICTED, true, NO_EXPIRY);
+    }
+
+    /** Reads the encoding of formats 1 to 3. */
+    static Token decode(ByteReader in) {
         long id = in.readVarint();
         String hash = in.readString();
         String principal = in.readString();

@@ -62,8 +62,7 @@ public sealed interface TokenCommand {
 
         @Override
         public TokenTable applyTo(TokenTable table) {
-            TokenTable revoked = table.revokeToken(id, isEvictable);
-            return configuredId == 0 ? revoked : revoked.markEvictable(configuredId);
+            return table.revokeToken(this);
         }
 
         @Override

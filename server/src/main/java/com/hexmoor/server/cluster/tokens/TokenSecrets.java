@@ -21,9 +21,12 @@ public final class TokenSecrets {
 
     /** Returns the hex SHA-256 of secret's UTF-8. */
     public static String hashSecret(String secret) {
+        return HexFormat.of().formatHex(computeSha256(secret.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    static byte[] computeSha256(byte[] input) {
         try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8));
-            return HexFormat.of().formatHex(digest);
+            return MessageDigest.getInstance("SHA-256").digest(input);
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("the JDK lacks SHA-256", e);
         }

@@ -1,60 +1,77 @@
 package com.hexmoor.server.cluster.tokens;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable version of the replicated tokens and principals. The latest revoked tokens stay in it without their
- * scopes, so that a late resend of their creation cannot restore them.
+ * An immutable version of the replicated tokens and principals. The latest revoked tokens stay in it without their scopes, so that a
+ * late resend of their creation cannot restore them. A version shares its memory with the previous one, and remembers the latest commands.
  */
 public final class TokenTable {
     public static final long SYSTEM_PRINCIPAL = 0;
     public static final long ADMIN_PRINCIPAL = 1;
     public static final long UNKNOWN_PRINCIPAL = -1;
     public static final int RETAINED_REVOCATION_COUNT = 1024;
-    private static final List<String> FIRST_PRINCIPALS = List.of("system", "admin");
-    public static final TokenTable EMPTY = new TokenTable(List.of(), FIRST_PRINCIPALS, 0, 0);
 
-    /** In the order of their last change. */
-    private final Map<Long, Token> tokensById = new LinkedHashMap<>();
+    static final List<String> FIRST_PRINCIPALS = List.of("system", "admin");
+    private static final int RETAINED_CHANGE_COUNT = 1024;
 
-    private final Map<String, Token> tokensByHash = new HashMap<>();
-    private final List<String> principalNames;
+    public static final TokenTable EMPTY =
+            create(new StoredTokens(0, 0, StoredTokens.NO_CHECKSUM, FIRST_PRINCIPALS, List.of()));
+
+    private record Change(long previousChecksum, TokenCommand command) {}
+
+    private final TokenIndex index;
+    private final Principals principals;
     private final long creationCount;
     private final long revocationCount;
-    private final List<Token> approvalKeys;
+    private final long checksum;
 
-    private TokenTable(List<Token> tokens, List<String> principalNames, long creationCount, long revocationCount) {
-        this.principalNames = List.copyOf(principalNames);
+    /** The oldest first. They are not encoded. */
+    private final List<Change> changes;
+
+    private final List<Token> approvalKeys;
+    private volatile @Nullable ByteString encoding;
+
+    private TokenTable(
+            TokenIndex index,
+            Principals principals,
+            long creationCount,
+            long revocationCount,
+            long checksum,
+            List<Change> changes) {
+        this.index = index;
+        this.principals = principals;
         this.creationCount = creationCount;
         this.revocationCount = revocationCount;
-        long excessCount = tokens.stream().filter(TokenTable::isEvictable).count() - RETAINED_REVOCATION_COUNT;
-        for (Token token : tokens) {
-            if (!isEvictable(token) || excessCount-- <= 0) {
-                tokensById.put(token.id(), token);
-                tokensByHash.put(token.hash(), token);
-            }
-        }
-        approvalKeys = tokens.stream()
-                .filter(token -> token.isApprovalKey() && !token.revoked())
+        this.checksum = checksum;
+        this.changes = changes;
+        approvalKeys = index.getValidTokens(SYSTEM_PRINCIPAL).stream()
+                .filter(Token::isApprovalKey)
                 .toList();
     }
 
     /** Returns the tokens in id order, including the retained revoked ones. */
     public List<Token> getTokens() {
-        return tokensById.values().stream()
+        return index.byId()
+                .streamValues()
                 .sorted(Comparator.comparingLong(Token::id))
                 .toList();
+    }
+
+    /** Returns the valid tokens of one principal, in id order. */
+    public List<Token> getValidTokens(long principalNumber) {
+        return index.getValidTokens(principalNumber);
     }
 
     /** Returns the token whose secret has hash, or null if there is none or it is revoked. */
@@ -64,11 +81,11 @@ public final class TokenTable {
     }
 
     public @Nullable Token findByHash(String hash) {
-        return tokensByHash.get(hash);
+        return index.byHash().get(hash);
     }
 
     public @Nullable Token findById(long id) {
-        return tokensById.get(id);
+        return index.byId().get(id);
     }
 
     public boolean isValid(long id) {
@@ -88,32 +105,27 @@ public final class TokenTable {
 
     /** Returns whether a valid token without an expiry may administer tokens. */
     public boolean hasAdministrator() {
-        return tokensById.values().stream()
-                .anyMatch(token -> !token.revoked()
-                        && token.expiresAtMillis() == Token.NO_EXPIRY
-                        && token.role() == TokenRole.ADMIN
-                        && token.scope().isUnrestricted());
+        return index.administratorCount() > 0;
     }
 
-    /** Returns the encoded size of the valid tokens of one principal. */
-    public int countBytes(long principalNumber) {
-        var out = new ByteWriter();
-        tokensById.values().stream()
-                .filter(token -> !token.revoked() && token.principalNumber() == principalNumber)
-                .forEach(token -> token.encode(out));
-        return out.getLength();
+    /** Returns the sum of {@link Token#countBytes} of the valid tokens. */
+    public long getTokenBytes() {
+        return index.validBytes();
+    }
+
+    /** Returns the encoded size of the names of all principals that have ever had a token. */
+    public long getPrincipalBytes() {
+        return principals.byteCount();
     }
 
     /** Returns the name of principalNumber, or null if this version of the table does not have it. */
     public @Nullable String findPrincipalName(long principalNumber) {
-        return principalNumber >= 0 && principalNumber < principalNames.size()
-                ? principalNames.get((int) principalNumber)
-                : null;
+        return principals.namesByNumber().get(principalNumber);
     }
 
     /** Returns the number of the principal with name, or {@link #UNKNOWN_PRINCIPAL}. */
     public long findPrincipalNumber(String name) {
-        return principalNames.indexOf(name);
+        return principals.findNumber(name);
     }
 
     /** Returns the number of creations and revocations that the table reflects. */
@@ -125,40 +137,63 @@ public final class TokenTable {
         return revocationCount;
     }
 
+    /** Returns a hash of the commands that led to this table. Unlike the version, it differs after a rollback and other commands. */
+    public long getChecksum() {
+        return checksum;
+    }
+
+    /** Returns the commands that turn the table with baseChecksum into this one, or null if that is no recent predecessor. */
+    public @Nullable List<TokenCommand> findChangesSince(long baseChecksum) {
+        if (baseChecksum == checksum) {
+            return List.of();
+        }
+        for (int first = changes.size() - 1; first >= 0; first--) {
+            if (changes.get(first).previousChecksum == baseChecksum) {
+                return changes.subList(first, changes.size()).stream()
+                        .map(Change::command)
+                        .toList();
+            }
+        }
+        return null;
+    }
+
     /** Returns the table with the new token, or this table if it already has that hash. */
     TokenTable addToken(TokenCommand.Create creation) {
-        String hash = creation.hash();
-        String principal = creation.principal();
-        if (tokensByHash.containsKey(hash)) {
+        if (findByHash(creation.hash()) != null) {
             return this;
         }
-        var names = new ArrayList<>(principalNames);
-        if (!names.contains(principal)) {
-            names.add(principal);
-        }
-        var tokens = new ArrayList<>(tokensById.values());
-        tokens.add(new Token(
+        Principals names = principals.addIfAbsent(creation.principal());
+        long number = names.findNumber(creation.principal());
+        var token = new Token(
                 creationCount + 1,
-                hash,
-                principal,
-                names.indexOf(principal),
+                creation.hash(),
+                creation.principal(),
+                number,
                 creation.role(),
                 creation.scope(),
                 false,
-                creation.expiresAtMillis()));
-        return new TokenTable(tokens, names, creationCount + 1, revocationCount);
+                creation.expiresAtMillis());
+        return createSuccessor(creation, index.addToken(token), names, creationCount + 1, revocationCount);
     }
 
-    /** Returns the table with id revoked, or this table if id is unknown or already revoked. */
-    TokenTable revokeToken(long id, boolean isEvictable) {
-        Token token = findById(id);
-        if (token == null || token.revoked()) {
-            return this;
+    /** Returns the table after revocation, or this table if it changes nothing. */
+    TokenTable revokeToken(TokenCommand.Revoke revocation) {
+        Token token = findById(revocation.id());
+        boolean isValid = token != null && !token.revoked();
+        TokenIndex changed = index;
+        if (token != null && isValid) {
+            changed = index.revokeToken(
+                    token, token.toRevoked(revocation.isEvictable() ? UNKNOWN_PRINCIPAL : token.principalNumber()));
         }
-        var tokens = new ArrayList<>(tokensById.values());
-        tokens.removeIf(other -> other.id() == id);
-        tokens.add(createRevoked(token, isEvictable ? UNKNOWN_PRINCIPAL : token.principalNumber()));
-        return new TokenTable(tokens, principalNames, creationCount, revocationCount + 1);
+        long configuredId = revocation.configuredId();
+        if (configuredId != 0) {
+            changed = TokenIndex.copyOf(changed.listTokens().stream()
+                    .map(other -> lacksEvictableMark(other, configuredId) ? other.toRevoked(UNKNOWN_PRINCIPAL) : other)
+                    .toList());
+        }
+        return isValid || configuredId != 0
+                ? createSuccessor(revocation, changed, principals, creationCount, revocationCount + (isValid ? 1 : 0))
+                : this;
     }
 
     /** Returns the command with which a leader whose admin_token_hash is configuredHash starts its term, if it needs one. */
@@ -167,105 +202,123 @@ public final class TokenTable {
         if (configured == null) {
             return new TokenCommand.Create(configuredHash, "admin", TokenRole.ADMIN, Scope.UNRESTRICTED);
         }
-        return tokensById.values().stream()
+        return index.revokedTokens().stream()
                 .filter(token -> lacksEvictableMark(token, configured.id()))
                 .findFirst()
                 .map(token -> new TokenCommand.Revoke(token.id(), true, configured.id()))
                 .orElse(null);
     }
 
-    /** Returns the table in which every revoked token is evictable, except the first and that of configuredId. */
-    TokenTable markEvictable(long configuredId) {
-        List<Token> tokens = tokensById.values().stream()
-                .map(token -> lacksEvictableMark(token, configuredId) ? createRevoked(token, UNKNOWN_PRINCIPAL) : token)
-                .toList();
-        return new TokenTable(tokens, principalNames, creationCount, revocationCount);
-    }
-
-    private static boolean lacksEvictableMark(Token token, long configuredId) {
-        return token.revoked() && !isEvictable(token) && token.id() != 1 && token.id() != configuredId;
-    }
-
     /** Returns the table without access to the ledger indexes from ledgerCount on. A token for only those is revoked. */
     public TokenTable retainLedgers(int ledgerCount) {
-        var tokens = new ArrayList<Token>();
-        long newRevocationCount = revocationCount;
-        for (Token token : tokensById.values()) {
+        return replaceTokens(token -> {
             var scope = new Scope(token.scope().ranges().stream()
                     .filter(range -> range.ledger() < ledgerCount || range.ledger() == ScopeRange.EVERY_LEDGER)
                     .toList());
-            boolean losesAllAccess = scope.isUnrestricted() && !token.scope().isUnrestricted();
-            newRevocationCount += losesAllAccess ? 1 : 0;
-            tokens.add(new Token(
-                    token.id(),
-                    token.hash(),
-                    token.principal(),
-                    token.principalNumber(),
-                    token.role(),
-                    scope,
-                    token.revoked() || losesAllAccess,
-                    token.expiresAtMillis()));
-        }
-        return new TokenTable(tokens, principalNames, creationCount, newRevocationCount);
+            return scope.isUnrestricted() && !token.scope().isUnrestricted()
+                    ? token.toRevoked(token.principalNumber())
+                    : new Token(
+                            token.id(),
+                            token.hash(),
+                            token.principal(),
+                            token.principalNumber(),
+                            token.role(),
+                            scope,
+                            token.revoked(),
+                            token.expiresAtMillis());
+        });
     }
 
     /** Returns the table with the same principals, and no valid token. */
     public TokenTable revokeAllTokens() {
-        long validCount =
-                tokensById.values().stream().filter(token -> !token.revoked()).count();
-        List<Token> tokens = tokensById.values().stream()
-                .map(token -> createRevoked(token, token.principalNumber()))
-                .toList();
-        return new TokenTable(tokens, principalNames, creationCount, revocationCount + validCount);
+        return replaceTokens(token -> token.toRevoked(token.principalNumber()));
+    }
+
+    /** Returns the encoding, which is computed once. */
+    public ByteString toBytes() {
+        ByteString bytes = encoding;
+        if (bytes == null) {
+            var stored = new StoredTokens(
+                    creationCount, revocationCount, checksum, principals.listNames(), index.listTokens());
+            bytes = ByteString.copyFrom(stored.encode(principals));
+            encoding = bytes;
+        }
+        return bytes;
     }
 
     public ByteWriter encode(ByteWriter out) {
-        out.writeVarint(tokensById.size());
-        tokensById.values().forEach(token -> token.encode(out));
-        out.writeVarint(principalNames.size());
-        principalNames.forEach(out::writeString);
-        return out.writeVarint(creationCount).writeVarint(revocationCount);
+        ByteString bytes = toBytes();
+        int offset = out.reserve(bytes.size());
+        bytes.copyTo(out.getArray(), offset);
+        return out;
     }
 
     public static TokenTable decode(ByteReader in) {
-        var tokens = new ArrayList<Token>();
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            Token token = Token.decode(in);
-            tokens.add(token.revoked() ? createRevoked(token, token.principalNumber()) : token);
-        }
-        if (in.hasRemaining()) {
-            return new TokenTable(
-                    tokens,
-                    Stream.generate(in::readString).limit(in.readCount()).toList(),
-                    in.readVarint(),
-                    in.readVarint());
-        }
-        // A snapshot of format version 1 ends here, and has every token ever created.
-        List<String> names = Stream.concat(
-                        FIRST_PRINCIPALS.stream(), tokens.stream().map(Token::principal))
-                .distinct()
-                .toList();
+        return create(StoredTokens.decode(in));
+    }
+
+    /** Returns {@link #getVersion} of an encoded table, without building it. */
+    public static long decodeVersion(ByteReader in) {
+        return StoredTokens.decodeVersion(in);
+    }
+
+    private static TokenTable create(StoredTokens stored) {
+        Principals principals = Principals.copyOf(stored.principalNames());
         return new TokenTable(
-                tokens,
+                TokenIndex.copyOf(stored.tokens()),
+                principals,
+                stored.creationCount(),
+                stored.revocationCount(),
+                stored.checksum() == StoredTokens.NO_CHECKSUM
+                        ? computeChecksum(stored.encode(principals))
+                        : stored.checksum(),
+                List.of());
+    }
+
+    private TokenTable createSuccessor(
+            TokenCommand command,
+            TokenIndex newIndex,
+            Principals names,
+            long newCreationCount,
+            long newRevocationCount) {
+        var input = new ByteWriter().writeLong(checksum);
+        command.encode(input);
+        var newChanges =
+                new ArrayList<>(changes.subList(changes.size() < RETAINED_CHANGE_COUNT ? 0 : 1, changes.size()));
+        newChanges.add(new Change(checksum, command));
+        return new TokenTable(
+                newIndex,
                 names,
-                tokens.size(),
-                tokens.stream().filter(Token::revoked).count());
+                newCreationCount,
+                newRevocationCount,
+                computeChecksum(input.toByteArray()),
+                newChanges);
     }
 
-    private static Token createRevoked(Token token, long principalNumber) {
-        return new Token(
-                token.id(),
-                token.hash(),
-                token.principal(),
-                principalNumber,
-                token.role(),
-                Scope.UNRESTRICTED,
-                true,
-                Token.NO_EXPIRY);
+    private TokenTable replaceTokens(UnaryOperator<Token> replacement) {
+        List<Token> tokens = index.listTokens();
+        List<Token> replaced = Stream.concat(
+                        index.revokedTokens().stream(), tokens.stream().filter(token -> !token.revoked()))
+                .map(replacement)
+                .toList();
+        long newlyRevokedCount = replaced.stream().filter(Token::revoked).count()
+                - index.revokedTokens().size();
+        return replaced.stream().allMatch(token -> token.equals(findById(token.id())))
+                ? this
+                : create(new StoredTokens(
+                        creationCount,
+                        revocationCount + newlyRevokedCount,
+                        StoredTokens.NO_CHECKSUM,
+                        principals.listNames(),
+                        replaced));
     }
 
-    /** A leader creates the token of admin_token_hash whenever the table lacks it, so any that may be one stays. */
-    private static boolean isEvictable(Token token) {
-        return token.revoked() && (token.principalNumber() != ADMIN_PRINCIPAL || token.role() != TokenRole.ADMIN);
+    /** The first token and that of configuredId are never evicted. */
+    private static boolean lacksEvictableMark(Token token, long configuredId) {
+        return token.revoked() && !TokenIndex.isEvictable(token) && token.id() != 1 && token.id() != configuredId;
+    }
+
+    private static long computeChecksum(byte[] input) {
+        return ByteBuffer.wrap(TokenSecrets.computeSha256(input)).getLong() | 1;
     }
 }

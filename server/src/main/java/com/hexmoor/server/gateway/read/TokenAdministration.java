@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.cluster.tokens.Scope;
@@ -68,7 +69,7 @@ public final class TokenAdministration {
     void listTokens(PendingCall call) {
         runWithCurrentTable(
                 call,
-                table -> call.sendReply(describeTokens(table.getTokens().stream()
+                table -> call.sendReply(describeTokens(listCandidates(call.getToken(), table).stream()
                         .filter(token -> !token.revoked() && AccessPolicy.mayManage(call.getToken(), token))
                         .toList())));
     }
@@ -102,6 +103,12 @@ public final class TokenAdministration {
         } catch (MalformedDataException e) {
             call.sendFailure(ErrorCode.INVALID_REQUEST, "malformed layout: " + e.getMessage());
         }
+    }
+
+    private static List<Token> listCandidates(Token caller, TokenTable table) {
+        return caller.role() == TokenRole.MEMBER_ADMIN
+                ? table.getValidTokens(caller.principalNumber())
+                : table.getTokens();
     }
 
     private Reply.Tokens describeTokens(List<Token> tokens) {

@@ -246,10 +246,13 @@ public final class SequencerClient {
             case LEADER_STATE -> {}
             case PLACEMENTS -> onPlacements(message);
             case READ_POSITION -> onReadPosition(message.readVarint(), message.readVarint());
-            case TOKEN_TABLE ->
-                tokens.onLeaderTable(TokenTable.decode(
-                        SchemaMessages.readField(SchemaMessages.parseBody(TokenTableUpdate.parser(), message)
-                                .getTable())));
+            case TOKEN_TABLE -> {
+                if (!tokens.onLeaderUpdate(SchemaMessages.parseBody(TokenTableUpdate.parser(), message))) {
+                    // The GatewayHello of the next link names the table that this gateway has.
+                    leaderLink = null;
+                    link.close();
+                }
+            }
             case COMMAND_DONE -> commands.onCommandDone(message);
             case CHUNK_REFUSED -> onChunkRefused(SchemaMessages.parseBody(ChunkRefused.parser(), message));
             default -> throw new MalformedDataException("unknown sequencer message type=" + type);
@@ -276,8 +279,10 @@ public final class SequencerClient {
     }
 
     private void sendHello(Link link) {
-        link.send(SchemaMessages.encodeMessage(
-                GatewayHello.newBuilder().setSession(session).build()));
+        link.send(SchemaMessages.encodeMessage(GatewayHello.newBuilder()
+                .setSession(session)
+                .setTableChecksum(tokens.getChecksum())
+                .build()));
     }
 
     private void sendHellos() {

@@ -4,9 +4,13 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.messages.TokenUpdates;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.schema.CheckTokens;
+import com.hexmoor.server.schema.TokenTableUpdate;
 import com.hexmoor.server.schema.TokenVersion;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,11 @@ final class TokenCache {
 
     /** A time before any bound on the table's age, whose subtraction cannot overflow. */
     private static final long NEVER_CONFIRMED = Long.MIN_VALUE / 2;
+
+    private static final int RETAINED_TABLE_COUNT = 64;
+
+    /** The latest tables by checksum. A sequencer's update can start from any, because another's may have overtaken it. */
+    private final SequencedMap<Long, TokenTable> recentTables = new LinkedHashMap<>();
 
     private final Consumer<TokenTable> onChanged;
     private @Nullable TokenTable table;
@@ -45,8 +54,21 @@ final class TokenCache {
         return confirmedNanos;
     }
 
+    long getChecksum() {
+        return table == null ? 0 : table.getChecksum();
+    }
+
+    /** Returns false if the update starts from an unknown table. The leader's later messages are then unusable. */
+    boolean onLeaderUpdate(TokenTableUpdate update) {
+        TokenTable leaderTable = applyUpdate(update);
+        if (leaderTable != null) {
+            onLeaderTable(leaderTable);
+        }
+        return leaderTable != null;
+    }
+
     /** Adopts the leader's table. It can be older after a restore. One that a follower's answer overtook is ignored. */
-    void onLeaderTable(TokenTable leaderTable) {
+    private void onLeaderTable(TokenTable leaderTable) {
         boolean wasOvertaken = leaderTable.getVersion() >= leaderVersion && leaderTable.getVersion() < getVersion();
         leaderVersion = leaderTable.getVersion();
         if (wasOvertaken) {
@@ -65,8 +87,9 @@ final class TokenCache {
         long checkNanos = reply.getCheckNanos();
         long version = reply.getTableVersion();
         answeredNanos = Math.max(answeredNanos, checkNanos);
-        if (version > getVersion() && reply.hasTable()) {
-            setTable(TokenTable.decode(SchemaMessages.readField(reply.getTable())));
+        TokenTable newer = version > getVersion() && reply.hasUpdate() ? applyUpdate(reply.getUpdate()) : null;
+        if (newer != null) {
+            setTable(newer);
         }
         if (reply.hasTableVersion() && version <= getVersion()) {
             confirmedNanos = Math.max(confirmedNanos, checkNanos);
@@ -81,11 +104,35 @@ final class TokenCache {
         ByteWriter check = SchemaMessages.encodeMessage(CheckTokens.newBuilder()
                 .setCheckNanos(nowNanos)
                 .setTableVersion(getVersion())
+                .setTableChecksum(getChecksum())
                 .build());
         for (Link link : sequencerLinks) {
             if (link != null) {
                 link.send(check);
             }
+        }
+    }
+
+    private @Nullable TokenTable applyUpdate(TokenTableUpdate update) {
+        TokenTable updated = TokenUpdates.applyUpdate(update, recentTables);
+        if (updated != null) {
+            if (update.hasTable()) {
+                // Older tables share no memory with this one, so few are kept.
+                retainTables(2);
+            }
+            recentTables.putLast(updated.getChecksum(), updated);
+            retainTables(RETAINED_TABLE_COUNT);
+        }
+        return updated;
+    }
+
+    /** Keeps the count latest tables, and the current one. */
+    private void retainTables(int count) {
+        while (recentTables.size() > count) {
+            recentTables.pollFirstEntry();
+        }
+        if (table != null) {
+            recentTables.putIfAbsent(table.getChecksum(), table);
         }
     }
 

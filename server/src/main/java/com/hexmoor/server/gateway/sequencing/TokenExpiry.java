@@ -7,7 +7,8 @@ import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +29,13 @@ public final class TokenExpiry {
     private final Consumer<TokenTable> onExpired;
 
     /** The valid tokens that have an expiry, earliest first. */
-    private List<Token> expiringTokens = List.of();
+    private final NavigableSet<Token> expiringTokens =
+            new TreeSet<>(Comparator.comparingLong(Token::expiresAtMillis).thenComparingLong(Token::id));
 
-    /** How many of expiringTokens onExpired has been called for. */
-    private int reportedCount;
+    private TokenTable table = TokenTable.EMPTY;
+
+    /** The last of expiringTokens that onExpired has been called for, or null. */
+    private @Nullable Token lastReported;
 
     private boolean isRevoking;
     private long nextAttemptNanos;
@@ -43,12 +47,26 @@ public final class TokenExpiry {
         this.onExpired = onExpired;
     }
 
-    public void onTokenTableChanged(TokenTable table) {
-        expiringTokens = table.getTokens().stream()
-                .filter(token -> !token.revoked() && token.expiresAtMillis() != Token.NO_EXPIRY)
-                .sorted(Comparator.comparingLong(Token::expiresAtMillis))
-                .toList();
-        reportedCount = 0;
+    public void onTokenTableChanged(TokenTable changed) {
+        List<TokenCommand> commands = changed.findChangesSince(table.getChecksum());
+        if (commands == null) {
+            expiringTokens.clear();
+            changed.getTokens().forEach(this::addIfExpiring);
+        } else {
+            for (TokenCommand command : commands) {
+                switch (command) {
+                    case TokenCommand.Create creation -> addIfExpiring(changed.findByHash(creation.hash()));
+                    case TokenCommand.Revoke revocation -> {
+                        Token revoked = table.findById(revocation.id());
+                        if (revoked != null) {
+                            expiringTokens.remove(revoked);
+                        }
+                    }
+                }
+            }
+        }
+        table = changed;
+        lastReported = null;
     }
 
     public long doWork(long nowNanos) {
@@ -57,26 +75,30 @@ public final class TokenExpiry {
         }
         long nowMillis = runtime.getEpochMillis();
         // A step back of the clock lets tokens connect again.
-        while (reportedCount > 0 && !expiringTokens.get(reportedCount - 1).isExpired(nowMillis)) {
-            reportedCount--;
+        while (lastReported != null && !lastReported.isExpired(nowMillis)) {
+            lastReported = expiringTokens.lower(lastReported);
         }
-        int previousCount = reportedCount;
-        while (reportedCount < expiringTokens.size()
-                && expiringTokens.get(reportedCount).isExpired(nowMillis)) {
-            reportedCount++;
-        }
-        if (reportedCount > previousCount) {
-            onExpired.accept(Objects.requireNonNull(sequencer.getTokenTable()));
+        Token next = lastReported == null ? expiringTokens.getFirst() : expiringTokens.higher(lastReported);
+        if (next != null && next.isExpired(nowMillis)) {
+            for (; next != null && next.isExpired(nowMillis); next = expiringTokens.higher(next)) {
+                lastReported = next;
+            }
+            onExpired.accept(table);
             nextAttemptNanos = 0;
         }
         if (!isRevoking && nowNanos >= nextAttemptNanos) {
             revokeToken(expiringTokens.getFirst());
         }
-        long sleepMillis = reportedCount < expiringTokens.size()
-                ? Math.min(MAX_SLEEP_MILLIS, expiringTokens.get(reportedCount).expiresAtMillis() - nowMillis)
-                : MAX_SLEEP_MILLIS;
+        long sleepMillis =
+                next == null ? MAX_SLEEP_MILLIS : Math.min(MAX_SLEEP_MILLIS, next.expiresAtMillis() - nowMillis);
         return nowNanos
-                + Math.min(sleepMillis * NANOS_PER_MILLI, reportedCount > 0 ? RETRY_INTERVAL_NANOS : Long.MAX_VALUE);
+                + Math.min(sleepMillis * NANOS_PER_MILLI, lastReported != null ? RETRY_INTERVAL_NANOS : Long.MAX_VALUE);
+    }
+
+    private void addIfExpiring(@Nullable Token token) {
+        if (token != null && !token.revoked() && token.expiresAtMillis() != Token.NO_EXPIRY) {
+            expiringTokens.add(token);
+        }
     }
 
     /** The token is its own caller. Several gateways may do this, because a repeated revocation has no effect. */
@@ -84,7 +106,7 @@ public final class TokenExpiry {
         isRevoking = true;
         sequencer.advanceTimePast(token.expiresAtMillis() - 1, refusal -> {
             // A rollback of the log may have reassigned the id meanwhile.
-            if (refusal != null || !expiringTokens.contains(token)) {
+            if (refusal != null || !token.equals(table.findById(token.id()))) {
                 finishAttempt(refusal);
             } else {
                 sequencer.changeTokens(token.id(), new TokenCommand.Revoke(token.id()), this::finishAttempt);
@@ -94,7 +116,7 @@ public final class TokenExpiry {
 
     private void finishAttempt(Reply.@Nullable Failure refusal) {
         isRevoking = false;
-        long delayNanos = reportedCount > 0 ? RETRY_INTERVAL_NANOS : MAX_SLEEP_MILLIS * NANOS_PER_MILLI;
+        long delayNanos = lastReported != null ? RETRY_INTERVAL_NANOS : MAX_SLEEP_MILLIS * NANOS_PER_MILLI;
         nextAttemptNanos = refusal == null ? 0 : runtime.getNanoTime() + delayNanos;
     }
 }

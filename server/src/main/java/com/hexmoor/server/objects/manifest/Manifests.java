@@ -2,7 +2,6 @@ package com.hexmoor.server.objects.manifest;
 
 import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.Layout;
@@ -24,7 +23,7 @@ public final class Manifests {
             ClusterConfig cluster, TokenTable tokens, List<String> adminTokenHashes) {
         return Manifest.newBuilder()
                 .setClusterId(cluster.clusterId().toString())
-                .setTokens(ByteString.copyFrom(tokens.encode(new ByteWriter()).toByteArray()))
+                .setTokens(tokens.toBytes())
                 .addAllAdminTokenHashes(adminTokenHashes)
                 .setLayout(ByteString.copyFrom(cluster.layout().toBytes()))
                 .setConfiguration(ClusterToml.format(cluster));
@@ -41,7 +40,8 @@ public final class Manifests {
                 .setNumber(manifest.getNumber())
                 .setHash(computeHash(manifest).bytes())
                 .setPosition(manifest.getPosition())
-                .setTokenVersion(decodeTokens(manifest).getVersion())
+                .setTokenVersion(TokenTable.decodeVersion(
+                        new ByteReader(manifest.getTokens().toByteArray())))
                 .setLoggedLayoutVersion(manifest.getLoggedLayoutVersion())
                 .setSuccessorClusterId(manifest.getSuccessorClusterId())
                 .build();

@@ -13,6 +13,7 @@ import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
+import com.hexmoor.server.cluster.tokens.TokenLimits;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.messages.AdminCommand;
@@ -67,7 +68,7 @@ public final class Proposer {
     private final boolean hasStartedBranch;
     private final int maxBatchBytes;
     private final BatchSchedule schedule;
-    private final long maxTokenTableBytes;
+    private final TokenLimits tokenLimits;
 
     /** The state at the last index, including uncommitted entries. */
     private final SequencerState state;
@@ -100,9 +101,7 @@ public final class Proposer {
         term = raft.getTerm();
         maxBatchBytes = runtime.getCluster().settings().get(SettingKeys.BATCH_MAX_BYTES);
         schedule = new BatchSchedule(runtime.getCluster());
-        // The token table is bounded, because every start state and every gateway holds the table, and each change
-        // sends all of it.
-        maxTokenTableBytes = Math.clamp(runtime.getMemoryBytes() / 128, 256 << 10, 2 << 20);
+        tokenLimits = new TokenLimits(runtime.getMemoryBytes());
         state = committedState.createCopy();
         for (long index = raft.getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
             state.applyEntry(log.getUnappliedEntry(index), (_, _) -> {});
@@ -225,7 +224,7 @@ public final class Proposer {
                     + getLayout().version() + ", which is not known to be committed";
             return new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
         }
-        Reply.Failure refusal = command.findRefusal(state.getTokens(), getLayout(), maxTokenTableBytes);
+        Reply.Failure refusal = command.findRefusal(state.getTokens(), getLayout(), tokenLimits, runtime.getNanoTime());
         if (refusal == null) {
             boolean isTokenCommand = command.entryType() == SequencerState.TOKEN_ENTRY;
             appendCommand(command.entryType(), isTokenCommand ? markEvictable(command.payload()) : command.payload());
@@ -250,7 +249,12 @@ public final class Proposer {
     }
 
     public void appendCatalog(LogCatalog catalog) {
-        appendEntry(SequencerState.CATALOG_ENTRY, state.getPosition(), catalog.encode(LogEntry.createBuffer(4096)));
+        appendEntry(
+                SequencerState.CATALOG_ENTRY,
+                state.getPosition(),
+                catalog.encode(
+                        LogEntry.createBuffer(4096),
+                        state.getCatalog().getManifest().getTokens()));
     }
 
     /** Retires the source of move, unless a change of the layout is still uncommitted. */

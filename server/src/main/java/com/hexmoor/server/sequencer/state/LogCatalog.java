@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer.state;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.SchemaMessages;
@@ -33,12 +34,27 @@ public final class LogCatalog {
         return EMPTY.addBranch(initialManifest.getBranchId()).withManifest(initialManifest);
     }
 
-    static LogCatalog decode(ByteReader in) {
-        return new LogCatalog(SchemaMessages.parseBody(Catalog.parser(), new ByteReader(in.readSizedBytes())));
+    /** knownTokens are those that {@link #encode} was given. */
+    static LogCatalog decode(ByteReader in, ByteString knownTokens) {
+        Catalog stored = SchemaMessages.parseBody(Catalog.parser(), new ByteReader(in.readSizedBytes()));
+        return new LogCatalog(
+                stored.getOmitsTokens()
+                        ? stored.toBuilder()
+                                .clearOmitsTokens()
+                                .setManifest(stored.getManifest().toBuilder().setTokens(knownTokens))
+                                .build()
+                        : stored);
     }
 
-    public ByteWriter encode(ByteWriter out) {
-        return out.writeSizedBytes(catalog.toByteArray());
+    /** Leaves out the manifest's tokens if they equal knownTokens. They can take megabytes, and rarely change. */
+    public ByteWriter encode(ByteWriter out, ByteString knownTokens) {
+        Catalog stored = hasManifest() && getManifest().getTokens().equals(knownTokens)
+                ? catalog.toBuilder()
+                        .setOmitsTokens(true)
+                        .setManifest(getManifest().toBuilder().clearTokens())
+                        .build()
+                : catalog;
+        return out.writeSizedBytes(stored.toByteArray());
     }
 
     public boolean hasManifest() {

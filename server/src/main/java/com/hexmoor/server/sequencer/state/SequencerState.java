@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer.state;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
@@ -18,6 +19,7 @@ import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -170,7 +172,9 @@ public final class SequencerState {
             case TOKEN_ENTRY ->
                 tokens = TokenCommand.decode(entry.readPayload()).applyTo(tokens);
             case LAYOUT_ENTRY -> layout = Layout.decode(entry.readPayload());
-            case CATALOG_ENTRY -> catalog = LogCatalog.decode(entry.readPayload());
+            case CATALOG_ENTRY ->
+                catalog = LogCatalog.decode(
+                        entry.readPayload(), catalog.getManifest().getTokens());
             case TIME_ENTRY -> timeMillis = entry.readPayload().readSignedVarint();
             default -> throw new MalformedDataException("unknown log entry type=" + entry.getType());
         }
@@ -183,7 +187,7 @@ public final class SequencerState {
         sessions.encode(out.writeVarint(timeMillis));
         tokens.encode(out);
         if (logId != 0 || catalog.hasManifest()) {
-            catalog.encode(out.writeByte(LOG_ID_TAG).writeLong(logId).writeByte(CATALOG_TAG));
+            catalog.encode(out.writeByte(LOG_ID_TAG).writeLong(logId).writeByte(CATALOG_TAG), tokens.toBytes());
         }
         return layout == null ? out : layout.encode(out);
     }
@@ -220,7 +224,13 @@ public final class SequencerState {
 
     public SequencerState createCopy() {
         var copy = new SequencerState();
-        copy.restoreStartState(new ByteReader(encodeStartState(new ByteWriter()).toByteArray()));
+        copy.summary = LogSummary.decode(copyBytes(summary::encode));
+        copy.sessions = SessionTable.decode(copyBytes(sessions::encode));
+        copy.timeMillis = timeMillis;
+        copy.tokens = tokens;
+        copy.logId = logId;
+        copy.catalog = catalog;
+        copy.layout = layout;
 
         copy.fixedSettings = fixedSettings;
         copy.adminTokenHashes = adminTokenHashes;
@@ -230,6 +240,12 @@ public final class SequencerState {
         copy.clusterVersion = clusterVersion;
         copy.lastIndex = lastIndex;
         return copy;
+    }
+
+    private static ByteReader copyBytes(Consumer<ByteWriter> encoder) {
+        var out = new ByteWriter();
+        encoder.accept(out);
+        return new ByteReader(out.toByteArray());
     }
 
     private void applyNoOp(ByteReader in) {
@@ -263,9 +279,11 @@ public final class SequencerState {
         summary = LogSummary.decode(in);
         timeMillis = in.readVarint();
         sessions = SessionTable.decode(in);
+        int tokenOffset = in.getOffset();
         tokens = TokenTable.decode(in);
+        ByteString tokenBytes = ByteString.copyFrom(in.getArray(), tokenOffset, in.getOffset() - tokenOffset);
         logId = skipTag(in, LOG_ID_TAG) ? in.readLong() : 0;
-        catalog = skipTag(in, CATALOG_TAG) ? LogCatalog.decode(in) : LogCatalog.EMPTY;
+        catalog = skipTag(in, CATALOG_TAG) ? LogCatalog.decode(in, tokenBytes) : LogCatalog.EMPTY;
         layout = in.hasRemaining() ? Layout.decode(in) : null;
     }
 

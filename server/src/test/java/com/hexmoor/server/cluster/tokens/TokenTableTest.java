@@ -6,10 +6,11 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TokenTableTest {
@@ -19,11 +20,11 @@ class TokenTableTest {
     void rotationsDoNotGrowTheTable() {
         TokenTable table = TokenTable.EMPTY
                 .addToken(new TokenCommand.Create("first", "admin", TokenRole.ADMIN, Scope.UNRESTRICTED))
-                .revokeToken(1, false);
+                .revokeToken(new TokenCommand.Revoke(1, false, 0));
         for (int id = 2; id <= 1500; id++) {
             table = table.addToken(
                             new TokenCommand.Create("hash" + id, id == 2 ? "early" : "late", TokenRole.READ, SCOPE))
-                    .revokeToken(id, false);
+                    .revokeToken(new TokenCommand.Revoke(id, false, 0));
         }
         byte[] bytes = table.encode(new ByteWriter()).toByteArray();
         TokenTable decoded = TokenTable.decode(new ByteReader(bytes))
@@ -57,9 +58,14 @@ class TokenTableTest {
     void tableOfFormatVersion1LosesItsRevokedScopes() {
         var out = new ByteWriter().writeVarint(2000);
         for (int id = 1; id <= 2000; id++) {
-            new Token(id, "hash" + id, "member" + id % 2, 3 - id % 2, TokenRole.READ, SCOPE, id < 2000, Token.NO_EXPIRY)
-                    .encode(out);
+            out.writeVarint(id)
+                    .writeString("hash" + id)
+                    .writeString("member" + id % 2)
+                    .writeVarint(3 - id % 2);
+            SCOPE.encode(out.writeByte(TokenRole.READ.getWireValue()));
+            out.writeBoolean(id < 2000);
         }
+
         TokenTable table = TokenTable.decode(new ByteReader(out.toByteArray()));
 
         assertThat(table.encode(new ByteWriter()).getLength()).isLessThan(out.getLength() / 100);
@@ -70,9 +76,51 @@ class TokenTableTest {
     }
 
     @Test
-    @ExpectedFailure("the table's growth")
-    void principalsWithoutTokensDoNotGrowTheTable() {
-        requireNoGrowth("member%04d"::formatted, true);
+    void principalWithoutTokensTakesNoRoomAndKeepsItsNumber() {
+        TokenTable table = TokenTable.EMPTY;
+        for (int id = 1; id <= 1500; id++) {
+            table = table.addToken(new TokenCommand.Create("hash" + id, "member" + id, TokenRole.READ, SCOPE))
+                    .revokeToken(new TokenCommand.Revoke(id));
+        }
+        assertThat(table.getTokenBytes()).isZero();
+
+        table = TokenTable.decode(new ByteReader(table.toBytes().toByteArray()))
+                .addToken(new TokenCommand.Create("again", "member1", TokenRole.READ, SCOPE));
+        assertThat(table.findValidToken("again").principalNumber()).isEqualTo(2);
+    }
+
+    @Test
+    void decodedTableContinuesLikeTheOriginal() {
+        var random = new Random(1);
+        TokenTable original = TokenTable.EMPTY;
+        TokenTable decoded = TokenTable.EMPTY;
+        for (int step = 1; step <= 6000; step++) {
+            List<ScopeRange> ranges = IntStream.range(0, random.nextInt(6))
+                    .mapToObj(_ -> new ScopeRange(
+                            random.nextInt(9) == 0 ? ScopeRange.EVERY_LEDGER : random.nextInt(3),
+                            5,
+                            5 + random.nextInt(2)))
+                    .toList();
+            assertThat(new Scope(ranges).ranges()).isEqualTo(ranges);
+            TokenCommand command = random.nextBoolean()
+                    ? new TokenCommand.Revoke(1 + random.nextLong(step / 2 + 1), random.nextBoolean(), 0)
+                    : new TokenCommand.Create(
+                            (random.nextBoolean() ? "%064x" : "%064X").formatted(step),
+                            "member" + random.nextInt(50),
+                            TokenRole.READ,
+                            new Scope(ranges),
+                            random.nextBoolean() ? step : Token.NO_EXPIRY);
+            original = command.applyTo(original);
+            decoded = command.applyTo(
+                    step % 500 == 0
+                            ? TokenTable.decode(new ByteReader(decoded.toBytes().toByteArray()))
+                            : decoded);
+        }
+
+        assertThat(original.getRevocationCount()).isGreaterThan(TokenTable.RETAINED_REVOCATION_COUNT);
+        assertThat(decoded.getTokens()).isEqualTo(original.getTokens());
+        assertThat(decoded.getTokenBytes()).isEqualTo(original.getTokenBytes());
+        assertThat(decoded.toBytes()).isEqualTo(original.toBytes());
     }
 
     /** Earlier releases mark no revocation as evictable. */
@@ -98,7 +146,7 @@ class TokenTableTest {
         for (int id = 1; id <= 1500; id++) {
             table = table.addToken(new TokenCommand.Create(
                             "hash%04d".formatted(id), principalById.apply(id), TokenRole.ADMIN, Scope.UNRESTRICTED))
-                    .revokeToken(id, isEvictable);
+                    .revokeToken(new TokenCommand.Revoke(id, isEvictable, 0));
             if (!isEvictable && (id == 1200 || id == 1500)) {
                 table = startTerm(table, "hash0002");
             }

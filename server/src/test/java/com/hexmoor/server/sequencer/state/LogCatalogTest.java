@@ -3,6 +3,7 @@ package com.hexmoor.server.sequencer.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.objects.manifest.Manifests;
@@ -45,6 +46,19 @@ class LogCatalogTest {
         }
 
         assertThat(catalog.isInLineage(common.getSummary())).isEqualTo(manifestCount == 0);
+    }
+
+    @Test
+    void entryLeavesOutTokensThatItsReaderHas() {
+        ByteString tokens = common.getManifest().getTokens();
+        byte[] complete = common.encode(new ByteWriter(), ByteString.EMPTY).toByteArray();
+        byte[] partial = common.encode(new ByteWriter(), tokens).toByteArray();
+
+        assertThat(partial.length).isLessThanOrEqualTo(complete.length - tokens.size());
+        assertThat(LogCatalog.decode(new ByteReader(partial), tokens).getSummary())
+                .isEqualTo(common.getSummary());
+        assertThat(LogCatalog.decode(new ByteReader(complete), ByteString.EMPTY).getSummary())
+                .isEqualTo(common.getSummary());
     }
 
     private static LogCatalog addManifests(LogCatalog start, int count) {
