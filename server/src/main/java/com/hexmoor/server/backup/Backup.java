@@ -2,6 +2,7 @@ package com.hexmoor.server.backup;
 
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.manifest.RestoreOrigins;
@@ -21,6 +22,14 @@ import java.util.stream.Stream;
  * @param damage describes the missing and damaged objects without which manifest would be newer
  */
 public record Backup(Manifest manifest, List<Archive> stores, List<String> damage) {
+    public Backup {
+        String conflict =
+                ClusterVersion.findConflict(Manifests.decodeLayout(manifest).clusterVersion());
+        if (conflict != null) {
+            throw new IllegalArgumentException("the archive's " + conflict);
+        }
+    }
+
     /** Reads the head of store. openStore takes the URL of a store from which that cluster still inherits objects. */
     public static Backup readHead(Archive store, Function<String, Archive> openStore) {
         ManifestStore.Head head = ManifestStore.findHead(store);

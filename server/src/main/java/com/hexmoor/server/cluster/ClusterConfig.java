@@ -15,7 +15,11 @@ public record ClusterConfig(UUID clusterId, Layout layout, String adminTokenHash
     /** Describes a new cluster. */
     public ClusterConfig(
             UUID clusterId, List<String> ledgers, List<NodeConfig> nodes, String adminTokenHash, Settings settings) {
-        this(clusterId, new Layout(0, ledgers, nodes, List.of(), List.of()), adminTokenHash, settings);
+        this(
+                clusterId,
+                new Layout(0, ledgers, nodes, List.of(), List.of()).withClusterVersion(ClusterVersion.NEWEST),
+                adminTokenHash,
+                settings);
     }
 
     /** Returns the ledger codes by index. */

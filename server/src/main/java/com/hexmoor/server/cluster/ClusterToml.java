@@ -30,6 +30,7 @@ public final class ClusterToml {
             "settings",
             "nodes",
             "layout_version",
+            "cluster_version",
             "repair_paused",
             "moves");
     private static final Set<String> NODE_KEYS = Set.of(
@@ -97,6 +98,9 @@ public final class ClusterToml {
         appendValue(text, "admin_token_hash", quote(cluster.adminTokenHash()));
         if (layout.version() > 0) {
             appendValue(text, "layout_version", layout.version());
+        }
+        if (layout.clusterVersion() != ClusterVersion.INITIAL) {
+            appendValue(text, "cluster_version", layout.clusterVersion());
         }
         if (layout.repair().isPaused()) {
             appendValue(text, "repair_paused", true);
@@ -203,7 +207,8 @@ public final class ClusterToml {
                         removedNodes,
                         moves,
                         new SequencerChange(findMarkedNodes(root, "learner"), findMarkedNodes(root, "leaving")),
-                        parseRepairState(root, placement)),
+                        parseRepairState(root, placement),
+                        root.has("cluster_version") ? getInt(root, "cluster_version") : ClusterVersion.INITIAL),
                 getString(root, "admin_token_hash"),
                 new Settings(settings));
     }

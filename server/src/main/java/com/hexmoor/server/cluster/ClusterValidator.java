@@ -23,6 +23,10 @@ public final class ClusterValidator {
 
     /** Checks everything but the addresses. */
     static void validateLayout(Layout layout) {
+        String conflict = ClusterVersion.findConflict(layout.clusterVersion());
+        if (conflict != null) {
+            throw new IllegalArgumentException(conflict);
+        }
         require(LedgerLists.normalize(layout.ledgers()).equals(layout.ledgers()), "ledger codes must be in upper case");
         int nodeCount = layout.nodes().size();
         require(

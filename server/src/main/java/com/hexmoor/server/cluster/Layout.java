@@ -21,6 +21,7 @@ import java.util.zip.CRC32C;
  * @param moves the moves in progress; both nodes of a move host its ledger
  * @param sequencerChange the sequencers that are joining or leaving
  * @param repair the nodes that are drained or replaced
+ * @param clusterVersion see {@link ClusterVersion}
  */
 public record Layout(
         long version,
@@ -29,7 +30,8 @@ public record Layout(
         List<Integer> removedNodes,
         List<Move> moves,
         SequencerChange sequencerChange,
-        RepairState repair) {
+        RepairState repair,
+        int clusterVersion) {
     /** The limit on nodes, including the removed ones. */
     public static final int MAX_NODE_COUNT = 4096;
 
@@ -46,7 +48,15 @@ public record Layout(
     /** Creates a layout without a change of the sequencers or a repair. */
     public Layout(
             long version, List<String> ledgers, List<NodeConfig> nodes, List<Integer> removedNodes, List<Move> moves) {
-        this(version, ledgers, nodes, removedNodes, moves, SequencerChange.NONE, RepairState.NONE);
+        this(
+                version,
+                ledgers,
+                nodes,
+                removedNodes,
+                moves,
+                SequencerChange.NONE,
+                RepairState.NONE,
+                ClusterVersion.INITIAL);
     }
 
     /** Returns the sequencers that are not removed, including the learners, in index order. */
@@ -132,19 +142,23 @@ public record Layout(
     }
 
     public Layout withNodes(List<NodeConfig> newNodes) {
-        return new Layout(version, ledgers, newNodes, removedNodes, moves, sequencerChange, repair);
+        return new Layout(version, ledgers, newNodes, removedNodes, moves, sequencerChange, repair, clusterVersion);
     }
 
     public Layout withSequencerChange(SequencerChange newChange) {
-        return new Layout(version, ledgers, nodes, removedNodes, moves, newChange, repair);
+        return new Layout(version, ledgers, nodes, removedNodes, moves, newChange, repair, clusterVersion);
     }
 
     Layout withRepair(RepairState newRepair) {
-        return new Layout(version, ledgers, nodes, removedNodes, moves, sequencerChange, newRepair);
+        return new Layout(version, ledgers, nodes, removedNodes, moves, sequencerChange, newRepair, clusterVersion);
+    }
+
+    public Layout withClusterVersion(int newClusterVersion) {
+        return new Layout(version, ledgers, nodes, removedNodes, moves, sequencerChange, repair, newClusterVersion);
     }
 
     public Layout withVersion(long newVersion) {
-        return new Layout(newVersion, ledgers, nodes, removedNodes, moves, sequencerChange, repair);
+        return new Layout(newVersion, ledgers, nodes, removedNodes, moves, sequencerChange, repair, clusterVersion);
     }
 
     /** Returns this layout with the addresses that local has for its nodes, because `replace` changes only files. */
@@ -158,7 +172,7 @@ public record Layout(
     }
 
     /**
-     * Returns whether this layout gives every ledger and node of earlier the same index, and revives no removed node. Only a
+     * Returns whether this layout gives every ledger and node of earlier the same index, revives no removed node, and lowers no cluster version. Only a
      * spare changes its role and zone, so no node ever belongs to two computations.
      */
     public boolean isExtensionOf(Layout earlier) {
@@ -166,6 +180,7 @@ public record Layout(
                 && ledgers.subList(0, earlier.ledgers.size()).equals(earlier.ledgers)
                 && nodes.size() >= earlier.nodes.size()
                 && removedNodes.containsAll(earlier.removedNodes)
+                && clusterVersion >= earlier.clusterVersion
                 && earlier.nodes.stream().allMatch(node -> isSameNode(node, nodes.get(node.index())));
     }
 
@@ -199,7 +214,10 @@ public record Layout(
                 move -> out.writeVarint(move.ledger).writeVarint(move.source).writeVarint(move.target));
         List<NodeConfig> displaced =
                 nodes.stream().filter(node -> node.site() != node.zone()).toList();
-        if (!sequencerChange.equals(SequencerChange.NONE) || !repair.equals(RepairState.NONE) || !displaced.isEmpty()) {
+        if (!sequencerChange.equals(SequencerChange.NONE)
+                || !repair.equals(RepairState.NONE)
+                || !displaced.isEmpty()
+                || clusterVersion != ClusterVersion.INITIAL) {
             encodeIndexes(sequencerChange.learners(), out);
             encodeIndexes(sequencerChange.leaving(), out);
             encodeIndexes(repair.drainedNodes(), out.writeBoolean(repair.isPaused()));
@@ -208,6 +226,7 @@ public record Layout(
                     .forEach((node, substitute) -> out.writeVarint(node).writeVarint(substitute + 1L));
             out.writeVarint(displaced.size());
             displaced.forEach(node -> out.writeVarint(node.index()).writeVarint(node.site()));
+            out.writeVarint(clusterVersion);
         }
         return out;
     }
@@ -228,7 +247,8 @@ public record Layout(
                         .map(node -> node.withSite(sites.getOrDefault(node.index(), node.zone())))
                         .toList())
                 .withSequencerChange(sequencerChange)
-                .withRepair(new RepairState(isPaused, drainedNodes, substitutes));
+                .withRepair(new RepairState(isPaused, drainedNodes, substitutes))
+                .withClusterVersion(in.readVarintAsInt());
     }
 
     /** Decodes the fields that every layout has, which is the whole encoding of formats 1 to 3. */

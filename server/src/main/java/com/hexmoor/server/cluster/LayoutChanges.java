@@ -251,6 +251,13 @@ public final class LayoutChanges {
         ClusterValidator.validateAddresses(next, current.nodes().size());
     }
 
+    /** Returns layout if it already has at least clusterVersion. */
+    public static Layout raiseClusterVersion(Layout layout, int clusterVersion) {
+        return clusterVersion <= layout.clusterVersion()
+                ? layout
+                : layout.withClusterVersion(clusterVersion).withVersion(layout.version() + 1);
+    }
+
     /** Returns the ledgers of hosted below ledgerCount whose replica on nodeIndex is not the target of a move. */
     private static List<Integer> listEstablishedReplicas(
             Layout layout, int nodeIndex, List<Integer> hosted, int ledgerCount) {
@@ -290,7 +297,15 @@ public final class LayoutChanges {
     }
 
     private Layout build() {
-        return new Layout(base.version() + 1, ledgers, nodes, removedNodes, moves, sequencerChange, repair);
+        return new Layout(
+                base.version() + 1,
+                ledgers,
+                nodes,
+                removedNodes,
+                moves,
+                sequencerChange,
+                repair,
+                base.clusterVersion());
     }
 
     private Layout buildValidated() {

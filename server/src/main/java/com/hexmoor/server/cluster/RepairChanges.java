@@ -58,7 +58,14 @@ public final class RepairChanges {
         return toSuccessor(
                 layout,
                 new Layout(
-                        layout.version(), layout.ledgers(), nodes, removedNodes, layout.moves(), sequencers, repair));
+                        layout.version(),
+                        layout.ledgers(),
+                        nodes,
+                        removedNodes,
+                        layout.moves(),
+                        sequencers,
+                        repair,
+                        layout.clusterVersion()));
     }
 
     private static Layout toSuccessor(Layout layout, Layout changed) {

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.messages.MessageType;
@@ -74,6 +75,8 @@ public final class ControlServer implements ManagedLink.Listener {
     private StatusReply createStatusReply(GetStatus request) {
         StatusReply.Builder reply = StatusReplies.startReply(status.get())
                 .setVersion(Release.VERSION)
+                .setClusterVersion(transport.getCluster().layout().clusterVersion())
+                .setMaxClusterVersion(ClusterVersion.NEWEST)
                 .setKeyFingerprint(transport.getKeys().computeFingerprint());
         Layout layout = transport.getCluster().layout();
         if (request.hasLayoutVersion() && request.getLayoutVersion() < layout.version()) {

@@ -32,6 +32,10 @@ public final class ProcessMetrics {
                 "version",
                 Release.VERSION);
         runtime.registerMetric(
+                "cluster_version",
+                "The cluster version that the node has adopted.",
+                () -> runtime.getCluster().layout().clusterVersion());
+        runtime.registerMetric(
                 "node_ready", "1 if the node is ready.", () -> status.get().ready() ? 1 : 0);
         runtime.registerMetric(
                 "node_leader", "1 on the leading sequencer.", () -> status.get().leader() ? 1 : 0);

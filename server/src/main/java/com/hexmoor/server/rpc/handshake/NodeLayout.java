@@ -1,11 +1,13 @@
 package com.hexmoor.server.rpc.handshake;
 
 import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.SettingConflictException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class NodeLayout {
         store = new LayoutStore(disk);
         Layout stored = store.loadLayout();
         layout = stored != null ? stored : fileConfig.layout();
+        requireSupported(layout);
         isConfirmed = stored != null || layout.version() == 0;
         handshake = Handshake.createFor(layout);
         cluster = fileConfig.withLayout(layout.withAddressesOf(fileConfig.layout()));
@@ -82,6 +85,7 @@ final class NodeLayout {
             throw new IllegalStateException("the sequencers' log contradicts this node: "
                     + handshake.describeDifference(Handshake.createFor(next)));
         }
+        requireSupported(next);
         saveLayout(next);
         layout = next;
         isConfirmed = true;
@@ -90,9 +94,10 @@ final class NodeLayout {
         return true;
     }
 
-    /** A node that restarted with an older layout could delete a replica that it has gained since, or run in its earlier role, so those cases block. */
+    /** A node that restarted with an older layout could delete a replica that it has gained since, run in its earlier role, or run a release that cannot read its files, so those cases block. */
     private void saveLayout(Layout next) {
         if (next.isRemoved(selfIndex)
+                || next.clusterVersion() != layout.clusterVersion()
                 || next.requiresRestart(selfIndex, layout)
                 || !next.nodes().get(selfIndex).ledgers().equals(getSelf().ledgers())) {
             store.saveLayout(next);
@@ -102,5 +107,12 @@ final class NodeLayout {
             storeQueue = runtime.createBackgroundQueue("layout");
         }
         storeQueue.execute(() -> store.saveLayout(next), () -> {});
+    }
+
+    private static void requireSupported(Layout candidate) {
+        String conflict = ClusterVersion.findConflict(candidate.clusterVersion());
+        if (conflict != null) {
+            throw new SettingConflictException(conflict);
+        }
     }
 }

@@ -61,7 +61,7 @@ public final class SequencerState {
     private long logId;
     private long lastIndex;
     private long restartTerm;
-    private int clusterVersion = ClusterVersion.INITIAL;
+
     private LogCatalog catalog = LogCatalog.EMPTY;
     private LogLineage lineage = LogLineage.EMPTY;
     private AccountQuotas accountQuotas = AccountQuotas.NONE;
@@ -194,8 +194,8 @@ public final class SequencerState {
 
     /**
      * Writes the payload of a no-op: long log id, varint restart term, a count of varints that are ignored,
-     * the fixed settings or NO_SETTINGS_TAG, hashes, the new {@link #getAdminTokenHashes}, the lineage, the varint
-     * {@link ClusterVersion}, and the {@link AccountQuotas}. The start state has only the first.
+     * the fixed settings or NO_SETTINGS_TAG, hashes, the new {@link #getAdminTokenHashes}, the lineage,
+     * and the {@link AccountQuotas}. The start state has only the first.
      */
     public ByteWriter encodeNoOp(
             ByteWriter out,
@@ -206,7 +206,7 @@ public final class SequencerState {
             List<String> hashes) {
         out.writeLong(newLogId).writeVarint(newRestartTerm).writeVarint(0);
         encodeHashes(hashes, settings == null ? out.writeByte(NO_SETTINGS_TAG) : settings.encode(out));
-        return accountQuotas.encode(newLineage.encode(out).writeVarint(clusterVersion));
+        return accountQuotas.encode(newLineage.encode(out));
     }
 
     public static ByteWriter encodeHashes(List<String> hashes, ByteWriter out) {
@@ -237,7 +237,7 @@ public final class SequencerState {
         copy.restartTerm = restartTerm;
         copy.lineage = lineage;
         copy.accountQuotas = accountQuotas;
-        copy.clusterVersion = clusterVersion;
+
         copy.lastIndex = lastIndex;
         return copy;
     }
@@ -261,7 +261,7 @@ public final class SequencerState {
         }
         adminTokenHashes = in.hasRemaining() ? decodeHashes(in) : adminTokenHashes;
         lineage = in.hasRemaining() ? LogLineage.decode(in) : lineage;
-        clusterVersion = in.hasRemaining() ? ClusterVersion.decode(in) : clusterVersion;
+
         accountQuotas = in.hasRemaining() ? AccountQuotas.decode(in) : accountQuotas;
     }
 

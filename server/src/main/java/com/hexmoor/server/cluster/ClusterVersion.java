@@ -1,0 +1,26 @@
+package com.hexmoor.server.cluster;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version of the formats and messages that a cluster's nodes may use. It is part of the {@link Layout}, so the log commits it and
+ * each node stores it. A release that adds a format or a message raises NEWEST, and uses the addition only once {@link
+ * Layout#clusterVersion} has reached that value. Until then its nodes can return to the previous release.
+ */
+public final class ClusterVersion {
+    /** The version of a layout that states none. */
+    public static final int INITIAL = 4;
+
+    /** The highest version that this release supports, and that of a new cluster. */
+    public static final int NEWEST = 4;
+
+    private ClusterVersion() {}
+
+    /** Returns why this release cannot run with clusterVersion, or null. */
+    public static @Nullable String findConflict(int clusterVersion) {
+        return clusterVersion >= INITIAL && clusterVersion <= NEWEST
+                ? null
+                : "cluster_version is %d, but this release supports %d to %d; install the release of the other nodes"
+                        .formatted(clusterVersion, INITIAL, NEWEST);
+    }
+}
