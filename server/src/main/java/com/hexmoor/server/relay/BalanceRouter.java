@@ -18,6 +18,11 @@ import java.util.List;
 final class BalanceRouter {
     private static final int REQUEST_OVERHEAD_BYTES = 128;
 
+    // A round of reads costs a message to and from each of the other zones' nodes. The next round therefore waits in
+    // proportion to the items of the last, which delays a sequential reader little.
+    private static final long INTERVAL_NANOS_PER_ITEM = 500_000;
+    private static final long MAX_INTERVAL_NANOS = 4_000_000;
+
     /** The request waits for targetPosition until deadlineNanos, and for minPosition without a limit. */
     private record WaitingRead(
             Link gateway, long minPosition, long targetPosition, long deadlineNanos, ByteReader items, int byteCount) {}
@@ -29,6 +34,7 @@ final class BalanceRouter {
     private final ArrayDeque<WaitingRead> waiting = new ArrayDeque<>();
     private final List<ReplicaPeer> readers = new ArrayList<>();
     private long waitingBytes;
+    private long nextRoundNanos;
 
     BalanceRouter(Gateways gateways, LedgerPeers peers, RelayLimits limits) {
         this.peers = peers;
@@ -60,28 +66,35 @@ final class BalanceRouter {
 
     private long dispatchReads(LogCursor head, boolean isTick, long nowNanos) {
         long deadlineNanos = Long.MAX_VALUE;
+        boolean isRoundDue = isTick && nowNanos >= nextRoundNanos;
+        int itemCount = 0;
         for (int remaining = waiting.size(); remaining > 0; remaining--) {
             WaitingRead read = waiting.remove();
-            boolean isDue = read.targetPosition <= head.position()
-                    ? isTick || read.targetPosition > 0
-                    : isTick && nowNanos >= read.deadlineNanos;
+            boolean isDue = read.targetPosition == 0
+                    ? isRoundDue
+                    : read.targetPosition <= head.position() || (isTick && nowNanos >= read.deadlineNanos);
             if (isDue && read.minPosition <= head.position()) {
-                dispatchItems(read, head, nowNanos);
+                itemCount += dispatchItems(read, head, nowNanos);
             } else if (read.gateway.isOpen()) {
                 waiting.add(read);
-                deadlineNanos =
-                        Math.min(deadlineNanos, read.deadlineNanos > nowNanos ? read.deadlineNanos : Long.MAX_VALUE);
+                long dueNanos = read.targetPosition == 0 ? nextRoundNanos : read.deadlineNanos;
+                deadlineNanos = Math.min(deadlineNanos, dueNanos > nowNanos ? dueNanos : Long.MAX_VALUE);
                 continue;
             }
             waitingBytes -= read.byteCount;
+        }
+        if (isRoundDue && itemCount > 0) {
+            nextRoundNanos = nowNanos + Math.min(MAX_INTERVAL_NANOS, (itemCount - 1) * INTERVAL_NANOS_PER_ITEM);
         }
         readers.forEach(reader -> reader.writeSections(head, nowNanos));
         readers.clear();
         return deadlineNanos;
     }
 
-    private void dispatchItems(WaitingRead read, LogCursor head, long nowNanos) {
-        while (read.items.hasRemaining()) {
+    /** Returns the number of items. */
+    private int dispatchItems(WaitingRead read, LogCursor head, long nowNanos) {
+        int itemCount = 0;
+        for (; read.items.hasRemaining(); itemCount++) {
             long gatewayItemId = read.items.readVarint();
             int ledger = read.items.readVarintAsInt();
             long account = read.items.readVarint();
@@ -97,5 +110,6 @@ final class BalanceRouter {
                 }
             }
         }
+        return itemCount;
     }
 }

@@ -37,6 +37,7 @@ import com.hexmoor.server.scheduling.ChainPublisher;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.GraphCodec;
+import com.hexmoor.server.scheduling.QueuePool;
 import com.hexmoor.server.scheduling.Scheduling;
 import com.hexmoor.server.scheduling.StoredGraph;
 import com.hexmoor.server.scheduling.UndecidedHash;
@@ -79,6 +80,7 @@ public final class LedgerEngine {
     private final IdKeys idKeys;
     private final IdIndex idIndex;
 
+    private final PlanRunner runner;
     private final InputExecutor inputs;
     private final CommonPositions commonPositions;
 
@@ -108,7 +110,7 @@ public final class LedgerEngine {
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
-        var runner = new PlanRunner(
+        runner = new PlanRunner(
                 accounts, graph, new Decider(graph, recorder, history), recorder, history, probes.predictors);
         var pipeline = new PlanPipeline(
                 runner,
@@ -143,6 +145,12 @@ public final class LedgerEngine {
 
     public long getDecidedCount() {
         return recorder.getDecidedCount();
+    }
+
+    /** Returns the heap that all operations so far would take if they and their checks had to wait. */
+    public long estimateTotalWaitingBytes() {
+        return getDecidedCount() * DependencyGraph.OPERATION_BYTES
+                + runner.getCheckCount() * (DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.WAITING_ENTRY_BYTES);
     }
 
     public int getUndecidedCount() {

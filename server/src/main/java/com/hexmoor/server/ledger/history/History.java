@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -260,6 +261,18 @@ public final class History {
     public void read(long position, HistoryRecord into) {
         readStoredRecord(position, into);
         into.outcome = tail.unverifiedOutcomes.maskOutcome(position, into.outcome);
+    }
+
+    /**
+     * Loads each record in (afterPosition, throughPosition] into record, like {@link #read}, and passes it to visitor. The range must
+     * be {@link #isInMemory in memory}. Returns false as soon as visitor does.
+     */
+    public boolean visitRecentRecords(
+            long afterPosition, long throughPosition, HistoryRecord record, Predicate<HistoryRecord> visitor) {
+        return tail.blocks.visitRecords(afterPosition, throughPosition, record, () -> {
+            record.outcome = tail.unverifiedOutcomes.maskOutcome(record.position, record.outcome);
+            return visitor.test(record);
+        });
     }
 
     public UnverifiedOutcomes getUnverifiedOutcomes() {

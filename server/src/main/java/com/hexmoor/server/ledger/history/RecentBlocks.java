@@ -7,6 +7,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -94,6 +95,23 @@ final class RecentBlocks {
     void read(long position, HistoryRecord into) {
         RecordBlock block = getBlock(findSequence(position));
         block.loadRecord(findIndex(block, position), into);
+    }
+
+    /** Calls onLoaded with each record of the range in into, and returns false as soon as onLoaded does. */
+    boolean visitRecords(long afterPosition, long throughPosition, HistoryRecord into, BooleanSupplier onLoaded) {
+        for (long sequence = findSequence(afterPosition + 1); sequence < nextSequence; sequence++) {
+            RecordBlock block = getBlock(sequence);
+            for (int index = block.findIndex(afterPosition + 1); index < block.getCount(); index++) {
+                if (block.getPosition(index) > throughPosition) {
+                    return true;
+                }
+                block.loadRecord(index, into);
+                if (!onLoaded.getAsBoolean()) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /** Updates the record if it is in memory, and returns whether the change will be written with its block. */

@@ -5,27 +5,30 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.query.UndoLog;
+import com.hexmoor.server.ledger.query.UndoLogReader;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.scheduling.BalanceObserver;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.QueuePool;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers balance reads at the position that a relay gave them.
  *
- * <p>The relay that feeds this replica puts its reads in the feed, so the replica is exactly at their position and
- * needs no old versions. Another relay's reads may find it ahead; they are then corrected from the history in the
- * background, or refused with STATE_RETRY if that would take much work.
+ * <p>A read runs after the first slice that reaches its position, ahead of any later input. For the relay that feeds this replica,
+ * that slice ends at the position. Another relay's reads may find the replica further ahead; they are then corrected from the
+ * history, or refused with STATE_RETRY if that would take much work.
  *
  * <p>A read that waits for undecided operations keeps nothing of its message. At the limit on such reads the oldest are
  * refused, since those are the ones that wait for a stalled ledger.
@@ -37,7 +40,7 @@ public final class BalanceReader {
     /** Gateways repeat an unanswered read at least this often, so more reads of a stalled account need not be kept. */
     private static final long MAX_STALL_NANOS = 1_000_000_000;
 
-    private static final int MAX_EARLY_REQUESTS = 1024;
+    private static final int MAX_QUEUED_REQUESTS = 1024;
     private static final int MAX_CORRECTIONS = 2;
 
     /** About 256 KiB of history. */
@@ -46,6 +49,8 @@ public final class BalanceReader {
     /** The reads of one message; their answers go to out. */
     public record Request(long position, ByteReader items, ResultStream out, long receivedNanos) {}
 
+    private record QueuedRequest(Request request, long number) {}
+
     private record Balance(long itemId, AccountRecord account) {}
 
     private final int ledger;
@@ -53,7 +58,11 @@ public final class BalanceReader {
     private final History history;
     private final BackgroundQueue correctionQueue;
     private final HeapBudget.Share memory;
-    private final ArrayDeque<Request> earlyRequests = new ArrayDeque<>();
+    private final UndoLogReader recentChanges;
+    private final PriorityQueue<QueuedRequest> queuedRequests =
+            new PriorityQueue<>(Comparator.comparingLong((QueuedRequest queued) -> queued.request.position)
+                    .thenComparingLong(QueuedRequest::number));
+
     /** The requests that have waiting reads, oldest first. */
     private final LinkedHashSet<Reads> waitingRequests = new LinkedHashSet<>();
 
@@ -61,7 +70,8 @@ public final class BalanceReader {
     /** By account: when a read first found another one waiting, since the last answer. */
     private final Map<Long, Long> stallStartNanos = new HashMap<>();
 
-    private long earlyBytes;
+    private long queuedBytes;
+    private long requestCount;
     private int waitingCount;
     /** The handles of waitingRequests. A request keeps all of them until its last read is answered. */
     private int handleCount;
@@ -79,6 +89,7 @@ public final class BalanceReader {
         this.ledger = ledger;
         this.engine = engine;
         this.history = history;
+        recentChanges = new UndoLogReader(ledger, MAX_CORRECTION_RECORDS);
     }
 
     /** Returns what the waiting reads add to the engine's estimate of its heap. */
@@ -100,11 +111,7 @@ public final class BalanceReader {
         return (long) engine.getReadQueueCount() * QueuePool.QUEUE_BYTES;
     }
 
-    void read(Request request) {
-        if (request.position > engine.getCursor().position()) {
-            addEarlyRequest(request);
-            return;
-        }
+    private void startReads(Request request) {
         Reads reads = engine.getLastOperationPosition() > request.position
                 ? new LateRead(request, engine.getLastOperationPosition())
                 : new Reads(request);
@@ -122,17 +129,20 @@ public final class BalanceReader {
         memory.setWaitingReadCount(waitingCount);
     }
 
+    /** Starts the reads whose position the engine has reached. A worker may call it between two slices. */
+    void startDueReads() {
+        while (!queuedRequests.isEmpty()
+                && queuedRequests.element().request.position
+                        <= engine.getCursor().position()) {
+            Request request = queuedRequests.remove().request;
+            queuedBytes -= request.items.getRemaining();
+            startReads(request);
+        }
+    }
+
     /** Continues the reads that waited for input or for the history. */
     void doWork() {
-        for (int remaining = earlyRequests.size(); remaining > 0; remaining--) {
-            Request request = earlyRequests.remove();
-            if (request.position > engine.getCursor().position()) {
-                earlyRequests.add(request);
-            } else {
-                earlyBytes -= request.items.getRemaining();
-                read(request);
-            }
-        }
+        startDueReads();
         lateReads.forEach(LateRead::startCorrection);
         lateReads.clear();
         if (handleCount > 0 && memory.isStalled()) {
@@ -147,14 +157,14 @@ public final class BalanceReader {
         }
     }
 
-    /** Drops the oldest requests that do not fit beside request; their gateways repeat them. */
-    private void addEarlyRequest(Request request) {
-        earlyBytes += request.items.getRemaining();
+    /** Queues request for {@link #startDueReads}. It drops the lowest requests that do not fit beside it; their gateways repeat them. */
+    void addRequest(Request request) {
+        queuedBytes += request.items.getRemaining();
         long maxBytes = memory.getMaxInboxBytes() / 2;
-        while (!earlyRequests.isEmpty() && (earlyBytes > maxBytes || earlyRequests.size() == MAX_EARLY_REQUESTS)) {
-            earlyBytes -= earlyRequests.remove().items.getRemaining();
+        while (!queuedRequests.isEmpty() && (queuedBytes > maxBytes || queuedRequests.size() == MAX_QUEUED_REQUESTS)) {
+            queuedBytes -= queuedRequests.remove().request.items.getRemaining();
         }
-        earlyRequests.add(request);
+        queuedRequests.add(new QueuedRequest(request, requestCount++));
     }
 
     /** Returns whether a read of account may wait behind the present ones. */
@@ -241,20 +251,28 @@ public final class BalanceReader {
         void startCorrection() {
             List<Balance> balances = uncorrected;
             uncorrected = new ArrayList<>();
-            if (correctionCount == MAX_CORRECTIONS) {
-                refuseReads(balances);
-                return;
-            }
-            correctionCount++;
-            var accounts = new HashSet<Long>();
+            var accounts = new LongHashSet(8 * balances.size());
             balances.forEach(read -> accounts.add(read.account.number()));
+            if (history.isInMemory(position + 1)) {
+                answerReads(
+                        balances,
+                        recentChanges.readFromMemory(history, position, capturedPosition, accounts::contains));
+            } else if (correctionCount < MAX_CORRECTIONS) {
+                startScan(balances, accounts);
+            } else {
+                refuseReads(balances);
+            }
+        }
+
+        private void startScan(List<Balance> balances, LongHashSet accounts) {
+            correctionCount++;
             history.scan(
                     correctionQueue,
-                    scanner -> Optional.ofNullable(UndoLog.readForAccounts(
-                            scanner, ledger, position, capturedPosition, accounts::contains, MAX_CORRECTION_RECORDS)),
+                    scanner -> Optional.ofNullable(new UndoLogReader(ledger, MAX_CORRECTION_RECORDS)
+                            .readFromFiles(scanner, position, capturedPosition, accounts::contains)),
                     undoLog -> {
                         correctionCount--;
-                        undoLog.ifPresentOrElse(log -> answerReads(balances, log), () -> refuseReads(balances));
+                        answerReads(balances, undoLog.orElse(null));
                     },
                     _ -> {
                         correctionCount--;
@@ -262,7 +280,12 @@ public final class BalanceReader {
                     });
         }
 
-        private void answerReads(List<Balance> balances, UndoLog undoLog) {
+        /** Refuses the reads if undoLog is null. */
+        private void answerReads(List<Balance> balances, @Nullable UndoLog undoLog) {
+            if (undoLog == null) {
+                refuseReads(balances);
+                return;
+            }
             for (Balance read : balances) {
                 out.addBalance(read.itemId, position, undoLog.undoChanges(read.account));
             }

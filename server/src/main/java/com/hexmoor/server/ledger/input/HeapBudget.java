@@ -67,6 +67,8 @@ public final class HeapBudget {
     /** The accounts that take the ids' heap too. More would exhaust the heap. */
     private volatile long accountLimit;
 
+    private long nodeUnsyncedBytes;
+
     public HeapBudget(NodeRuntime runtime) {
         this.runtime = runtime;
         idPercent = getIdPercent(runtime.getCluster().settings());
@@ -85,6 +87,7 @@ public final class HeapBudget {
                 : getNodeBytes(IDS_AND_ACCOUNTS_PERCENT) / MEAN_ACCOUNT_BYTES;
         for (int ledger : List.copyOf(shares.keySet())) {
             if (!hosted.contains(ledger)) {
+                getShare(ledger).setUnsyncedBytes(0);
                 shares.remove(ledger).releaseAccounts();
             }
         }
@@ -181,6 +184,7 @@ public final class HeapBudget {
         private volatile boolean isStalled;
         private volatile long accountCount;
         private volatile long shadowAccountCount;
+        private long unsyncedBytes;
         private boolean isLoaded;
         private boolean isRemoved;
 
@@ -233,9 +237,15 @@ public final class HeapBudget {
             return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 128 << 10, 256 << 20);
         }
 
-        /** Returns the heap for the operations whose outcomes a crash would forget. */
-        long getMaxUnsyncedGraphBytes() {
-            return (long) (maxGraphBytes * fraction / 2);
+        /** Records the heap of the operations whose outcomes a crash would forget, if they then had to wait. For the node thread. */
+        void setUnsyncedBytes(long byteCount) {
+            nodeUnsyncedBytes += byteCount - unsyncedBytes;
+            unsyncedBytes = byteCount;
+        }
+
+        /** Keeps the node's sum within half of its budget. Quiet replicas sync last, because a sync's cost is mostly fixed. */
+        boolean isSyncDue() {
+            return nodeUnsyncedBytes > maxGraphBytes / 2 && unsyncedBytes * shares.size() > maxGraphBytes / 2;
         }
 
         /** Records the heap of the replica's undecided operations, and returns whether it must add no more. */

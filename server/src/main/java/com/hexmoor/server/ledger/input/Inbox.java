@@ -34,8 +34,6 @@ public final class Inbox {
 
     public record ResultsItem(ByteReader results, int getByteCount) implements Item {}
 
-    public record BalancesItem(BalanceReader.Request request, int getByteCount) implements Item {}
-
     /** Keeps a long run of empty items from growing without bound. */
     private static final int ITEM_OVERHEAD_BYTES = 256;
 

@@ -43,9 +43,6 @@ public final class InputRunner {
     /** Without progress for this long, a replica may be stalling, so it offers no allowance beyond its free heap until that is known. */
     private static final long SUSPECTED_STALL_NANOS = 25_000_000;
 
-    /** The heap that a byte of input takes if its operation waits: about 1,300 bytes for a leg of 10. */
-    private static final int WAITING_BYTES_PER_INPUT_BYTE = 128;
-
     private final LedgerEngine engine;
     private final Inbox inbox;
     private final History history;
@@ -67,8 +64,8 @@ public final class InputRunner {
     /** The input executed since the last {@link #doWork}. */
     private int turnBytes;
 
-    /** The input executed since the last sync of the history started. */
-    private long unsyncedBytes;
+    /** The engine's {@link LedgerEngine#estimateTotalWaitingBytes} when the last sync of the history started. */
+    private long syncedWaitingBytes;
 
     private long decidedPosition;
     private long lastProgressNanos;
@@ -142,7 +139,7 @@ public final class InputRunner {
         }
         memory.setStalled(nowNanos - lastProgressNanos >= STALL_NANOS);
         isStallSuspected = !memory.isStalled() && nowNanos - lastProgressNanos >= SUSPECTED_STALL_NANOS;
-        unsyncedBytes += turnBytes;
+        memory.setUnsyncedBytes(engine.estimateTotalWaitingBytes() - syncedWaitingBytes);
         turnBytes = 0;
         return deadline;
     }
@@ -152,11 +149,20 @@ public final class InputRunner {
      * allowance covers their operations if they then wait for a lost ledger.
      */
     public boolean isSyncDue() {
-        return unsyncedBytes * WAITING_BYTES_PER_INPUT_BYTE > memory.getMaxUnsyncedGraphBytes();
+        return memory.isSyncDue();
+    }
+
+    /** Takes a relay's balance reads. They precede any waiting slice that they do not need, which would have to be undone. */
+    public void addBalanceReads(BalanceReader.Request request) {
+        balances.addRequest(request);
+        if (inbox.peek() instanceof Inbox.SliceItem) {
+            balances.startDueReads();
+        }
     }
 
     public void onSyncStarted() {
-        unsyncedBytes = 0;
+        syncedWaitingBytes = engine.estimateTotalWaitingBytes();
+        memory.setUnsyncedBytes(0);
     }
 
     public ReplicaReport createReport(boolean available) {
@@ -254,7 +260,7 @@ public final class InputRunner {
             case null -> false;
             case Inbox.HistoryItem records -> !records.outcomes().isPending() && !engine.crossesBoundary(records.end());
             case Inbox.SliceItem slice -> !engine.crossesBoundary(slice.end());
-            case Inbox.ResultsItem _, Inbox.BalancesItem _ -> true;
+            case Inbox.ResultsItem _ -> true;
         };
     }
 
@@ -337,7 +343,6 @@ public final class InputRunner {
                         mayUseWorkers);
             }
             case Inbox.ResultsItem results -> engine.applyResults(results.results());
-            case Inbox.BalancesItem reads -> balances.read(reads.request());
         }
         return item instanceof Inbox.HistoryItem
                 ? (int) Math.min(TURN_BYTES, item.getByteCount() * historyByteCost)
@@ -361,21 +366,17 @@ public final class InputRunner {
         return (int) (initialBytes - inbox.getPayloadBytes());
     }
 
-    /** Takes the results and balance reads that follow slice from the inbox. */
+    /** Takes the results that follow slice from the inbox. */
     private SliceInput takeSliceInput(Inbox.SliceItem slice, long nowNanos) {
         ByteReader results = inbox.pollResults();
-        var actions = new ArrayList<Runnable>(0);
-        for (Inbox.Item item = inbox.peek(); ; item = inbox.peek()) {
-            if (item instanceof Inbox.ResultsItem more) {
-                actions.add(() -> engine.applyResults(more.results()));
-            } else if (item instanceof Inbox.BalancesItem reads) {
-                actions.add(() -> balances.read(reads.request()));
-            } else {
-                long repairNanos = slice.live() ? nowNanos + repairDelayNanos : 0;
-                return new SliceInput(
-                        slice.items(), slice.end(), results, repairNanos, () -> actions.forEach(Runnable::run));
-            }
-            inbox.remove();
+        var laterResults = new ArrayList<ByteReader>(0);
+        while (inbox.peek() instanceof Inbox.ResultsItem) {
+            laterResults.add(inbox.pollResults());
         }
+        long repairNanos = slice.live() ? nowNanos + repairDelayNanos : 0;
+        return new SliceInput(slice.items(), slice.end(), results, repairNanos, () -> {
+            laterResults.forEach(engine::applyResults);
+            balances.startDueReads();
+        });
     }
 }

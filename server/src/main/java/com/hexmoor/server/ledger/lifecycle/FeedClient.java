@@ -115,9 +115,8 @@ final class FeedClient {
                                 message.getArray(), message.getOffset(), message.getOffset() + message.getRemaining())),
                         balanceAnswers.computeIfAbsent(relay, key -> new ResultStream()),
                         nowNanos);
-                if (!replica.isRecovering() && replica.inbox.getByteCount() < maxInboxBytes) {
-                    replica.inbox.add(
-                            new Inbox.BalancesItem(request, request.items().getRemaining()));
+                if (!replica.isRecovering()) {
+                    replica.input.addBalanceReads(request);
                 }
             }
             case FeedProtocol.SUBSCRIBED -> {

@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.query;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.HistorySummaryFile;
 import com.hexmoor.server.ledger.history.SegmentRange;
@@ -176,23 +177,31 @@ public final class SegmentSummary {
 
     private static void visitRows(HistoryScanner scanner, int ledger, SegmentRange range, RowVisitor visitor) {
         var decoder = new RecordDecoder();
-        Operation operation = decoder.operation;
+        var legs = new PlainLegs(ledger);
         scanner.seekPosition(range.afterPosition() + 1);
         int block = 0;
         do {
-            if (decoder.decodeIfApplied(scanner.record)) {
-                if (operation.opensAccount()) {
-                    visitor.visitRow(operation.account, block, operation.openingBalance);
-                    visitor.visitRow(OPENINGS, block, 0);
+            if (scanner.record.outcome == Outcome.COMMITTED && legs.tryDecode(scanner.record)) {
+                for (int leg = 0; leg < legs.count; leg++) {
+                    visitor.visitRow(legs.accounts[leg], block, legs.amounts[leg]);
                 }
-                for (int leg = 0; leg < operation.legCount; leg++) {
-                    if (operation.legLedgers[leg] == ledger && operation.changesBalances()) {
-                        visitor.visitRow(operation.legAccounts[leg], block, operation.getBalanceChange(leg));
-                    }
-                }
+            } else if (decoder.decodeIfApplied(scanner.record)) {
+                visitOperation(decoder.operation, ledger, block, visitor);
             }
             block += scanner.isAtBlockEnd() ? 1 : 0;
         } while (scanner.record.position < range.lastPosition() && scanner.next());
+    }
+
+    private static void visitOperation(Operation operation, int ledger, int block, RowVisitor visitor) {
+        if (operation.opensAccount()) {
+            visitor.visitRow(operation.account, block, operation.openingBalance);
+            visitor.visitRow(OPENINGS, block, 0);
+        }
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            if (operation.legLedgers[leg] == ledger && operation.changesBalances()) {
+                visitor.visitRow(operation.legAccounts[leg], block, operation.getBalanceChange(leg));
+            }
+        }
     }
 
     private void addRow(long account, int block, long amount) {

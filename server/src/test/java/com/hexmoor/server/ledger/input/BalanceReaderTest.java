@@ -228,7 +228,8 @@ class BalanceReaderTest {
         LongStream.range(firstAccount, firstAccount + accountCount)
                 .forEach(account -> items.writeVarint(account).writeVarint(account));
         byte[] bytes = items.toByteArray();
-        reader.read(new BalanceReader.Request(position, new ByteReader(bytes), out, 0));
+        reader.addRequest(new BalanceReader.Request(position, new ByteReader(bytes), out, 0));
+        reader.startDueReads();
         return new WeakReference<>(bytes);
     }
 

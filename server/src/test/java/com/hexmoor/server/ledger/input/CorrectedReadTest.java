@@ -77,7 +77,8 @@ class CorrectedReadTest {
                 new HeapBudget(component.getRuntime()).getShare(0));
         var out = new ResultStream();
         byte[] items = new ByteWriter().writeVarint(1).writeVarint(1).toByteArray();
-        reader.read(new BalanceReader.Request(STALLED_POSITION, new ByteReader(items), out, 0));
+        reader.addRequest(new BalanceReader.Request(STALLED_POSITION, new ByteReader(items), out, 0));
+        reader.startDueReads();
         reader.doWork();
         component.runFor(SECOND);
 

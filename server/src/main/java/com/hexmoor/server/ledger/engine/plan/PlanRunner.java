@@ -30,6 +30,8 @@ public final class PlanRunner extends Padded {
     /** The operations of the plan from this one on have taken a fast route, and their commits are not yet recorded. */
     private int firstUnrecorded;
 
+    private long checkCount;
+
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
     private PlanChecks lastChecks = new PlanChecks(0);
     private int[] selectedOperations = {};
@@ -58,7 +60,13 @@ public final class PlanRunner extends Padded {
     }
 
     /** plan must lie in one range of the outcome hash. */
+    /** Returns the number of checks of this ledger in all plans so far. */
+    public long getCheckCount() {
+        return checkCount;
+    }
+
     void runPlan(Plan plan) {
+        checkCount += plan.getCheckStart(plan.operationCount);
         plan.checks.startExecution(lastChecks);
         lastChecks = plan.checks;
         ordinaryChecks.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
