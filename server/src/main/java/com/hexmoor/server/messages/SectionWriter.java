@@ -16,8 +16,8 @@ public final class SectionWriter {
     /** Covers the message type, a section's header, and the fixed fields of its body. */
     private static final int OVERHEAD_BYTES = 128;
 
-    /** A larger message would only delay its first sections, and enlarge the buffers on both sides. */
-    private static final int PREFERRED_MESSAGE_BYTES = 512 << 10;
+    /** A larger message would delay its first sections, and a ledger node would allocate it in its old generation. */
+    private static final int PREFERRED_MESSAGE_BYTES = 128 << 10;
 
     /** Receives the sections of a message. */
     @FunctionalInterface

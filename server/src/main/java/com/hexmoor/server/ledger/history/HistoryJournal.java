@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.runtime.CorruptDataException;
 
@@ -51,10 +52,17 @@ final class HistoryJournal {
         }
     }
 
+    /** Returns a buffer for a frame's fields, which is written without a copy. */
+    static ByteWriter createFrame(int capacity) {
+        var frame = new ByteWriter(capacity);
+        ChecksummedBlock.begin(frame);
+        return frame;
+    }
+
     /** Durably replaces the journal with a complete frame. This must precede a process's first append. */
     void replaceFrames(ByteWriter frame) {
         try (SharedFile journal = directory.create(FILE_NAME + ".tmp")) {
-            long frameBytes = HistoryFormat.writeBlock(journal.file, 0, frame);
+            long frameBytes = writeFrame(journal, 0, frame);
             journal.file.sync();
             synchronized (appendLock) {
                 directory.renameFile(journal, FILE_NAME);
@@ -70,9 +78,15 @@ final class HistoryJournal {
                 throw new CorruptDataException("history file=" + journal.path + " does not end at offset=" + endOffset);
             }
             synchronized (appendLock) {
-                endOffset = HistoryFormat.writeBlock(journal.file, endOffset, frame);
+                endOffset = writeFrame(journal, endOffset, frame);
             }
             journal.file.sync();
         }
+    }
+
+    private static long writeFrame(SharedFile journal, long fileOffset, ByteWriter frame) {
+        ChecksummedBlock.seal(frame, 0, fileOffset);
+        journal.file.write(fileOffset, frame.getArray(), 0, frame.getLength());
+        return fileOffset + frame.getLength();
     }
 }

@@ -266,7 +266,7 @@ final class HistoryTail {
                 .toList();
         int blockBytes =
                 changed.stream().mapToInt(block -> block.bytes().length).sum();
-        var frame = new ByteWriter(blockBytes + blockBytes / 8 + FRAME_OVERHEAD_BYTES);
+        ByteWriter frame = HistoryJournal.createFrame(blockBytes + blockBytes / 8 + FRAME_OVERHEAD_BYTES);
         if (isComplete) {
             frame.writeByte(HistoryFormat.VERSION).writeVarint(segmentBytes);
         }

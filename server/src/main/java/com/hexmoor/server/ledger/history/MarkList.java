@@ -14,17 +14,22 @@ import org.jspecify.annotations.Nullable;
 final class MarkList {
     private final TreeMap<Long, LogCursor> marksByPosition = new TreeMap<>();
 
-    synchronized int getCount() {
-        return marksByPosition.size();
+    /** Execution reads it after each slice, where a lock would wait for all pending stores. */
+    private volatile int count;
+
+    int getCount() {
+        return count;
     }
 
     synchronized void add(LogCursor mark) {
         marksByPosition.put(mark.position(), mark);
+        count = marksByPosition.size();
     }
 
     /** No other thread may be using other. */
     synchronized void addAll(MarkList other) {
         marksByPosition.putAll(other.marksByPosition);
+        count = marksByPosition.size();
     }
 
     synchronized @Nullable LogCursor findAtOrAfter(long position) {
@@ -43,6 +48,7 @@ final class MarkList {
 
     synchronized void removeThrough(long position) {
         marksByPosition.headMap(position, true).clear();
+        count = marksByPosition.size();
     }
 
     /** Encodes the marks in [fromPosition, throughPosition]. */

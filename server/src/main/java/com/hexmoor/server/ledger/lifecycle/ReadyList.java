@@ -15,7 +15,7 @@ import java.util.List;
  * work that depends on any other change.
  */
 public final class ReadyList {
-    private static final long SWEEP_INTERVAL_NANOS = 20_000_000;
+    private static final long SWEEP_INTERVAL_NANOS = 50_000_000;
 
     private final ParallelInputs parallelInputs;
     private final List<ReplicaHost> readyHosts = new ArrayList<>();
