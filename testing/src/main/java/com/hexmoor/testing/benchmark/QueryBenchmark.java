@@ -9,6 +9,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.Transfer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +30,7 @@ public final class QueryBenchmark {
     private static final int STATEMENT_LIMIT = 1000;
     private static final int MAX_STATEMENT_PAGES = 200;
 
-    private record Sample(long position, long timeMillis, long idHigh, long idLow, long account) {}
+    private record Sample(long position, long timeMillis, long idHigh, long idLow, String principal, long account) {}
 
     private final HexmoorClient client;
     private final long endPosition;
@@ -80,9 +81,15 @@ public final class QueryBenchmark {
             if (position >= nextSamplePosition
                     && operation.legCount > 0
                     && operation.legLedgers[0] == LEDGER
-                    && record.getOutcome() == Outcome.COMMITTED) {
+                    && record.getOutcome() == Outcome.COMMITTED
+                    && reader.createEntry().operation() instanceof Transfer) {
                 samples.add(new Sample(
-                        position, record.getTimeMillis(), operation.idHigh, operation.idLow, operation.legAccounts[0]));
+                        position,
+                        record.getTimeMillis(),
+                        operation.idHigh,
+                        operation.idLow,
+                        reader.getPrincipalName(),
+                        operation.legAccounts[0]));
                 nextSamplePosition = position + endPosition / SAMPLE_COUNT;
             }
         }
@@ -93,7 +100,8 @@ public final class QueryBenchmark {
 
     private void measureLookups() {
         for (Sample sample : samples) {
-            var request = new Request.LookupTransfer(Request.LATEST, LEDGER, sample.idHigh, sample.idLow, "");
+            var request =
+                    new Request.LookupTransfer(Request.LATEST, LEDGER, sample.idHigh, sample.idLow, sample.principal);
             var record = sendRequest(request, Reply.Records.class).page().openCursor();
             checkEqual("lookup position", record.readNext() ? record.getPosition() : 0, sample.position);
         }
