@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Confirms times of the {@link GroupClock} by the wall-clock stamps of gateways' chunks, which saves the round trip of
  * {@link ClockRounds}. A confirmed time is right if either the group's time or the gateways' clocks are: it is ahead of
- * neither, and behind neither by more than 2 ms and the delay of a message between sequencers. See journal/chunk-stamps.md.
+ * neither, and behind neither by more than 2 ms and three quarters of a round trip between sequencers. See journal/chunk-stamps.md.
  */
 public final class ChunkStamps {
     /** The minimum time of a chunk that only a round can confirm. */
@@ -53,7 +53,8 @@ public final class ChunkStamps {
         if (groupMillis == GroupClock.UNKNOWN_TIME) {
             return UNCONFIRMABLE;
         }
-        long toleranceMillis = GroupClock.ROUNDING_ERROR_MILLIS + roundTripNanos / 2_000_000;
+        // A stamp from another region is half a round trip old at best, so that alone would leave no margin for queueing.
+        long toleranceMillis = GroupClock.ROUNDING_ERROR_MILLIS + 3 * roundTripNanos / 4_000_000;
         // The clocks of one zone may be slewed together, so only another zone's shows that a time has passed.
         if (sender.zone() != runtime.getSelf().zone()
                 && stampMillis >= groupMillis - toleranceMillis
