@@ -28,7 +28,8 @@ import picocli.CommandLine.Spec;
             ClusterCommand.Start.class,
             ClusterCommand.Stop.class,
             AddNodeCommand.class,
-            RemoveNodeCommand.class
+            RemoveNodeCommand.class,
+            RaiseVersionCommand.class
         })
 public final class ClusterCommand {
     @Command(

@@ -8,7 +8,11 @@ import com.hexmoor.server.monitoring.ClusterStatus.ReplicaReport;
 import com.hexmoor.server.monitoring.RepairReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Renders a cluster's status for an operator: roles, ledgers, and then what is wrong. */
@@ -67,6 +71,7 @@ final class StatusSummary {
                 .min(Double::compare)
                 .ifPresent(days -> lines.add(
                         "no archive, so nothing is deleted: " + days + " days of disk left at the last hour's rate"));
+        lines.addAll(describeUpgrade());
         List<String> warnings = nodes.stream()
                 .flatMap(node -> node.warnings().stream().map(warning -> "warning: " + node.id() + ": " + warning))
                 .toList();
@@ -132,6 +137,20 @@ final class StatusSummary {
                     case RepairReport.REPLACED -> "has been replaced" + substitute;
                     default -> "is " + repair.state() + (substitute.isEmpty() ? "" : ", and replaced" + substitute);
                 };
+    }
+
+    private List<String> describeUpgrade() {
+        Map<String, Long> nodeCounts = nodes.stream()
+                .flatMap(node -> Stream.ofNullable(node.version()))
+                .collect(Collectors.groupingBy(version -> version, TreeMap::new, Collectors.counting()));
+        if (nodeCounts.size() > 1) {
+            return List.of("nodes by release: " + nodeCounts);
+        }
+        boolean canRaise = nodes.stream()
+                .allMatch(node -> node.up() && !Objects.equals(node.clusterVersion(), node.maxClusterVersion()));
+        return canRaise
+                ? List.of("the upgrade can still be undone; complete it with hexmoor cluster raise-version")
+                : List.of();
     }
 
     private Optional<String> findLeader() {

@@ -45,6 +45,8 @@ class LedgerCommandTest {
                 List.of("accounts take 100% of the heap that they may use; openings are refused at 100%"),
                 null,
                 null,
+                null,
+                null,
                 null)));
 
         assertThatThrownBy(() -> LedgerCommand.Add.addLedger(layout, "CHF", List.of("ledger-usd-0"), status))
@@ -74,6 +76,8 @@ class LedgerCommandTest {
                         replicas,
                         List.of(problem),
                         List.of(),
+                        null,
+                        null,
                         null,
                         null,
                         null))

@@ -64,6 +64,8 @@ class StatusClientTest {
                         List.of(),
                         null,
                         null,
+                        null,
+                        null,
                         null))
                 .toList());
     }

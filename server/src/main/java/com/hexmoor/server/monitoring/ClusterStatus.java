@@ -44,7 +44,9 @@ public record ClusterStatus(List<NodeReport> nodes, List<RepairReport> repairs) 
             List<String> warnings,
             @Nullable Double diskDaysLeft,
             @Nullable String version,
-            @Nullable String keyFingerprint) {
+            @Nullable String keyFingerprint,
+            @Nullable Integer clusterVersion,
+            @Nullable Integer maxClusterVersion) {
         private NodeReport withMessages(List<String> newProblems, List<String> newWarnings) {
             return new NodeReport(
                     id,
@@ -60,7 +62,9 @@ public record ClusterStatus(List<NodeReport> nodes, List<RepairReport> repairs) 
                     newWarnings,
                     diskDaysLeft,
                     version,
-                    keyFingerprint);
+                    keyFingerprint,
+                    clusterVersion,
+                    maxClusterVersion);
         }
     }
 

@@ -145,6 +145,8 @@ public final class StatusCollector {
                 status.warnings(),
                 status.diskDaysLeft(),
                 isUp ? reply.resultNow().getVersion() : null,
-                isUp ? reply.resultNow().getKeyFingerprint() : null);
+                isUp ? reply.resultNow().getKeyFingerprint() : null,
+                isUp ? reply.resultNow().getClusterVersion() : null,
+                isUp ? reply.resultNow().getMaxClusterVersion() : null);
     }
 }

@@ -40,6 +40,8 @@ class ClusterStatusTest {
                 List.of("/srv/data is nearly full"),
                 null,
                 null,
+                null,
+                null,
                 null);
         ClusterStatus redacted = new ClusterStatus(List.of(node)).redactMessages();
 
@@ -62,6 +64,8 @@ class ClusterStatusTest {
                 List.of(replica),
                 List.of(),
                 List.of(),
+                null,
+                null,
                 null,
                 null,
                 null);
