@@ -42,6 +42,41 @@ groups:
         annotations:
           summary: "Ledger {{ $labels.ledger }} has fewer than two replicas."
           runbook: docs/operations.md#a-lost-majority
+      - alert: HexmoorLogAtRisk
+        expr: hexmoor_raft_tolerated_failures == 0 and hexmoor_raft_leader == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more failed or restarted sequencer stops all transfers."
+          runbook: docs/operations.md#a-dead-machine
+      - alert: HexmoorLedgerAtRisk
+        expr: count by (ledger) (hexmoor_replica_decided_position and on (instance) hexmoor_node_info{role="ledger"}) == 2
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more failed replica stops ledger {{ $labels.ledger }}."
+          runbook: docs/operations.md#a-dead-machine
+      - alert: HexmoorRoleAtRisk
+        expr: count by (role) (hexmoor_node_info{role=~"gateway|relay"} and on (instance) hexmoor_node_ready == 1) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more failed {{ $labels.role }} stops all requests."
+          runbook: docs/operations.md#a-dead-machine
+      - alert: HexmoorLatencyHigh
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(hexmoor_gateway_latency_seconds_bucket[1m]))) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 latency of {{ $labels.instance }} is above 100 ms."
+          runbook: docs/operations.md#a-slow-node
+      - alert: HexmoorNodeSlow
+        expr: hexmoor_slow_nodes > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets late answers from a node, which hexmoor status names."
+          runbook: docs/operations.md#a-slow-node
       - alert: HexmoorTransfersRefused
         expr: sum by (code) (rate(hexmoor_gateway_operation_errors_total{code=~"ledger_unavailable|sequencer_unavailable|overloaded|timeout"}[1m])) > 0
         for: 2m
@@ -105,7 +140,7 @@ groups:
           runbook: docs/operations.md#warnings
       - alert: HexmoorBackupIncomplete
         # A sequencer warns only about the backup. The replicas' warnings have alerts of their own.
-        expr: hexmoor_node_warnings > 0 and on (instance) hexmoor_node_info{role="sequencer"}
+        expr: hexmoor_node_warnings > 0 and on (instance) hexmoor_node_info{role="sequencer"} unless on (instance) hexmoor_node_warnings == on (instance) hexmoor_slow_nodes
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -40,6 +40,92 @@ tests:
             exp_annotations:
               summary: "a does not answer."
               runbook: docs/operations.md#a-dead-machine
+  - name: HexmoorLogAtRisk
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_raft_tolerated_failures{instance="a"}', values: 1x4 0x5}
+      - {series: 'hexmoor_raft_leader{instance="a"}', values: 1x10}
+      - {series: 'hexmoor_raft_tolerated_failures{instance="b"}', values: 0x10}
+      - {series: 'hexmoor_raft_leader{instance="b"}', values: 0x10}
+    alert_rule_test:
+      - {alertname: HexmoorLogAtRisk, eval_time: 4m}
+      - alertname: HexmoorLogAtRisk
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: "One more failed or restarted sequencer stops all transfers."
+              runbook: docs/operations.md#a-dead-machine
+  - name: HexmoorLedgerAtRisk
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_node_info{instance="a", role="ledger"}', values: 1x4 stale}
+      - {series: 'hexmoor_replica_decided_position{instance="a", ledger="USD"}', values: 1x4 stale}
+      - {series: 'hexmoor_node_info{instance="b", role="ledger"}', values: 1x10}
+      - {series: 'hexmoor_replica_decided_position{instance="b", ledger="USD"}', values: 1x10}
+      - {series: 'hexmoor_node_info{instance="c", role="ledger"}', values: 1x10}
+      - {series: 'hexmoor_replica_decided_position{instance="c", ledger="USD"}', values: 1x10}
+    alert_rule_test:
+      - {alertname: HexmoorLedgerAtRisk, eval_time: 4m}
+      - alertname: HexmoorLedgerAtRisk
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {ledger: USD, severity: critical}
+            exp_annotations:
+              summary: "One more failed replica stops ledger USD."
+              runbook: docs/operations.md#a-dead-machine
+  - name: HexmoorRoleAtRisk
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_node_info{instance="a", role="gateway"}', values: 1x10}
+      - {series: 'hexmoor_node_ready{instance="a"}', values: 1x10}
+      - {series: 'hexmoor_node_info{instance="b", role="gateway"}', values: 1x10}
+      - {series: 'hexmoor_node_ready{instance="b"}', values: 1x4 0x5}
+    alert_rule_test:
+      - {alertname: HexmoorRoleAtRisk, eval_time: 4m}
+      - alertname: HexmoorRoleAtRisk
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {role: gateway, severity: critical}
+            exp_annotations:
+              summary: "One more failed gateway stops all requests."
+              runbook: docs/operations.md#a-dead-machine
+  - name: HexmoorNodeSlow
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_slow_nodes{instance="a"}', values: 0x4 1x5}
+    alert_rule_test:
+      - {alertname: HexmoorNodeSlow, eval_time: 4m}
+      - alertname: HexmoorNodeSlow
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "a gets late answers from a node, which hexmoor status names."
+              runbook: docs/operations.md#a-slow-node
+  - name: HexmoorLatencyHigh
+    interval: 30s
+    input_series:
+      - {series: 'hexmoor_gateway_latency_seconds_bucket{instance="a", le="0.05"}', values: 0+300x8 2400x12}
+      - {series: 'hexmoor_gateway_latency_seconds_bucket{instance="a", le="0.5"}', values: 0+300x20}
+      - {series: 'hexmoor_gateway_latency_seconds_bucket{instance="a", le="+Inf"}', values: 0+300x20}
+    alert_rule_test:
+      - {alertname: HexmoorLatencyHigh, eval_time: 4m}
+      - alertname: HexmoorLatencyHigh
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "The p99 latency of a is above 100 ms."
+              runbook: docs/operations.md#a-slow-node
+  - name: A slow node is no warning about the backup
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_node_info{instance="a", role="sequencer"}', values: 1x10}
+      - {series: 'hexmoor_node_warnings{instance="a"}', values: 1x10}
+      - {series: 'hexmoor_slow_nodes{instance="a"}', values: 1x10}
+    alert_rule_test:
+      - {alertname: HexmoorBackupIncomplete, eval_time: 9m}
   - name: HexmoorNodeNotReady
     interval: 1m
     input_series:

@@ -30,7 +30,7 @@ final class AddNodeCommand extends LayoutCommand {
             names = "--role",
             required = true,
             paramLabel = "ROLE",
-            description = "gateway, relay, ledger or standby.")
+            description = "gateway, sequencer, relay, ledger or standby.")
     Role role = Role.LEDGER;
 
     @Option(names = "--zone", required = true, paramLabel = "Z", description = "0, 1 or 2.")
@@ -54,12 +54,20 @@ final class AddNodeCommand extends LayoutCommand {
     @Nullable
     Integer basePort;
 
+    @Option(
+            names = "--replaces",
+            paramLabel = "ID",
+            description = "The sequencer of the same zone that is removed once this one has caught up.")
+    @Nullable
+    String replacedId;
+
     @Override
     protected void runCommand(HexmoorClient client) throws IOException {
         ClusterFiles files = getFiles();
         boolean isLocal =
                 ClusterToml.read(files.getClusterFile()).nodes().stream().allMatch(NodeConfig::isLoopback);
         checkOption(isLocal || host != null, "--host is required, because the cluster has several machines");
+        checkOption(replacedId == null || role == Role.SEQUENCER, "--replaces needs --role sequencer");
         NodeConfig node;
         // Two commands must not choose the same id, and then overwrite each other's key.
         try (var _ = LocalCluster.lockFile(files.directory().resolve(".add-node.lock"))) {
@@ -80,8 +88,11 @@ final class AddNodeCommand extends LayoutCommand {
         Layout current = fetchLayout(client);
         String id = nodeId != null ? nodeId : chooseId(current, stored.layout(), chosenHost);
         int firstPort = basePort != null ? basePort : choosePort(current, chosenHost, isLocal);
-        UnaryOperator<Layout> change = layout -> LayoutChanges.addNode(layout, id, role, zone, chosenHost, firstPort);
+        UnaryOperator<Layout> change = layout -> replacedId == null
+                ? LayoutChanges.addNode(layout, id, role, zone, chosenHost, firstPort)
+                : LayoutChanges.replaceSequencer(layout, replacedId, id, chosenHost, firstPort);
         NodeConfig node = change.apply(current).getNode(id);
+        checkOption(node.zone() == zone, "--zone must be " + node.zone() + ", the zone of " + replacedId);
         checkOption(
                 node.isLoopback() == isLocal,
                 isLocal

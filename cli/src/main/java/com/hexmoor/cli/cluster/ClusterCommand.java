@@ -8,6 +8,7 @@ import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.ClusterValidator;
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SequencerPlacement;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.process.archive.Archives;
 import java.nio.file.Files;
@@ -104,7 +105,11 @@ public final class ClusterCommand {
                     Objects.requireNonNullElse(standbyNodeCount, Math.max(2, Math.ceilDiv(ledgers.size(), 16))),
                     Objects.requireNonNullElse(leafRelayCount, 0),
                     2);
-            return LocalCluster.create(directory.getPath(), topology, options.createSettings());
+            return LocalCluster.create(
+                    directory.getPath(),
+                    topology.withSequencerCount(
+                            Objects.requireNonNullElse(options.sequencerCount, SequencerPlacement.SMALL_GROUP_SIZE)),
+                    options.createSettings());
         }
 
         /** Accepts the options that created the cluster, and refuses those that would change its shape. */
@@ -125,6 +130,11 @@ public final class ClusterCommand {
                     standbyNodeCount,
                     ledgerCount,
                     config.findNodes(Role.STANDBY).size());
+            checkCount(
+                    "--sequencers",
+                    options.sequencerCount,
+                    Integer.MAX_VALUE,
+                    SequencerPlacement.predictVoters(config.layout()).size());
             checkCount(
                     "--gateways",
                     gatewayCount,

@@ -30,6 +30,13 @@ final class ClusterOptions {
     @Nullable
     Integer workerCount;
 
+    @Option(
+            names = "--sequencers",
+            paramLabel = "3|5",
+            description = "Sequencers (default: 3). Five survive two failures at once.")
+    @Nullable
+    Integer sequencerCount;
+
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Override a setting on every node; repeatable.")
     Map<String, String> settings = new LinkedHashMap<>();
 

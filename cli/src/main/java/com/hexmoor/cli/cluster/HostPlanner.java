@@ -6,6 +6,7 @@ import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SequencerPlacement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -26,12 +27,20 @@ final class HostPlanner {
     private HostPlanner() {}
 
     static List<NodeConfig> planNodes(List<HostsFile.Entry> entries, List<String> ledgers, int basePort) {
+        return planNodes(entries, ledgers, basePort, SequencerPlacement.SMALL_GROUP_SIZE);
+    }
+
+    /** sequencerCount applies only if the entries have no roles. */
+    static List<NodeConfig> planNodes(
+            List<HostsFile.Entry> entries, List<String> ledgers, int basePort, int sequencerCount) {
+        SequencerPlacement.validateGroupSize(sequencerCount);
         long roleCount = entries.stream().filter(entry -> entry.role() != null).count();
         if (roleCount != 0 && roleCount != entries.size()) {
             throw new IllegalArgumentException(
                     roleCount + " of " + entries.size() + " hosts have a role; give one to all or to none");
         }
-        List<NodeConfig> nodes = assignLedgers(roleCount == 0 ? assignRoles(entries, ledgers) : entries, ledgers);
+        List<NodeConfig> nodes =
+                assignLedgers(roleCount == 0 ? assignRoles(entries, ledgers, sequencerCount) : entries, ledgers);
         Map<String, Integer> nextPorts = new HashMap<>();
         List<NodeConfig> addressed = new ArrayList<>();
         for (NodeConfig node : nodes) {
@@ -43,7 +52,8 @@ final class HostPlanner {
     }
 
     /** Puts host n in its region's zone or else in zone n mod 3, and returns an entry for each node, with each role's zones in turn. */
-    private static List<HostsFile.Entry> assignRoles(List<HostsFile.Entry> hosts, List<String> ledgers) {
+    private static List<HostsFile.Entry> assignRoles(
+            List<HostsFile.Entry> hosts, List<String> ledgers, int sequencerCount) {
         if (hosts.size() < ZONE_COUNT) {
             throw new IllegalArgumentException(
                     "the hosts file has " + hosts.size() + " hosts, but each of the 3 zones needs one");
@@ -53,7 +63,8 @@ final class HostPlanner {
         for (int zone = 0; zone < ZONE_COUNT; zone++) {
             List<HostsFile.Entry> zoneHosts = listZoneHosts(hosts, zone);
             Map<Role, Integer> roleCounts = new EnumMap<>(Role.class);
-            for (HostsFile.Entry node : ZoneLayout.assignRoles(zoneHosts, zone, ledgers)) {
+            for (HostsFile.Entry node :
+                    ZoneLayout.assignRoles(zoneHosts, zone, ledgers, zone + ZONE_COUNT < sequencerCount)) {
                 nodes.add(new Ranked(roleCounts.merge(node.role(), 1, Integer::sum), node));
             }
         }

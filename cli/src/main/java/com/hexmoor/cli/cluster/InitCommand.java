@@ -6,6 +6,8 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SequencerPlacement;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.process.archive.Archives;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,7 +54,17 @@ public final class InitCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<String> ledgers = options.findLedgers().orElse(LedgerLists.createDefaults(DEFAULT_LEDGER_COUNT));
         List<HostsFile.Entry> entries = HostsFile.read(hostsFile);
-        List<NodeConfig> nodes = HostPlanner.planNodes(entries, ledgers, basePort);
+        List<NodeConfig> nodes = HostPlanner.planNodes(
+                entries,
+                ledgers,
+                basePort,
+                Objects.requireNonNullElse(options.sequencerCount, SequencerPlacement.SMALL_GROUP_SIZE));
+        long sequencerCount =
+                nodes.stream().filter(node -> node.role() == Role.SEQUENCER).count();
+        if (options.sequencerCount != null && options.sequencerCount != sequencerCount) {
+            throw new IllegalArgumentException(
+                    "--sequencers is " + options.sequencerCount + " but the hosts file lists " + sequencerCount);
+        }
         boolean hasRegions = entries.stream().anyMatch(entry -> entry.region() != null);
         Settings settings = new Settings(hasRegions ? Map.of(SettingKeys.ZONE_SCOPE.name(), "region") : Map.of())
                 .withOverrides(options.createSettings().values());

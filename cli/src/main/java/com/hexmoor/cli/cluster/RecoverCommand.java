@@ -13,7 +13,7 @@ import picocli.CommandLine.Spec;
 /** Gives the consent of {@link LostDiskRule} through the data directory, because no token can be verified without a leader. */
 @Command(
         name = "recover",
-        description = "Resume the log from the sequencer that has survived the loss of the two others' disks.")
+        description = "Resume the log from a sequencer that has survived the loss of a majority's disks.")
 public final class RecoverCommand implements Callable<Integer> {
     @Spec
     CommandSpec command;
@@ -36,7 +36,7 @@ public final class RecoverCommand implements Callable<Integer> {
         Path marker = dataDirectory.resolve(LostDiskRule.AWAITING_PATH);
         if (Files.notExists(marker)) {
             throw new IllegalArgumentException("no sequencer in " + dataDirectory
-                    + " waits for a recovery; start all three, and hexmoor status names the one that does");
+                    + " waits for a recovery; start all of them, and hexmoor status names the one that does");
         }
         if (!acceptsDataLoss) {
             throw new IllegalArgumentException(

@@ -37,8 +37,9 @@ final class ZoneLayout {
         this.ledgerCount = ledgerCount;
     }
 
-    /** Returns one entry with a role and a zone for each node. */
-    static List<HostsFile.Entry> assignRoles(List<HostsFile.Entry> hosts, int zone, List<String> ledgers) {
+    /** Returns one entry with a role and a zone for each node. A second sequencer needs a second host. */
+    static List<HostsFile.Entry> assignRoles(
+            List<HostsFile.Entry> hosts, int zone, List<String> ledgers, boolean hasSecondSequencer) {
         var layout = new ZoneLayout(zone, ledgers.size());
         List<HostsFile.Entry> remaining = new ArrayList<>(hosts);
         remaining.sort(Comparator.comparingInt(HostsFile.Entry::coreCount).reversed());
@@ -54,7 +55,25 @@ final class ZoneLayout {
                 bySize.getOrDefault(true, List.of()), new ArrayList<>(bySize.getOrDefault(false, List.of())));
         layout.splitStandbyNodes();
         layout.splitLedgerNodes(ledgers);
+        if (hasSecondSequencer) {
+            layout.addNode(layout.selectSecondSequencerHost(hosts), SEQUENCER, List.of());
+        }
         return layout.nodes;
+    }
+
+    /** Avoids the ledger nodes' hosts, which are the busiest, and then the gateways', whose chunks would need a clock round. */
+    private HostsFile.Entry selectSecondSequencerHost(List<HostsFile.Entry> hosts) {
+        return hosts.stream()
+                .filter(host -> !hasRole(host, SEQUENCER))
+                .min(Comparator.<HostsFile.Entry, Boolean>comparing(host -> hasRole(host, LEDGER))
+                        .thenComparing(host -> hasRole(host, GATEWAY))
+                        .thenComparingInt(host -> -host.coreCount()))
+                .orElseThrow(
+                        () -> new IllegalArgumentException("five sequencers need two different hosts in zone " + zone));
+    }
+
+    private boolean hasRole(HostsFile.Entry host, Role role) {
+        return findNodes(role).anyMatch(node -> node.host().equals(host.host()));
     }
 
     /** Both lists have the largest host first. */

@@ -4,6 +4,8 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SequencerPlacement;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
 import com.hexmoor.server.objects.ObjectReader;
@@ -84,11 +86,15 @@ public record RestorePoint(
         return numbers.build().sorted().distinct().count();
     }
 
-    /** Returns the old nodes that are neither removed nor idle after their replacement, with new indexes, and as if no unfinished move had started. */
+    /** Returns the old nodes that are neither removed nor idle after their replacement, with new indexes, and as if no unfinished move had started and the change of the sequencers had ended. */
     public List<NodeConfig> listSettledNodes() {
         ClusterConfig old = Backup.parseConfiguration(source);
         var nodes = new ArrayList<NodeConfig>();
+        List<NodeConfig> voters = SequencerPlacement.predictVoters(old.layout());
         for (NodeConfig node : old.findActiveNodes()) {
+            if (node.role() == Role.SEQUENCER && !voters.contains(node)) {
+                continue;
+            }
             List<Integer> ledgers = node.ledgers().stream()
                     .filter(ledger -> ledger < trees.size() && !old.layout().isMoveTarget(node.index(), ledger))
                     .toList();

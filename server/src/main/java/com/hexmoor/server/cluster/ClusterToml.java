@@ -122,7 +122,8 @@ public final class ClusterToml {
             appendRepairValues(text, layout, node);
             if (layout.sequencerChange().learners().contains(node.index())) {
                 appendValue(text, "learner", true);
-            } else if (layout.sequencerChange().leaving().contains(node.index())) {
+            }
+            if (layout.sequencerChange().leaving().contains(node.index())) {
                 appendValue(text, "leaving", true);
             } else if (layout.isRemoved(node.index())) {
                 appendValue(text, "removed", true);

@@ -141,13 +141,15 @@ public final class LayoutChanges {
         return change.build();
     }
 
-    /** Makes a learner a voter, or removes a leaving voter. Only the sequencers' leader makes this change. */
+    /** Makes a new learner a voter or a leaving voter a learner, or removes a leaving learner. Only the sequencers' leader makes this change. */
     public static Layout advanceSequencerChange(Layout layout, int nodeIndex) {
         var change = new LayoutChanges(layout);
-        if (layout.sequencerChange().leaving().contains(nodeIndex)) {
+        SequencerChange pending = layout.sequencerChange();
+        boolean isLearner = pending.learners().contains(nodeIndex);
+        if (isLearner && pending.leaving().contains(nodeIndex)) {
             change.removedNodes.add(nodeIndex);
         }
-        change.sequencerChange = layout.sequencerChange().without(nodeIndex);
+        change.sequencerChange = isLearner ? pending.without(nodeIndex) : pending.withLearner(nodeIndex);
         return change.build();
     }
 
@@ -208,7 +210,9 @@ public final class LayoutChanges {
         change.repair = change.repair.without(node.index());
         if (layout.sequencerChange().learners().contains(node.index())) {
             int cancelled = layout.sequencerChange().leaving().stream()
-                    .filter(index -> layout.nodes().get(index).zone() == node.zone())
+                    .filter(index -> layout.nodes().get(index).zone() == node.zone()
+                            && !layout.sequencerChange().learners().contains(index)
+                            && !layout.sequencerChange().leaving().contains(node.index()))
                     .findFirst()
                     .orElse(node.index());
             change.sequencerChange =

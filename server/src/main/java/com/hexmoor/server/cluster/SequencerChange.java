@@ -6,8 +6,9 @@ import java.util.stream.Stream;
 /**
  * The pending part of a change of the sequencers. The leader completes it, one voter in each layout version.
  *
- * @param learners the node indexes of the sequencers that receive the log but do not vote yet
- * @param leaving the node indexes of the voters that are removed once learners have become voters
+ * @param learners the node indexes of the sequencers that receive the log but do not vote
+ * @param leaving the node indexes of the sequencers that others replace. Each becomes a learner before it is removed, because a
+ *     removed node stops, and the others may need its answers until a majority of them knows that it no longer votes.
  */
 public record SequencerChange(List<Integer> learners, List<Integer> leaving) {
     public static final SequencerChange NONE = new SequencerChange(List.of(), List.of());

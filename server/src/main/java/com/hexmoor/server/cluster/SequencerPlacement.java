@@ -25,8 +25,16 @@ public final class SequencerPlacement {
                 sequencerCount);
     }
 
-    /** Returns the leaving voter to remove next, if the group has more voters than it keeps. */
-    public static Optional<NodeConfig> findSurplusVoter(Layout layout) {
+    /** Returns the leaving sequencer that can take its next step: a learner, or a voter if the group has more than it keeps. */
+    public static Optional<NodeConfig> findSurplusSequencer(Layout layout) {
+        return layout.sequencerChange().leaving().stream()
+                .filter(layout.sequencerChange().learners()::contains)
+                .map(layout.nodes()::get)
+                .findFirst()
+                .or(() -> findSurplusVoter(layout));
+    }
+
+    private static Optional<NodeConfig> findSurplusVoter(Layout layout) {
         List<NodeConfig> voters = layout.findVoters();
         List<NodeConfig> remaining = excludeLeaving(layout, voters);
         return voters.stream()
@@ -40,10 +48,27 @@ public final class SequencerPlacement {
     public static List<NodeConfig> findPromotableLearners(Layout layout) {
         List<NodeConfig> remaining = excludeLeaving(layout, layout.findVoters());
         return layout.sequencerChange().learners().stream()
-                .filter(_ -> findSurplusVoter(layout).isEmpty())
+                .filter(_ -> findSurplusSequencer(layout).isEmpty())
                 .map(layout.nodes()::get)
                 .filter(learner ->
                         computeFinalSize(layout) == LARGE_GROUP_SIZE || countInZone(remaining, learner.zone()) == 0)
+                .toList();
+    }
+
+    /** Returns the sequencers that are voters once the layout's change has ended. */
+    public static List<NodeConfig> predictVoters(Layout layout) {
+        return findSurplusSequencer(layout)
+                .or(() -> findPromotableLearners(layout).stream().findFirst())
+                .map(node -> predictVoters(LayoutChanges.advanceSequencerChange(layout, node.index())))
+                .orElseGet(layout::findVoters);
+    }
+
+    /** Returns the voters in the order in which a node of zone reads the log from them: its own zone's first. */
+    public static List<NodeConfig> rankVoters(Layout layout, int zone) {
+        return layout.findVoters().stream()
+                .sorted(Comparator.<NodeConfig>comparingInt(voter -> Math.floorMod(voter.zone() - zone, ZONE_COUNT))
+                        .thenComparing(
+                                voter -> layout.sequencerChange().leaving().contains(voter.index())))
                 .toList();
     }
 
@@ -51,8 +76,8 @@ public final class SequencerPlacement {
         SequencerChange change = layout.sequencerChange();
         require(
                 listIndexes(layout.findSequencers()).containsAll(change.learners())
-                        && listIndexes(layout.findVoters()).containsAll(change.leaving()),
-                "only a sequencer can be a learner, and only a voting sequencer can be leaving");
+                        && listIndexes(layout.findSequencers()).containsAll(change.leaving()),
+                "only a sequencer can be a learner or be leaving");
         List<NodeConfig> remaining = excludeLeaving(layout, layout.findSequencers());
         require(
                 remaining.size() <= LARGE_GROUP_SIZE

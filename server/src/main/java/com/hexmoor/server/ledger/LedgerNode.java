@@ -49,10 +49,10 @@ public final class LedgerNode implements HostingNode {
     /** The hosts that wait for the others to release their heap. */
     private final List<ReplicaHost> unopenedHosts = new ArrayList<>();
 
-    private final List<NodeConfig> sequencers;
-
-    /** The sequencers that have answered since the start. Until two have, the layout may lack this node's ledgers. */
+    /** The sequencers that have answered since the start. Until a majority has, the layout may lack this node's ledgers. */
     private final BitSet answeringSequencers = new BitSet();
+
+    private boolean isLayoutConfirmed;
 
     private final RelayConnections relays;
     private final ReadyList readyList;
@@ -71,7 +71,6 @@ public final class LedgerNode implements HostingNode {
         this.runtime = runtime;
         readyList = new ReadyList(runtime);
         services = NodeServices.create(runtime, readyList::requestSweep);
-        sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         warnings = new CapacityWarnings(runtime.getArchive() != null);
         runtime.registerMetric(
                 "hexmoor_account_heap_ratio",
@@ -115,7 +114,7 @@ public final class LedgerNode implements HostingNode {
                 readyList.requestSweep();
             }
             case LOG_END -> {
-                answeringSequencers.set(link.getPeer());
+                recordSequencerAnswer(link.getPeer());
                 LogEnd reply = SchemaMessages.parseBody(LogEnd.parser(), message);
                 hosts.forEach(host -> host.onLogEnd(link.getPeer(), reply.getRequestNanos(), reply.getLastPosition()));
                 readyList.requestSweep();
@@ -176,7 +175,7 @@ public final class LedgerNode implements HostingNode {
                 hosts.forEach(ReplicaHost::applyHeapShare);
             }
 
-            if (isLayoutConfirmed() && !runtime.isLayoutDisputed()) {
+            if (isLayoutConfirmed && !runtime.isLayoutDisputed()) {
                 retiredReplicas.pollVoters();
             }
             if (nowNanos >= nextSampleNanos) {
@@ -205,8 +204,8 @@ public final class LedgerNode implements HostingNode {
         if (shadow != null) {
             shadow.addProblems(problems);
         }
-        if (!isLayoutConfirmed()) {
-            problems.add("it waits for two sequencers to confirm which ledgers it hosts");
+        if (!isLayoutConfirmed) {
+            problems.add("it waits for a majority of the sequencers to confirm which ledgers it hosts");
         }
         if (!relays.hasRelayForEveryLedger(nowNanos)) {
             problems.add("it waits for a relay that follows the log");
@@ -221,7 +220,7 @@ public final class LedgerNode implements HostingNode {
         double diskDaysLeft = services.historyVolume().estimateDaysLeft();
         return new NodeStatus(
                 freeDiskBytes >= diskReserveBytes
-                        && isLayoutConfirmed()
+                        && isLayoutConfirmed
                         && !services.memory().isAboveAccountLimit()
                         && hosts.stream().allMatch(ReplicaHost::isReady),
                 false,
@@ -314,19 +313,26 @@ public final class LedgerNode implements HostingNode {
     }
 
     private void requestLogEndIfNeeded() {
-        if (!isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
+        if (!isLayoutConfirmed || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
             sendToSequencers(SchemaMessages.encodeMessage(
                     FetchLogEnd.newBuilder().setSendNanos(runtime.getNanoTime()).build()));
         }
     }
 
-    private boolean isLayoutConfirmed() {
-        return answeringSequencers.cardinality() > sequencers.size() / 2;
+    private void recordSequencerAnswer(int sequencer) {
+        answeringSequencers.set(sequencer);
+        List<NodeConfig> voters = runtime.getCluster().layout().findVoters();
+        isLayoutConfirmed |= voters.stream()
+                        .filter(voter -> answeringSequencers.get(voter.index()))
+                        .count()
+                > voters.size() / 2;
     }
 
     private void sendToSequencers(ByteWriter message) {
-        sequencers.forEach(
-                sequencer -> services.peers().getLink(sequencer.index()).send(message));
+        runtime.getCluster()
+                .findNodes(Role.SEQUENCER)
+                .forEach(
+                        sequencer -> services.peers().getLink(sequencer.index()).send(message));
     }
 
     private ReplicaHost getHost(int ledger) {

@@ -60,11 +60,7 @@ public record AdminCommand(long callerTokenId, long knownRevocationCount, int en
             return findTokenRefusal(tokens, limits, nowNanos);
         }
         try {
-            Layout next = Layout.decode(new ByteReader(payload));
-            if (next.findSequencers().size() != layout.findSequencers().size()) {
-                throw new IllegalArgumentException("the sequencers are fixed; move one with hexmoor replace");
-            }
-            LayoutChanges.validateSuccessor(layout, next);
+            LayoutChanges.validateSuccessor(layout, Layout.decode(new ByteReader(payload)));
             return null;
         } catch (IllegalArgumentException e) {
             return new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));

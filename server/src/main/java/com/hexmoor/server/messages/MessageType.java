@@ -74,7 +74,7 @@ public enum MessageType {
     /** Reply to FETCH_LOG_SEGMENT: the committed entries of the first such segment, or nothing. */
     LOG_SEGMENT(9),
 
-    /** Between sequencers: long wall-clock time of the sender, then a RaftMessage. */
+    /** Between sequencers: long wall-clock time and varint layout version of the sender, then a RaftMessage. */
     RAFT(10),
 
     HELLO(20, GatewayHello.class),

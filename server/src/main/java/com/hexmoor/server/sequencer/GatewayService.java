@@ -33,6 +33,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +129,11 @@ final class GatewayService {
             gateway.hasTokenUpdate = false;
             sendLeaderState(gateway);
         }
+    }
+
+    /** Returns a view of the links on which gateways have sent their hello. */
+    Set<Link> getLinks() {
+        return gateways.keySet();
     }
 
     long getDeferredBytes() {

@@ -21,6 +21,8 @@ import com.hexmoor.server.schema.FetchLogEnd;
 import com.hexmoor.server.schema.LogEnd;
 import com.hexmoor.server.sequencer.archive.CatalogService;
 import com.hexmoor.server.sequencer.batching.Proposer;
+import com.hexmoor.server.sequencer.health.LeaderHandover;
+import com.hexmoor.server.sequencer.health.SlowNodeMonitor;
 import com.hexmoor.server.sequencer.log.DiskSpace;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.sequencer.log.SegmentLog;
@@ -57,7 +59,9 @@ public final class SequencerNode implements Node {
     private final SliceService slices;
     private final LogCutoffs cutoffs;
     private final LogRetention retention;
-    private final RoundTripMonitor roundTrips;
+    private final LeaderHandover handover;
+    private final SlowNodeMonitor slowNodes;
+    private final SequencerChanges sequencerChanges;
     private final CatalogService catalog;
     private final AccountQuotaReports quotaReports = new AccountQuotaReports();
     private final long maxUnwrittenBytes;
@@ -95,7 +99,9 @@ public final class SequencerNode implements Node {
                 new CommittedBatches(raft, log, committedState, runtime.createBackgroundQueue("cutoff-read")));
         slices = new SliceService(runtime, raft, log, hasher, committedState);
         retention = new LogRetention(runtime, raft, log, committedState);
-        roundTrips = new RoundTripMonitor(runtime);
+        sequencerChanges = new SequencerChanges(runtime, raft, committedState);
+        handover = new LeaderHandover(runtime);
+        slowNodes = new SlowNodeMonitor(runtime);
 
         runtime.registerMetric("hexmoor_sequencer_position", "The committed position.", committedState::getPosition);
         runtime.registerMetric(
@@ -139,12 +145,15 @@ public final class SequencerNode implements Node {
             case STORE_REPORT -> catalog.onStoreReport(link, message, raft.isTrusted());
             case REPORT_ROOTS -> catalog.onReportRoots(link, message);
             case FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);
-            case CLOCK ->
+            case CLOCK -> {
                 raft.onClock(
                         link,
                         SchemaMessages.parseBody(ClockReading.parser(), message).getEpochMillis());
-            case PING -> roundTrips.onPing(link, message);
-            case PONG -> roundTrips.onPong(link, message);
+                handover.onProbeReply(link);
+                slowNodes.onReply(link);
+            }
+            case PING -> handover.onPing(link, message);
+            case PONG -> handover.onPong(link, message);
             default -> throw new MalformedDataException("a sequencer does not accept message type=" + type);
         }
     }
@@ -177,9 +186,7 @@ public final class SequencerNode implements Node {
             retention.resetReportedZones();
         }
         catalog.sendStoreReport(nowNanos);
-        if (roundTrips.checkLeader(raft.hasHealthyQuorum(), committedState.getPosition(), nowNanos)) {
-            raft.transferLeadership();
-        }
+        checkHandover(nowNanos);
         long deadlineNanos = proposer == null ? Long.MAX_VALUE : appendBatches(proposer, nowNanos);
         if (proposer != null && raft.hasCommittedInTerm() && !raft.isTransferring()) {
             // Tokens and moves wait while the log may be lost, because a new token or layout version would hide the
@@ -187,6 +194,7 @@ public final class SequencerNode implements Node {
             if (!mayLogBeLost()) {
                 proposer.applyAdminTokenHash();
                 retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
+                sequencerChanges.advanceChange(proposer, nowNanos);
                 AccountQuotas quotas =
                         quotaReports.pollUpdate(proposer.getState().getAccountQuotas(), nowNanos);
                 if (quotas != null) {
@@ -203,6 +211,8 @@ public final class SequencerNode implements Node {
                 Math.min(deadlineNanos, raft.sendOutput(nowNanos, proposer != null && proposer.getPendingBytes() > 0));
         deadlineNanos = Math.min(deadlineNanos, batchFeed.sendOutput(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, assembler.doWork(nowNanos));
+        deadlineNanos =
+                Math.min(deadlineNanos, Math.min(handover.getNextCheckNanos(), slowNodes.sendProbesIfDue(nowNanos)));
         gateways.sendOutput(nowNanos, hasCreatedLedgers() && !mayLogBeLost() && !isNewLogUnconfirmed());
         slices.startScans();
         answerLogEndRequests();
@@ -249,7 +259,8 @@ public final class SequencerNode implements Node {
                 committedState.getPosition(),
                 List.of(),
                 problems,
-                catalog.listWarnings(),
+                Stream.concat(catalog.listWarnings().stream(), slowNodes.listWarnings().stream())
+                        .toList(),
                 null);
     }
 
@@ -263,6 +274,18 @@ public final class SequencerNode implements Node {
         this.onStopped = onStopped;
         stopDeadlineNanos = runtime.getNanoTime() + SHUTDOWN_TIMEOUT_NANOS;
         raft.transferLeadership();
+    }
+
+    private void checkHandover(long nowNanos) {
+        if (nowNanos >= handover.getNextCheckNanos()) {
+            var state = new LeaderHandover.LocalState(
+                    raft.hasHealthyQuorum(),
+                    raft.isTrusted() && raft.isCurrent() && !isStopping && log.getDiskSpace() == DiskSpace.SUFFICIENT,
+                    retention.hasReportsFromTwoZones(),
+                    log.isNearReserve());
+            handover.findSuccessor(state, gateways.getLinks(), committedState.getPosition(), nowNanos)
+                    .ifPresent(raft::transferLeadership);
+        }
     }
 
     private void answerLogEndRequests() {

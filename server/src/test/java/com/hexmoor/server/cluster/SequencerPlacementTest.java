@@ -58,14 +58,19 @@ class SequencerPlacementTest {
     private static List<String> listSteps(Layout start) {
         var steps = new ArrayList<String>();
         for (Layout layout = start; ; ) {
-            Optional<NodeConfig> surplus = SequencerPlacement.findSurplusVoter(layout);
+            Optional<NodeConfig> surplus = SequencerPlacement.findSurplusSequencer(layout);
             List<NodeConfig> learners = SequencerPlacement.findPromotableLearners(layout);
             if (surplus.isEmpty() && learners.isEmpty()) {
                 return steps;
             }
             NodeConfig node = surplus.orElseGet(learners::getFirst);
-            steps.add((surplus.isPresent() ? "-" : "+") + node.id());
+            int voterCount = layout.findVoters().size();
             layout = LayoutChanges.advanceSequencerChange(layout, node.index());
+            assertThat(layout.findVoters())
+                    .hasSize(voterCount + (layout.isRemoved(node.index()) ? 0 : surplus.isPresent() ? -1 : 1));
+            if (surplus.isEmpty() || layout.isRemoved(node.index())) {
+                steps.add((surplus.isPresent() ? "-" : "+") + node.id());
+            }
             ClusterValidator.validateLayout(layout);
         }
     }

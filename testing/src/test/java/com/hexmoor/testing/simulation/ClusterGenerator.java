@@ -10,6 +10,7 @@ import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -37,6 +38,9 @@ final class ClusterGenerator {
 
     /** An override that only the simulator has: the size limit of a message between nodes. */
     private static final String MAX_MESSAGE_BYTES = "max_message_bytes";
+
+    /** An override that only the simulator has: 3 or 5. */
+    static final String SEQUENCER_COUNT = "sequencers";
 
     private final RandomChoices gatewayLimitRandom;
     private final RandomChoices messageLimitRandom;
@@ -80,9 +84,11 @@ final class ClusterGenerator {
         }
         settings.putAll(overrides);
         int maxMessageBytes = drawMessageLimit();
+        int sequencerCount = Integer.parseInt(Objects.requireNonNullElse(settings.remove(SEQUENCER_COUNT), "3"));
         var cluster = new SimulatedCluster(
                 random.source().nextLong(),
-                topology.createCluster(new UUID(0, 1), TokenSecrets.hashSecret(ADMIN_TOKEN), new Settings(settings)));
+                topology.withSequencerCount(sequencerCount)
+                        .createCluster(new UUID(0, 1), TokenSecrets.hashSecret(ADMIN_TOKEN), new Settings(settings)));
         cluster.getNetwork().setMaxMessageBytes(maxMessageBytes);
         cluster.getNetwork().setMeanLatencyNanos(random.drawLogUniform(50, 5000) * MICROSECOND);
         cluster.getNetwork().setSocketBufferBytes(random.drawLogUniform(64, 1 << 16));

@@ -104,7 +104,8 @@ final class ClusterRollback {
         run.recordFault("ROLLBACK_DURING_OUTAGE");
         SimulatedArchive store = run.stores.getCurrentStore();
         store.setFailureProbability(1);
-        List<SimulatedMachine> sequencers = context.findMachines(node -> node.role() == Role.SEQUENCER);
+        List<SimulatedMachine> sequencers = context.findMachines(node -> node.role() == Role.SEQUENCER
+                && !context.getCluster().getConfig().layout().isRemoved(node.index()));
         // Trust in a damaged disk can lose operations that were acknowledged before the copy.
         if (sequencers.stream().noneMatch(run.supervisor::isDamaged)) {
             restartAll(

@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Alters durable data, within what the promises cover: of the sequencers, and of the ledger nodes, only one zone at a
- * time has damaged data. The damage may move to another zone as soon as each damaged node has
+ * Alters durable data, within what the promises cover: only a minority of the sequencers, and one zone of the ledger nodes, has
+ * damaged data at a time. The damage may move elsewhere as soon as each damaged node has
  * reported ready, which is all that an operator sees. Any standby may be damaged.
  */
 final class DiskDamage {
@@ -36,6 +36,8 @@ final class DiskDamage {
     /** The machines that have not reported ready since their disk was replaced. */
     private final Set<SimulatedMachine> recoveringMachines = new LinkedHashSet<>();
 
+    private final Set<Integer> damagedSequencers = new LinkedHashSet<>();
+    private final int maxDamagedSequencerCount;
     private final Consumer<SimulatedMachine> onRecovered;
     private @Nullable Copy divergedCopy;
 
@@ -45,6 +47,8 @@ final class DiskDamage {
         this.context = context;
         this.supervisor = supervisor;
         random = context.getRandom();
+        maxDamagedSequencerCount =
+                (context.getCluster().getConfig().layout().findVoters().size() - 1) / 2;
     }
 
     /** Returns candidate if its data may be damaged now, and otherwise a machine whose data may. */
@@ -119,6 +123,12 @@ final class DiskDamage {
     private void recordDamage(SimulatedMachine machine, String description) {
         NodeConfig node = machine.getConfig();
         context.getScheduler().trace(() -> "damage " + node.id() + ": " + description);
+        if (node.role() == Role.SEQUENCER) {
+            if (hasRecovered(Role.SEQUENCER)) {
+                damagedSequencers.clear();
+            }
+            damagedSequencers.add(node.index());
+        }
         Integer previousZone = damagedZones.put(node.role(), node.zone());
         if (previousZone != null && previousZone != node.zone()) {
             context.getStatistics().addCount("fault.damage_in_another_zone." + node.role(), 1);
@@ -130,7 +140,11 @@ final class DiskDamage {
         return switch (node.role()) {
             case RELAY, GATEWAY, SPARE -> false;
             case STANDBY -> true;
-            case SEQUENCER, LEDGER ->
+            case SEQUENCER ->
+                damagedSequencers.contains(node.index())
+                        || damagedSequencers.size() < maxDamagedSequencerCount
+                        || hasRecovered(Role.SEQUENCER);
+            case LEDGER ->
                 damagedZones.getOrDefault(node.role(), node.zone()) == node.zone() || hasRecovered(node.role());
         };
     }

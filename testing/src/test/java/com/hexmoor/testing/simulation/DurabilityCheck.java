@@ -1,6 +1,5 @@
 package com.hexmoor.testing.simulation;
 
-import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -10,7 +9,7 @@ import java.util.List;
 
 /**
  * Checks directly that what clients have seen is durable on a majority of sequencers. Losing such data end to end takes
- * a power loss on all three within one fsync's time, which random faults almost never achieve.
+ * a power loss on all of them within one fsync's time, which random faults almost never achieve.
  */
 final class DurabilityCheck {
     private static final int SAMPLE_COUNT = 8;
@@ -36,12 +35,13 @@ final class DurabilityCheck {
     private void checkDisks() {
         long position = context.getHistory().getObservedPosition();
         // A damaged disk may have held the position before the damage.
-        List<Long> durablePositions = context.findMachines(node -> node.role() == Role.SEQUENCER).stream()
+        List<Long> durablePositions = context.getCluster().getConfig().layout().findVoters().stream()
+                .map(voter -> context.getCluster().getMachine(voter.index()))
                 .map(machine -> supervisor.isDamaged(machine) ? Long.MAX_VALUE : recoverLastPosition(machine))
                 .sorted()
                 .toList();
         PromiseViolation.require(
-                durablePositions.get(1) >= position,
+                durablePositions.get(durablePositions.size() / 2) >= position,
                 "acknowledged means durable on a majority",
                 () -> "a client saw position=" + position + ", but the sequencers' disks end at " + durablePositions);
     }

@@ -53,7 +53,6 @@ class PinnedLogTest {
     }
 
     @Test
-    @ExpectedFailure("USD is admitted")
     void healthyLedgerIsAdmittedWhileOnlyTheLeaderIsNearItsDiskReserve() {
         var cluster = new DamageCluster(Map.of("log_minimum_free_bytes", "10000000"));
         SimulatedMachine leader = cluster.context.getCluster().getMachines().stream()

@@ -34,6 +34,7 @@ final class Simulation {
     private final HoldTraffic holds;
     private final EventTraffic events;
     private final Reconfiguration reconfiguration;
+    private final SequencerChangeFaults sequencerChanges;
     private final RandomChoices archiveRandom;
     private final ArchiveFaults archiveFaults;
     private final CongestionFaults congestion;
@@ -49,11 +50,13 @@ final class Simulation {
         archiveRandom = ArchiveFaults.createRandom(seed);
         Map<String, String> settings = ArchiveFaults.drawSettings(archiveRandom);
         settings.putAll(EventTraffic.drawSettings(seed));
+        settings.putAll(SequencerChangeFaults.drawSettings(seed));
         settings.putAll(settingOverrides);
         String forcedDivergence = settings.remove(DivergenceFaults.KINDS_OVERRIDE);
         String forcedHolds = settings.remove(HoldTraffic.ENABLED_OVERRIDE);
         String forcedControls = settings.remove(ControlOptions.ENABLED_OVERRIDE);
         String forcedEvents = settings.remove(EventTraffic.ENABLED_OVERRIDE);
+        String forcedSequencerChanges = settings.remove(SequencerChangeFaults.ENABLED_OVERRIDE);
         SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
         context = new SimulationContext(cluster, scenario, random);
         context.setForcedDivergence(forcedDivergence);
@@ -72,6 +75,7 @@ final class Simulation {
         holds = new HoldTraffic(context, workload, seed, forcedHolds);
         events = new EventTraffic(context, workload, approvals, seed, forcedEvents);
         reconfiguration = new Reconfiguration(context, workload, seed);
+        sequencerChanges = new SequencerChangeFaults(context, reconfiguration, seed, forcedSequencerChanges);
     }
 
     Scheduler getScheduler() {
@@ -90,6 +94,7 @@ final class Simulation {
             context.getCluster().getNetwork().heal();
             supervisor.restoreAll();
             reconfiguration.requireFinished();
+            sequencerChanges.requireFinished();
             requireFinished("a healed cluster finishes every operation");
             approvals.requireFinished();
             holds.requireFinished();
@@ -157,6 +162,7 @@ final class Simulation {
             faults.scheduleDivergence(trafficNanos, seed);
             fileFaults = faults.scheduleFileFaults(trafficNanos, seed);
             reconfiguration.scheduleChanges(trafficNanos);
+            sequencerChanges.scheduleIfDrawn(trafficNanos);
             approvals.scheduleIfDrawn(trafficNanos);
             holds.scheduleIfDrawn(trafficNanos);
             archiveFaults.scheduleFaults(trafficNanos);

@@ -29,7 +29,8 @@ class SimulationTest {
 
     /**
      * Seeds that have failed. A change to a node shifts their delays, but they keep their topology, settings and bursts.
-     * Each cause also has a scripted test, which docs/internals/testing.md lists. They failed without holds, so they draw none.
+     * Each cause also has a scripted test, which docs/internals/testing.md lists. They failed without holds
+     * and with three fixed sequencers, so they draw no others.
      */
     @ParameterizedTest
     @ValueSource(
@@ -47,6 +48,10 @@ class SimulationTest {
                                 "false",
                                 EventTraffic.ENABLED_OVERRIDE,
                                 "false",
+                                SequencerChangeFaults.ENABLED_OVERRIDE,
+                                "false",
+                                ClusterGenerator.SEQUENCER_COUNT,
+                                "3",
                                 ControlOptions.ENABLED_OVERRIDE,
                                 "false"))::run)
                 .doesNotThrowAnyException();

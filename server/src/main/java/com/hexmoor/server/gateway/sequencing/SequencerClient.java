@@ -6,7 +6,6 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.messages.AccountQuotas;
@@ -28,7 +27,9 @@ import com.hexmoor.server.schema.LeaderState;
 import com.hexmoor.server.schema.TokenTableUpdate;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +75,10 @@ public final class SequencerClient {
     private final long session;
     private final Listener listener;
     private final PeerLinks peerLinks;
-    private final List<NodeConfig> sequencers;
-    private final @Nullable Link[] helloLinks;
+
+    /** The link to each sequencer on which the hello was sent, by node index. */
+    private final Map<Integer, Link> helloLinks = new TreeMap<>();
+
     private final ChunkCopier copier;
     private final ChunkQueue chunks;
     private final TokenCache tokens;
@@ -83,6 +86,8 @@ public final class SequencerClient {
     private final KnownHistory history = new KnownHistory();
     private final ByteWriter out = new ByteWriter();
 
+    private @Nullable Layout layout;
+    private List<Integer> sequencers = List.of();
     private @Nullable Link leaderLink;
     private long leaderTerm;
     private @Nullable LowerTermLeader lowerTermLeader;
@@ -105,8 +110,6 @@ public final class SequencerClient {
         chunks = new ChunkQueue(session, copier);
         tokens = new TokenCache(listener::onTokenTableChanged);
         this.peerLinks = peerLinks;
-        sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
-        helloLinks = new Link[sequencers.size()];
     }
 
     public KnownHistory getHistory() {
@@ -262,7 +265,7 @@ public final class SequencerClient {
     /** Sends what is pending, and returns the time at which to call again at the latest. */
     public long doWork(long nowNanos) {
         sendHellos();
-        tokens.sendChecksIfDue(helloLinks, nowNanos);
+        tokens.sendChecksIfDue(helloLinks.values(), nowNanos);
         reads.expireRequests(nowNanos);
         long deadlineNanos = nowNanos + GatewayProtocol.HEARTBEAT_INTERVAL_NANOS;
         Link link = leaderLink;
@@ -285,11 +288,16 @@ public final class SequencerClient {
                 .build()));
     }
 
+    @SuppressWarnings("ReferenceEquality") // Each change of the layout creates a new instance.
     private void sendHellos() {
-        for (int index = 0; index < helloLinks.length; index++) {
-            Link link = peerLinks.getLink(sequencers.get(index).index());
-            if (!link.equals(helloLinks[index])) {
-                helloLinks[index] = link;
+        if (layout != runtime.getCluster().layout()) {
+            layout = runtime.getCluster().layout();
+            sequencers = layout.findSequencers().stream().map(NodeConfig::index).toList();
+            helloLinks.keySet().retainAll(sequencers);
+        }
+        for (int sequencer : sequencers) {
+            Link link = peerLinks.getLink(sequencer);
+            if (!link.equals(helloLinks.put(sequencer, link))) {
                 sendHello(link);
             }
         }

@@ -9,6 +9,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.schema.CheckTokens;
 import com.hexmoor.server.schema.TokenTableUpdate;
 import com.hexmoor.server.schema.TokenVersion;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -96,7 +97,7 @@ final class TokenCache {
         }
     }
 
-    void sendChecksIfDue(@Nullable Link[] sequencerLinks, long nowNanos) {
+    void sendChecksIfDue(Collection<Link> sequencerLinks, long nowNanos) {
         if (table == null || nowNanos < nextCheckNanos) {
             return;
         }
@@ -106,11 +107,7 @@ final class TokenCache {
                 .setTableVersion(getVersion())
                 .setTableChecksum(getChecksum())
                 .build());
-        for (Link link : sequencerLinks) {
-            if (link != null) {
-                link.send(check);
-            }
-        }
+        sequencerLinks.forEach(link -> link.send(check));
     }
 
     private @Nullable TokenTable applyUpdate(TokenTableUpdate update) {

@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SequencerPlacement;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.input.Inbox;
 import com.hexmoor.server.ledger.input.OutcomeCheck;
@@ -52,8 +53,8 @@ public final class CatchUp {
     /** An undecided operation takes about 20 times the size of its item. */
     private final int maxSliceBytes;
 
-    /** The node indexes of the sequencers, in the order in which they are asked. */
-    private final List<Integer> sequencers;
+    /** The node index of the sequencer that has last supplied a slice, or -1. */
+    private int lastSequencer = -1;
 
     /** Null while the replica follows a relay. */
     private @Nullable SiblingPositions positions;
@@ -95,12 +96,6 @@ public final class CatchUp {
         int maxWindowBytes = runtime.getCluster().settings().get(SettingKeys.HISTORY_FETCH_BYTES);
         windowBytes = (int)
                 Math.min(maxWindowBytes, Math.max(4096, Math.min(memoryBytes / 32.0, maxWindowBytes * relativeLoad)));
-        sequencers = new ArrayList<>(runtime.getCluster().findNodes(Role.SEQUENCER).stream()
-                .map(NodeConfig::index)
-                .toList());
-        // Each zone starts with its own sequencer, because a sequencer serves one slice at a time, and every replica
-        // may need the log at once.
-        Collections.rotate(sequencers, -runtime.getSelf().zone());
     }
 
     public int getWindowBytes() {
@@ -212,7 +207,7 @@ public final class CatchUp {
 
     /** Returns whether the reply of peer has ended. */
     private boolean addInput(int peer, ByteReader reply, SiblingPositions known) {
-        if (sequencers.contains(peer)) {
+        if (isSequencer(peer)) {
             addSlice(peer, reply);
             return true;
         }
@@ -247,7 +242,7 @@ public final class CatchUp {
             Slice.Received slice = Slice.decode(reply);
             if (slice.end().position() > slice.start().position()
                     && recordAdmission(peer, inbox.addSlice(slice, false))) {
-                Collections.rotate(sequencers, -sequencers.indexOf(peer));
+                lastSequencer = peer;
             }
         } else if (status == Slice.STATUS_CONTRADICTED) {
             setContradicted();
@@ -278,9 +273,28 @@ public final class CatchUp {
                         known.rankSiblingsAhead(getPosition()).stream()
                                 .filter(sibling ->
                                         unhashedCheck.mayFetchHistory() && !client.isExcluded(ledger, sibling)),
-                        isLogDue ? sequencers.stream() : Stream.empty())
+                        isLogDue ? listSequencers().stream() : Stream.empty())
                 .map(peer -> new Route(peer, false))
                 .toList();
+    }
+
+    /**
+     * Returns the node indexes of the sequencers, in the order in which they are asked. Each zone starts with its own, because a
+     * sequencer serves one slice at a time, and every replica may need the log at once.
+     */
+    private List<Integer> listSequencers() {
+        var sequencers = new ArrayList<>(
+                SequencerPlacement.rankVoters(
+                                runtime.getCluster().layout(), runtime.getSelf().zone())
+                        .stream()
+                        .map(NodeConfig::index)
+                        .toList());
+        Collections.rotate(sequencers, -Math.max(0, sequencers.indexOf(lastSequencer)));
+        return sequencers;
+    }
+
+    private boolean isSequencer(int peer) {
+        return runtime.getCluster().getPeer(peer).role() == Role.SEQUENCER;
     }
 
     /** Fetches one window of input from the first source that has any. */
@@ -312,7 +326,7 @@ public final class CatchUp {
         @Override
         protected ByteWriter encodeRequest(Attempt attempt, long nowNanos) {
             LogCursor cursor = inbox.getCursor();
-            boolean isToSequencer = sequencers.contains(attempt.getRoute().peer());
+            boolean isToSequencer = isSequencer(attempt.getRoute().peer());
             hasAskedSequencer |= isToSequencer;
             MessageLite body = isToSequencer
                     ? FetchSlice.newBuilder()

@@ -1,13 +1,13 @@
 package com.hexmoor.server.relay.log;
 
+import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SequencerPlacement;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.chunks.RecordSelection;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,8 @@ public final class LogSubscription {
     private static final long HOME_PROBE_INTERVAL_NANOS = 2_000_000_000;
 
     private final NodeRuntime runtime;
-    private final List<NodeConfig> sequencers;
+    private Layout layout;
+    private List<NodeConfig> sequencers;
     private BitSet requiredLedgers = new BitSet();
 
     /** The ledgers that the present subscriptions may lack. */
@@ -45,14 +46,14 @@ public final class LogSubscription {
     public LogSubscription(NodeRuntime runtime) {
         this.runtime = runtime;
         lastHeardNanos = runtime.getNanoTime();
-        int zone = runtime.getSelf().zone();
-        sequencers = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
-                .sorted(Comparator.comparingInt(node -> Math.floorMod(node.zone() - zone, 3)))
-                .toList();
+        layout = runtime.getCluster().layout();
+        sequencers = SequencerPlacement.rankVoters(layout, runtime.getSelf().zone());
         runtime.registerMetric(
                 "hexmoor_relay_sequencer_zone",
                 "The zone of the sequencer that feeds this relay.",
-                () -> Math.floorMod(zone + sequencerIndex, 3));
+                () -> sequencers
+                        .get(Math.floorMod(sequencerIndex, sequencers.size()))
+                        .zone());
     }
 
     public boolean isLive(long nowNanos) {
@@ -108,6 +109,7 @@ public final class LogSubscription {
     }
 
     public long doWork(long afterPosition, long nowNanos) {
+        updateSequencers();
         if (link != null && (!link.isOpen() || nowNanos >= timeoutNanos)) {
             closeLink();
         }
@@ -135,6 +137,25 @@ public final class LogSubscription {
             closeProbe();
         }
         return from.equals(link);
+    }
+
+    /** Keeps the present subscription, unless its sequencer has been removed. */
+    @SuppressWarnings("ReferenceEquality") // Each change of the layout creates a new instance.
+    private void updateSequencers() {
+        if (layout == runtime.getCluster().layout()) {
+            return;
+        }
+        layout = runtime.getCluster().layout();
+        List<NodeConfig> ranked =
+                SequencerPlacement.rankVoters(layout, runtime.getSelf().zone());
+        if (!ranked.equals(sequencers)) {
+            sequencers = ranked;
+            sequencerIndex = link == null ? -1 : ranked.indexOf(layout.nodes().get(link.getPeer()));
+            closeProbe();
+            if (sequencerIndex < 0) {
+                closeLink();
+            }
+        }
     }
 
     private Link subscribe(int index, long afterPosition) {

@@ -13,15 +13,14 @@ import com.hexmoor.server.schema.StoreReport;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.state.LogCatalog;
 import com.hexmoor.server.sequencer.state.SequencerState;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the log with what the sequencers have read in their stores. Once two sequencers have restarted together, only the
- * archive tells current disks from old or empty ones. So after each start, and each election without two trusted votes, a sequencer
+ * Compares the log with what the sequencers have read in their stores. Once a majority of the sequencers has restarted together, only the
+ * archive tells current disks from old or empty ones. So after each start, and each election without a majority of trusted votes, a sequencer
  * needs new answers from the stores, or the report of a peer that the log has passed this check since.
  */
 final class RollbackCheck {
@@ -37,7 +36,6 @@ final class RollbackCheck {
             ": the sequencers have lost data, and admit nothing. Restore from the archive, or set another archive_url to abandon it.";
 
     private final NodeRuntime runtime;
-    private final List<Integer> peers;
     private final SegmentLog log;
     private final PeerLinks links;
     private final long restoredPosition;
@@ -60,10 +58,6 @@ final class RollbackCheck {
         this.log = log;
         this.restoredPosition = restoredPosition;
         links = new PeerLinks(runtime);
-        peers = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
-                .map(NodeConfig::index)
-                .filter(index -> index != runtime.getSelf().index())
-                .toList();
         // The override does not apply to a new log, because a log with just the ledgers' creations is not the disk that
         // the operator has vouched for.
         boolean isOverridden = !isLogNew()
@@ -104,7 +98,8 @@ final class RollbackCheck {
             ByteWriter message = SchemaMessages.encodeMessage(report.toBuilder()
                     .setHasPassed(hasPassed && findConflict(state) == null)
                     .build());
-            peers.forEach(peer -> links.getLink(peer).send(message));
+            streamPeers().forEach(peer -> links.getLink(peer).send(message));
+            reports.keySet().removeIf(runtime.getCluster().layout()::isRemoved);
         }
     }
 
@@ -128,7 +123,7 @@ final class RollbackCheck {
             return false;
         }
         long storeCount =
-                peers.stream().filter(runtime::hasPeerArchive).count() + (runtime.getArchive() == null ? 0 : 1);
+                streamPeers().filter(runtime::hasPeerArchive).count() + (runtime.getArchive() == null ? 0 : 1);
         long answerCount = streamReports()
                 .filter(report -> report.getHasAnswered() && report.getRestartTerm() >= restartTerm)
                 .count();
@@ -177,6 +172,12 @@ final class RollbackCheck {
                         && (hasLostTokens || head.getLoggedLayoutVersion() > state.getLayoutVersion())
                 ? "The archive has " + (hasLostTokens ? "token" : "layout") + " changes that the log lacks"
                 : null;
+    }
+
+    private Stream<Integer> streamPeers() {
+        return runtime.getCluster().findNodes(Role.SEQUENCER).stream()
+                .map(NodeConfig::index)
+                .filter(index -> index != runtime.getSelf().index());
     }
 
     /** Returns whether the log has no operation after the ledgers' creations or the restored position. */

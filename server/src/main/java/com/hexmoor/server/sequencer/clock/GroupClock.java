@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**
- * The median of the sequencers' wall clocks, which one wrong clock cannot move. Every Raft message has its sender's
+ * The median of the sequencers' wall clocks, which a minority of wrong clocks cannot move. Every Raft message has its sender's
  * time, which is a lower bound of that clock, and the reply to a clock request also gives an upper bound. The
  * previous median stands in for a silent peer, so it decides between two clocks that disagree. A majority of all
  * clocks, with those of the {@link ClockWitnesses}, overrules the median if it includes a sequencer's. Each clock is held as
@@ -55,15 +55,15 @@ public final class GroupClock {
     private final ClockWitnesses witnesses;
 
     private final NodeRuntime runtime;
-    private final List<Integer> peers;
-    private final PeerClock[] peerClocks;
-    private final long[] sortedOffsets;
-    private final long[] lowerBounds;
-    private final long[] upperBounds;
+    private List<Integer> peers = List.of();
+    private PeerClock[] peerClocks = {};
+    private long[] sortedOffsets = {};
+    private long[] lowerBounds = {};
+    private long[] upperBounds = {};
     private long groupOffset = UNKNOWN_OFFSET;
     private long lastUpdateMillis;
     private long lastActiveMillis;
-    private boolean hasSampledAllPeers;
+    private boolean hasSampledMajority;
     private boolean isDisputed;
 
     /** The value of groupOffset before a gap, to which new samples may return it until gapDeadlineMillis. */
@@ -74,16 +74,16 @@ public final class GroupClock {
     private long gapGeneration;
     private boolean hasReplySinceGap;
 
-    /** Whether this node's clock had jumped or drifted away from both peers, when neither was silent. */
+    /** Whether this node's clock had jumped or drifted away from all peers that were not silent, when those were at least two. */
     private boolean isOwnClockWrong;
 
     /** This node's offset when isOwnClockWrong was last computed. */
     private long classifiedOwnOffset;
 
-    /** The highest offset that both peers have exceeded since this node's clock became the outlier. */
+    /** The highest offset that those peers have exceeded since this node's clock became the outlier. */
     private long maxLowerOffset = UNKNOWN_OFFSET;
 
-    /** The lowest offset that both peers have been below since this node's clock became the outlier. */
+    /** The lowest offset that those peers have been below since this node's clock became the outlier. */
     private long minUpperOffset = NO_UPPER_OFFSET;
 
     /** When groupOffset was last compared with a peer that could correct the drift of the monotonic clock. */
@@ -91,10 +91,17 @@ public final class GroupClock {
 
     public GroupClock(NodeRuntime runtime, List<Integer> peers) {
         this.runtime = runtime;
-        this.peers = peers;
-        peerClocks = peers.stream().map(_ -> new PeerClock()).toArray(PeerClock[]::new);
-        sortedOffsets = new long[peers.size() + 1];
         witnesses = new ClockWitnesses(runtime);
+        setPeers(peers);
+    }
+
+    /** Sets the node indexes of the other sequencers whose clocks count. */
+    public void setPeers(List<Integer> newPeers) {
+        peerClocks = newPeers.stream()
+                .map(peer -> peers.contains(peer) ? peerClocks[peers.indexOf(peer)] : new PeerClock())
+                .toArray(PeerClock[]::new);
+        peers = newPeers;
+        sortedOffsets = new long[peers.size() + 1];
         lowerBounds = new long[sortedOffsets.length + ClockWitnesses.MAX_COUNT];
         upperBounds = new long[lowerBounds.length];
     }
@@ -110,8 +117,11 @@ public final class GroupClock {
             peerClocks[slot].lowerOffset = epochMillis - nowMillis;
             peerClocks[slot].sampleMillis = nowMillis;
             updateOffset(nowMillis);
-            hasSampledAllPeers = hasSampledAllPeers
-                    || Arrays.stream(peerClocks).allMatch(clock -> clock.lowerOffset != UNKNOWN_OFFSET);
+            hasSampledMajority = hasSampledMajority
+                    || Arrays.stream(peerClocks)
+                                    .filter(clock -> clock.lowerOffset != UNKNOWN_OFFSET)
+                                    .count()
+                            >= getMajority();
         }
     }
 
@@ -210,9 +220,9 @@ public final class GroupClock {
         discountGap(nowMillis);
         long ownOffset = runtime.getEpochMillis() - nowMillis;
         correctDrift(nowMillis, ownOffset);
-        // A median can replace a sample only once it has been taken over every clock.
+        // A median can replace a sample only once it has been taken over a majority without this node's clock.
         long lowerOffset = findMedian(
-                ownOffset, clock -> hasSampledAllPeers && clock.isSilent(nowMillis) ? groupOffset : clock.lowerOffset);
+                ownOffset, clock -> hasSampledMajority && clock.isSilent(nowMillis) ? groupOffset : clock.lowerOffset);
         // A delayed sample looks like a slow clock, so only the upper bounds make the time step back.
         long upperOffset = findMedian(ownOffset, clock -> clock.getUpperOffset(nowMillis));
         long slewMillis = computeSlewMillis(lastUpdateMillis, nowMillis);
@@ -253,11 +263,10 @@ public final class GroupClock {
             lowerBounds[clockCount] = clock.isSilent(nowMillis) ? UNKNOWN_OFFSET : clock.lowerOffset;
             upperBounds[clockCount++] = Math.max(clock.getUpperOffset(nowMillis), clock.lowerOffset);
         }
-        boolean isOwnClockOutvoted =
-                isOwnClockWrong && !peerClocks[0].isSilent(nowMillis) && !peerClocks[1].isSilent(nowMillis);
+        boolean isOwnClockOutvoted = isOwnClockWrong && countLivePeers(nowMillis) >= getMajority();
         for (WitnessClock clock : witnesses.getClocks()) {
             // A silent peer's bounds expire while this clock is outvoted, because old bounds are extrapolated with this
-            // node's clock, and would multiply its vote against both peers.
+            // node's clock, and would multiply its vote against the peers.
             boolean isExpired = isOwnClockOutvoted && clock.getSilenceMillis(nowMillis) > SAMPLE_LIFETIME_MILLIS;
             long lowerOffset = isExpired ? UNKNOWN_OFFSET : clock.getLowerOffset(nowMillis);
             long upperOffset = isExpired ? NO_UPPER_OFFSET : clock.getUpperOffset(nowMillis);
@@ -285,20 +294,32 @@ public final class GroupClock {
 
     /**
      * The previous median drifts with this node's oscillator. If this node's clock was wrong, it is therefore
-     * kept within the bounds of the only peer that is not silent, unless that peer has jumped.
+     * kept within the bounds of the peers that are not silent while those are a minority, unless they have jumped.
      */
     private void correctDrift(long nowMillis, long ownOffset) {
-        PeerClock first = peerClocks[0];
-        PeerClock second = peerClocks[1];
-        PeerClock live = first.isSilent(nowMillis) ? second : first;
-        if (!first.isSilent(nowMillis) && !second.isSilent(nowMillis)) {
-            classifyOwnClock(ownOffset, first, second);
+        long minLowerOffset = NO_UPPER_OFFSET;
+        long maxPeerLowerOffset = UNKNOWN_OFFSET;
+        long minPeerUpperOffset = NO_UPPER_OFFSET;
+        long maxUpperOffset = UNKNOWN_OFFSET;
+        boolean hasUpperBounds = true;
+        for (PeerClock clock : peerClocks) {
+            if (!clock.isSilent(nowMillis)) {
+                minLowerOffset = Math.min(minLowerOffset, clock.lowerOffset);
+                maxPeerLowerOffset = Math.max(maxPeerLowerOffset, clock.lowerOffset);
+                minPeerUpperOffset = Math.min(minPeerUpperOffset, clock.upperOffset);
+                maxUpperOffset = Math.max(maxUpperOffset, clock.upperOffset);
+                hasUpperBounds &= clock.getUpperOffset(nowMillis) != NO_UPPER_OFFSET;
+            }
+        }
+        int liveCount = countLivePeers(nowMillis);
+        if (liveCount >= 2) {
+            classifyOwnClock(ownOffset, minLowerOffset, maxUpperOffset, maxPeerLowerOffset - minPeerUpperOffset);
+        }
+        if (liveCount >= getMajority()) {
             lastCorrectionMillis = nowMillis;
-        } else if (isOwnClockWrong
-                && !isOwnJumpCorrected(ownOffset)
-                && live.getUpperOffset(nowMillis) != NO_UPPER_OFFSET) {
+        } else if (isOwnClockWrong && !isOwnJumpCorrected(ownOffset) && liveCount > 0 && hasUpperBounds) {
             long maxDriftMillis = (nowMillis - lastCorrectionMillis) / SLEW_INTERVAL_MILLIS;
-            long correctedOffset = Math.max(live.lowerOffset, Math.min(live.upperOffset, groupOffset));
+            long correctedOffset = Math.max(minLowerOffset, Math.min(maxUpperOffset, groupOffset));
             if (Math.abs(correctedOffset - groupOffset) < MIN_JUMP_MILLIS + maxDriftMillis) {
                 groupOffset = correctedOffset;
             }
@@ -307,13 +328,12 @@ public final class GroupClock {
         }
     }
 
-    /** Real clocks always differ a little, so an outlier with a small constant offset is not wrong. */
-    private void classifyOwnClock(long ownOffset, PeerClock first, PeerClock second) {
-        long lowerOffset = Math.min(first.lowerOffset, second.lowerOffset);
-        long upperOffset = Math.max(first.upperOffset, second.upperOffset);
+    /**
+     * The peers' clocks lie between lowerOffset and upperOffset, and two of them differ by at least peerDistanceMillis. Real clocks
+     * always differ a little, so an outlier with a small constant offset is not wrong.
+     */
+    private void classifyOwnClock(long ownOffset, long lowerOffset, long upperOffset, long peerDistanceMillis) {
         long ownDistanceMillis = Math.max(ownOffset - upperOffset, lowerOffset - ownOffset);
-        long peerDistanceMillis =
-                Math.max(first.lowerOffset - second.upperOffset, second.lowerOffset - first.upperOffset);
         boolean isOutlier = ownDistanceMillis > Math.max(ROUNDING_ERROR_MILLIS, peerDistanceMillis);
         maxLowerOffset = isOutlier ? Math.max(maxLowerOffset, lowerOffset) : UNKNOWN_OFFSET;
         minUpperOffset = isOutlier ? Math.min(minUpperOffset, upperOffset) : NO_UPPER_OFFSET;
@@ -330,6 +350,18 @@ public final class GroupClock {
         return !hasOwnClockDrifted()
                 && Math.abs(ownOffset - classifiedOwnOffset) > ROUNDING_ERROR_MILLIS
                 && Math.abs(ownOffset - groupOffset) < MIN_JUMP_MILLIS;
+    }
+
+    private int getMajority() {
+        return sortedOffsets.length / 2 + 1;
+    }
+
+    private int countLivePeers(long nowMillis) {
+        int liveCount = 0;
+        for (PeerClock clock : peerClocks) {
+            liveCount += clock.isSilent(nowMillis) ? 0 : 1;
+        }
+        return liveCount;
     }
 
     private long findMedian(long ownOffset, ToLongFunction<PeerClock> getOffset) {

@@ -3,9 +3,15 @@ package com.hexmoor.server.sequencer.raft;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.sequencer.raft.RaftMessage.VoteReply;
 import com.hexmoor.server.sequencer.raft.RaftMessage.VoteRequest;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 
-/** Pre-votes and votes. A candidate needs a majority of trusted votes, or the vote of every node and the {@link LostDiskRule}. */
+/**
+ * Pre-votes and votes. A candidate needs a majority of trusted votes, or the vote of every voter and the {@link LostDiskRule}.
+ * If a majority has several of its peers, it then asks them again on the same links. That proves that they all had its term
+ * at one time, after which none can forget the term: a voter that loses its disk hears it from another.
+ */
 final class Election {
     private static final int NO_VOTE = -1;
 
@@ -13,6 +19,7 @@ final class Election {
         IDLE,
         PRE_VOTE,
         VOTE,
+        VOTE_CHECK,
         WON
     }
 
@@ -22,7 +29,12 @@ final class Election {
     private final BitSet emptiedVoters = new BitSet();
     private final BitSet votes = new BitSet();
     private final BitSet trustedVotes = new BitSet();
+
+    /** The links on which the votes have arrived; during VOTE_CHECK, those that have not repeated theirs. */
+    private final List<Link> voteLinks = new ArrayList<>();
+
     private Phase phase = Phase.IDLE;
+    private boolean hasTrustedMajority;
     private int votedFor = NO_VOTE;
     private long phaseStartNanos;
     private long deadlineNanos;
@@ -41,14 +53,17 @@ final class Election {
 
     /** Returns true once for each election that this node wins. */
     boolean claimVictory() {
-        boolean hasWon = phase == Phase.VOTE && hasQuorum();
+        if (phase == Phase.VOTE && hasQuorum()) {
+            startVoteCheck();
+        }
+        boolean hasWon = phase == Phase.VOTE_CHECK && voteLinks.isEmpty();
         phase = hasWon ? Phase.WON : phase;
         return hasWon;
     }
 
     /** Describes the votes of this node's last candidacy. */
     boolean hasTrustedMajority() {
-        return trustedVotes.cardinality() >= state.getMajority();
+        return hasTrustedMajority;
     }
 
     void onNewTerm() {
@@ -71,7 +86,10 @@ final class Election {
     /** Starts a pre-vote if the timer has expired, and returns the next deadline. */
     long checkTimer(long nowNanos) {
         // The election timer restarts, because time spent saving the term is not the peers' silence.
-        if (!state.isTermDurable() || !restartRule.isTermConfirmed() || state.refusal.isAbstaining(nowNanos)) {
+        if (!state.isTermDurable()
+                || !state.getMembers().isVoter()
+                || !restartRule.isTermConfirmed()
+                || state.refusal.isAbstaining(nowNanos)) {
             deadlineNanos = state.timeout.drawDeadline();
         } else if (nowNanos >= deadlineNanos) {
             requestVotes(Phase.PRE_VOTE);
@@ -106,12 +124,31 @@ final class Election {
                         lostDiskRule.isEmptied()));
     }
 
-    void onVoteReply(int peer, VoteReply reply) {
-        if (reply.isGranted()
-                && reply.term() == state.getTerm()
-                && phase == (reply.isPreVote() ? Phase.PRE_VOTE : Phase.VOTE)) {
-            countVote(peer, reply.isTrusted(), reply.isEmptied());
+    void onVoteReply(Link link, VoteReply reply) {
+        if (!reply.isGranted()
+                || reply.term() != state.getTerm()
+                || !state.getMembers().votingPeers().contains(link.getPeer())) {
+            return;
         }
+        if (phase == (reply.isPreVote() ? Phase.PRE_VOTE : Phase.VOTE)) {
+            voteLinks.add(link);
+            countVote(link.getPeer(), reply.isTrusted(), reply.isEmptied());
+        } else if (phase == Phase.VOTE_CHECK && !reply.isPreVote()) {
+            voteLinks.remove(link);
+        }
+    }
+
+    private void startVoteCheck() {
+        phase = Phase.VOTE_CHECK;
+        if (state.getMembers().getMajority() <= 2) {
+            // This node had the term when the one vote that it needs was cast.
+            voteLinks.clear();
+        }
+        voteLinks.forEach(link -> state.send(link, createRequest(false)));
+    }
+
+    private VoteRequest createRequest(boolean isPreVote) {
+        return new VoteRequest(state.getTerm(), isPreVote, state.log.getLastIndex(), state.log.getLastTerm());
     }
 
     private boolean decidePreVote(int candidate, int logOrder) {
@@ -119,7 +156,7 @@ final class Election {
         if (logOrder < 0) {
             // This node starts its own election at once, because the candidate cannot get this vote, but would give its
             // own.
-            deadlineNanos = phase == Phase.VOTE ? deadlineNanos : nowNanos;
+            deadlineNanos = phase == Phase.VOTE || phase == Phase.VOTE_CHECK ? deadlineNanos : nowNanos;
             return false;
         }
         if (phase == Phase.PRE_VOTE) {
@@ -148,13 +185,13 @@ final class Election {
         phaseStartNanos = state.runtime.getNanoTime();
         deadlineNanos = state.timeout.drawDeadline();
         votes.clear();
+        voteLinks.clear();
         trustedVotes.clear();
         emptiedVoters.clear();
         lostDiskRule.pollConsent();
         countVote(state.self, restartRule.isTrusted(), lostDiskRule.isEmptied());
-        var request = new VoteRequest(
-                state.getTerm(), newPhase == Phase.PRE_VOTE, state.log.getLastIndex(), state.log.getLastTerm());
-        state.peers.forEach(peer -> state.send(state.links.getLink(peer), request));
+        VoteRequest request = createRequest(newPhase == Phase.PRE_VOTE);
+        state.getMembers().votingPeers().forEach(peer -> state.send(state.links.getLink(peer), request));
     }
 
     private void countVote(int voter, boolean isTrusted, boolean isEmptied) {
@@ -164,7 +201,9 @@ final class Election {
     }
 
     private boolean hasQuorum() {
-        return hasTrustedMajority()
-                || (votes.cardinality() == state.getGroupSize() && lostDiskRule.permitsElection(emptiedVoters));
+        hasTrustedMajority = trustedVotes.cardinality() >= state.getMembers().getMajority();
+        return hasTrustedMajority
+                || (votes.cardinality() == state.getMembers().getVoterCount()
+                        && lostDiskRule.permitsElection(emptiedVoters));
     }
 }

@@ -71,15 +71,12 @@ final class Follower {
     }
 
     /**
-     * Commits what this node and the leader have both made durable, a round trip before the leader could announce it.
+     * Commits what lacked only this node's copy when the leader announced it, a round trip before the leader could.
      * As on the leader, only a trusted copy of an entry of the current term counts.
      */
     void advanceCommitIndex() {
         long index = Math.min(leaderDurableIndex, getDurableMatchedIndex());
-        if (index > state.getCommitIndex()
-                && state.getMajority() <= 2
-                && restartRule.isTrusted()
-                && log.findTerm(index) == state.getTerm()) {
+        if (index > state.getCommitIndex() && restartRule.isTrusted() && log.findTerm(index) == state.getTerm()) {
             state.commitThrough(index);
         }
     }

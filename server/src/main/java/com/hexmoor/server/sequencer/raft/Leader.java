@@ -6,6 +6,12 @@ import com.hexmoor.server.sequencer.raft.RaftMessage.AppendReply;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -19,7 +25,13 @@ final class Leader {
 
     private final RaftState state;
     private final BackgroundQueue readQueue;
-    private final Replicator[] replicators;
+
+    /** By node index, for the voters and the learners. */
+    private final Map<Integer, Replicator> replicators = new TreeMap<>();
+
+    /** The value of heartbeatCount at the last reply of each peer, or when it joined. */
+    private final Map<Integer, Long> answeredHeartbeats = new TreeMap<>();
+
     private final long firstIndexOfTerm;
     private final ArrayDeque<ReadBarrier> readBarriers = new ArrayDeque<>();
     private long sentDurableIndex;
@@ -28,18 +40,17 @@ final class Leader {
     private long nextHeartbeatNanos;
 
     /** Counted in heartbeats, not in time, so that a pause of this process does not look like lost followers. */
-    private long unansweredHeartbeatCount;
+    private long heartbeatCount;
 
     private long transferDeadlineNanos;
+    private IntPredicate isSuccessor = _ -> false;
     private boolean isTransferSent;
 
     Leader(RaftState state, BackgroundQueue readQueue) {
         this.state = state;
         this.readQueue = readQueue;
         firstIndexOfTerm = state.log.getLastIndex() + 1;
-        replicators = state.peers.stream()
-                .map(peer -> new Replicator(state, readQueue, state.links.getLink(peer), state.log.getLastIndex()))
-                .toArray(Replicator[]::new);
+        updateReplicators();
     }
 
     /** Returns whether an entry of this term is committed, and with it everything from earlier terms. */
@@ -48,8 +59,12 @@ final class Leader {
     }
 
     boolean hasLostQuorum() {
-        return unansweredHeartbeatCount * state.timeout.getHeartbeatIntervalNanos()
-                > QUORUM_TIMEOUT_FACTOR * state.timeout.getNanos();
+        long timeoutCount =
+                QUORUM_TIMEOUT_FACTOR * state.timeout.getNanos() / state.timeout.getHeartbeatIntervalNanos();
+        return heartbeatCount
+                        - findMajorityValue(
+                                heartbeatCount, peer -> answeredHeartbeats.getOrDefault(peer, heartbeatCount))
+                > timeoutCount;
     }
 
     boolean hasRecentQuorum() {
@@ -61,6 +76,16 @@ final class Leader {
         return formsMajority(Replicator::isHealthy);
     }
 
+    /** Returns how many more voters can fail before too few remain to commit. */
+    long countToleratedFailures() {
+        long sinceNanos = state.runtime.getNanoTime() - QUORUM_TIMEOUT_FACTOR * state.timeout.getNanos();
+        long followerCount = state.getMembers().votingPeers().stream()
+                .mapToLong(peer -> getValue(
+                        peer, replicator -> replicator.isHealthy() && replicator.hasRepliedSince(sinceNanos) ? 1 : 0))
+                .sum();
+        return Math.max(0, 1 + followerCount - state.getMembers().getMajority());
+    }
+
     /** Returns the number of a heartbeat round that starts after this call. */
     long requestRound() {
         isRoundRequested = true;
@@ -70,11 +95,18 @@ final class Leader {
     /** Returns the last round that a trusted majority has answered, and before which no node has committed more. */
     long getConfirmedRound() {
         long limitRound = readBarriers.isEmpty() ? round : readBarriers.getFirst().round - 1;
-        return Math.min(limitRound, findMajorityValue(round, Replicator::getConfirmedRound));
+        return Math.min(limitRound, findMajorityValue(round, peer -> getValue(peer, Replicator::getConfirmedRound)));
     }
 
-    /** Hands the leadership to the healthy follower with the longest log, giving up after two timeouts. */
-    void startTransfer() {
+    /** Returns whether peer is trusted, answers, and lacks no more of the log than is in flight. */
+    boolean isPeerCaughtUp(int peer) {
+        Replicator replicator = replicators.get(peer);
+        return replicator != null && isResponsive(replicator) && replicator.hasSentAll();
+    }
+
+    /** Hands the leadership to the healthy voter with the longest log that isAccepted, giving up after two timeouts. */
+    void startTransfer(IntPredicate isAccepted) {
+        isSuccessor = isAccepted;
         transferDeadlineNanos = state.runtime.getNanoTime() + 2 * state.timeout.getNanos();
         isTransferSent = false;
     }
@@ -83,18 +115,24 @@ final class Leader {
         return state.runtime.getNanoTime() < transferDeadlineNanos;
     }
 
-    void onAppendReply(Link link, AppendReply reply) {
-        for (Replicator replicator : replicators) {
-            if (replicator.getLink().equals(link)) {
-                replicator.onReply(reply);
-                unansweredHeartbeatCount = 0;
-            }
+    void onAppendReply(Link link, AppendReply reply, boolean isFromCurrentVoters) {
+        Replicator replicator = replicators.get(link.getPeer());
+        if (replicator != null && replicator.getLink().equals(link)) {
+            replicator.onReply(reply, isFromCurrentVoters);
+            answeredHeartbeats.put(link.getPeer(), heartbeatCount);
         }
+    }
+
+    /** An earlier acknowledgement may predate the term of a leader that has made the change, so it counts no more. */
+    void onVotersChanged() {
+        replicators.values().forEach(Replicator::onVotersChanged);
+        nextHeartbeatNanos = 0;
     }
 
     /** Commits what a trusted majority has made durable. The leader's own disk is just one of the copies. */
     void advanceCommitIndex() {
-        long index = findMajorityValue(state.log.getWriter().getDurableIndex(), Replicator::getTrustedMatchIndex);
+        long index = findMajorityValue(
+                state.log.getWriter().getDurableIndex(), peer -> getValue(peer, Replicator::getTrustedMatchIndex));
         if (index >= firstIndexOfTerm) {
             state.commitThrough(index);
         }
@@ -110,32 +148,64 @@ final class Leader {
     long replicate(long nowNanos, boolean expectsAppend) {
         if (nowNanos >= nextHeartbeatNanos) {
             nextHeartbeatNanos = nowNanos + state.timeout.getHeartbeatIntervalNanos();
-            unansweredHeartbeatCount++;
+            heartbeatCount++;
             startRound();
         } else if (isRoundRequested && !expectsAppend) {
             startRound();
         }
-        long lastIndex = state.log.getLastIndex();
-        for (int slot = 0; slot < replicators.length; slot++) {
-            Link link = state.links.getLink(state.peers.get(slot));
-            if (!link.equals(replicators[slot].getLink())) {
-                replicators[slot] = new Replicator(state, readQueue, link, lastIndex);
-            }
-            Replicator replicator = replicators[slot];
-            replicator.replicate(round, nowNanos);
+        updateReplicators();
+        for (int peer : state.getMembers().peers()) {
+            Replicator replicator = Objects.requireNonNull(replicators.get(peer));
+            replicator.replicate(round, computeDurableIndex(peer), nowNanos);
             sentDurableIndex = Math.max(sentDurableIndex, replicator.getSentDurableIndex());
         }
         if (isTransferring() && !isTransferSent) {
-            sendTimeoutNow(nowNanos);
+            sendTimeoutNow();
         }
         return nextHeartbeatNanos;
     }
 
+    private void updateReplicators() {
+        List<Integer> peers = state.getMembers().peers();
+        for (int peer : peers) {
+            Link link = state.links.getLink(peer);
+            Replicator replicator = replicators.get(peer);
+            if (replicator == null || !link.equals(replicator.getLink())) {
+                replicators.put(peer, new Replicator(state, readQueue, link, state.log.getLastIndex()));
+                answeredHeartbeats.putIfAbsent(peer, heartbeatCount);
+            }
+        }
+        if (replicators.size() > peers.size()) {
+            replicators.keySet().retainAll(peers);
+            answeredHeartbeats.keySet().retainAll(peers);
+        }
+    }
+
+    /** Returns the last entry that is durable here, and on a majority once it is on follower. A learner commits nothing by itself. */
+    private long computeDurableIndex(int follower) {
+        if (!state.getMembers().votingPeers().contains(follower)) {
+            return 0;
+        }
+        long ownIndex = state.log.getWriter().getDurableIndex();
+        return Math.min(
+                ownIndex,
+                findMajorityValue(
+                        ownIndex,
+                        peer -> peer == follower ? ownIndex : getValue(peer, Replicator::getTrustedMatchIndex)));
+    }
+
+    private boolean isResponsive(Replicator replicator) {
+        return replicator.isHealthy()
+                && replicator.hasRepliedSince(
+                        state.runtime.getNanoTime() - 2 * state.timeout.getHeartbeatIntervalNanos());
+    }
+
     /** The request follows the last entry on the same link, so it need not wait for that entry's acknowledgement. */
-    private void sendTimeoutNow(long nowNanos) {
-        Arrays.stream(replicators)
-                .filter(replicator -> replicator.isHealthy()
-                        && replicator.hasRepliedSince(nowNanos - 2 * state.timeout.getHeartbeatIntervalNanos()))
+    private void sendTimeoutNow() {
+        state.getMembers().votingPeers().stream()
+                .filter(isSuccessor::test)
+                .map(replicators::get)
+                .filter(this::isResponsive)
                 .max(Comparator.comparingLong(Replicator::getTrustedMatchIndex))
                 .filter(Replicator::hasSentAll)
                 .ifPresent(successor -> {
@@ -153,17 +223,24 @@ final class Leader {
     }
 
     private boolean formsMajority(Predicate<Replicator> condition) {
-        return findMajorityValue(1, replicator -> condition.test(replicator) ? 1 : 0) == 1;
+        return findMajorityValue(1, peer -> getValue(peer, replicator -> condition.test(replicator) ? 1 : 0)) == 1;
     }
 
-    /** Returns the highest value that a majority has reached. A closed link's follower may have restarted. */
-    private long findMajorityValue(long ownValue, ToLongFunction<Replicator> getValue) {
-        var values = new long[replicators.length + 1];
-        for (int slot = 0; slot < replicators.length; slot++) {
-            values[slot] = replicators[slot].getLink().isOpen() ? getValue.applyAsLong(replicators[slot]) : 0;
+    /** Returns 0 for a closed link, because its follower may have restarted. */
+    private long getValue(int peer, ToLongFunction<Replicator> getter) {
+        Replicator replicator = replicators.get(peer);
+        return replicator != null && replicator.getLink().isOpen() ? getter.applyAsLong(replicator) : 0;
+    }
+
+    /** Returns the highest value that a majority of the voters has reached. */
+    private long findMajorityValue(long ownValue, IntToLongFunction getPeerValue) {
+        Members members = state.getMembers();
+        var values = new long[members.votingPeers().size() + 1];
+        for (int slot = 0; slot < values.length - 1; slot++) {
+            values[slot] = getPeerValue.applyAsLong(members.votingPeers().get(slot));
         }
-        values[replicators.length] = ownValue;
+        values[values.length - 1] = members.isVoter() ? ownValue : 0;
         Arrays.sort(values);
-        return values[values.length - state.getMajority()];
+        return values[values.length - members.getMajority()];
     }
 }

@@ -47,7 +47,9 @@ public final class LostDiskRule {
 
     /** Returns whether this candidate may win with the votes of all nodes, of which emptiedVoters have emptied disks. */
     boolean permitsElection(BitSet emptiedVoters) {
-        if (emptiedVoters.cardinality() < state.getMajority() || state.log.getLastIndex() == 0 || isAccepted) {
+        if (emptiedVoters.cardinality() < state.getMembers().getBlockingCount()
+                || state.log.getLastIndex() == 0
+                || isAccepted) {
             return true;
         }
         if (lostSequencers.isEmpty()) {

@@ -25,6 +25,7 @@ public final class PeerClockReader implements PeerClock {
     private final RaftState state;
     private final ClockRounds rounds;
     private final int peer;
+    private final boolean isInOtherZone;
     private final PeerLinks links;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private final OffsetMonitor offsetMonitor = new OffsetMonitor();
@@ -42,12 +43,14 @@ public final class PeerClockReader implements PeerClock {
         this.state = state;
         this.rounds = rounds;
         this.peer = peer;
+        isInOtherZone = state.runtime.getCluster().getPeer(peer).zone()
+                != state.runtime.getSelf().zone();
         links = new PeerLinks(state.runtime);
     }
 
     void sendRequestIfDue(long nowNanos) {
         boolean isIntervalOver = nowNanos - requestNanos >= INTERVAL_NANOS;
-        if (!isIntervalOver && rounds.getConfirmedRound() == rounds.getStartedRound()) {
+        if (!isIntervalOver && (!isInOtherZone || rounds.getConfirmedRound() == rounds.getStartedRound())) {
             return;
         }
         Link link = links.getLink(peer);
@@ -82,6 +85,11 @@ public final class PeerClockReader implements PeerClock {
         return roundTripNanos;
     }
 
+    /** Only such a peer confirms a round, because the clocks of one zone may be slewed together. */
+    boolean isInOtherZone() {
+        return isInOtherZone;
+    }
+
     int getPeer() {
         return peer;
     }
@@ -110,6 +118,9 @@ public final class PeerClockReader implements PeerClock {
         if (!offsetMonitor.intersectBounds(epochMillis, request.sendNanos / 1_000_000, nowMillis)) {
             // The witnesses are asked at once, because the other clocks decide which of the two has moved.
             generation = state.clock.expediteWitnessRequests();
+        }
+        if (!isInOtherZone) {
+            return;
         }
         if (request.generation == generation && request.epochMillis != GroupClock.UNKNOWN_TIME) {
             // The reply may have raised a time that delayed samples had left behind, or lowered one that they had left

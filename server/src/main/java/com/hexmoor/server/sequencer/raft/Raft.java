@@ -23,6 +23,7 @@ import com.hexmoor.server.sequencer.raft.RaftMessage.TimeoutNow;
 import com.hexmoor.server.sequencer.raft.RaftMessage.VoteReply;
 import com.hexmoor.server.sequencer.raft.RaftMessage.VoteRequest;
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -66,7 +67,13 @@ public final class Raft {
     private final BackgroundQueue readQueue;
     private final SegmentRepair repair;
     private final ClockRounds clockRounds;
-    private final List<PeerClockReader> peerClocks;
+
+    /** One for each other voter. */
+    private final List<PeerClockReader> peerClocks = new ArrayList<>();
+
+    /** Those of peerClocks that confirm times. */
+    private final List<PeerClockReader> otherZoneClocks = new ArrayList<>();
+
     private @Nullable Leader leader;
     private @Nullable Follower follower;
 
@@ -85,9 +92,7 @@ public final class Raft {
         readQueue = runtime.createBackgroundQueue("log-read");
         repair = new SegmentRepair(state, readQueue);
         clockRounds = new ClockRounds(state.clock);
-        peerClocks = state.peers.stream()
-                .map(peer -> new PeerClockReader(state, clockRounds, peer))
-                .toList();
+        updatePeerClocks();
         state.commitThrough(log.getRecoveredCommitIndex());
         registerMetrics(runtime);
     }
@@ -110,7 +115,7 @@ public final class Raft {
     }
 
     public ChunkStamps createChunkStamps() {
-        return new ChunkStamps(state.runtime, state.clock, peerClocks);
+        return new ChunkStamps(state.runtime, state.clock, otherZoneClocks);
     }
 
     /** Handles a reply to FETCH_CLOCK. */
@@ -127,7 +132,7 @@ public final class Raft {
         return restartRule.isTrusted();
     }
 
-    /** Returns whether this leader had two trusted votes. Otherwise a majority of the disks may have lost entries. */
+    /** Returns whether this leader had a majority of trusted votes. Otherwise a majority of the disks may have lost entries. */
     public boolean wasElectedByTrustedMajority() {
         return election.hasTrustedMajority();
     }
@@ -140,15 +145,21 @@ public final class Raft {
     }
 
     /**
-     * Returns whether a peer, which for a follower must be its leader, has reported its term in answer to a request of the last
-     * second. {@link #isCurrent} also counts messages that have waited out a pause of this node.
+     * Returns whether the rest of a majority, for a follower with its leader, has reported its terms in answer to requests of the
+     * last second. {@link #isCurrent} also counts messages that have waited out a pause of this node.
      */
     public boolean hasRecentRoundTrip() {
         long sinceNanos = state.runtime.getNanoTime() - MAX_ROUND_TRIP_AGE_NANOS;
-        return peerClocks.stream()
-                .filter(reader -> follower == null
-                        || reader.getPeer() == follower.getLeaderLink().getPeer())
-                .anyMatch(reader -> reader.hasAnsweredSince(sinceNanos));
+        int answerCount = state.getMembers().isVoter() ? 1 : 0;
+        boolean hasLeaderAnswered = follower == null;
+        for (PeerClockReader reader : peerClocks) {
+            if (reader.hasAnsweredSince(sinceNanos)) {
+                answerCount++;
+                hasLeaderAnswered |= follower != null
+                        && reader.getPeer() == follower.getLeaderLink().getPeer();
+            }
+        }
+        return hasLeaderAnswered && answerCount >= state.getMembers().getMajority();
     }
 
     /** Returns whether this node leads and has applied everything that any earlier leader committed. */
@@ -167,7 +178,17 @@ public final class Raft {
     }
 
     public void transferLeadership() {
-        getLeader().startTransfer();
+        getLeader().startTransfer(_ -> true);
+    }
+
+    /** Transfers the leadership only to the sequencer with the node index successor. */
+    public void transferLeadership(int successor) {
+        getLeader().startTransfer(peer -> peer == successor);
+    }
+
+    /** On the leader, returns whether the sequencer with the node index peer could count toward its next commits. */
+    public boolean isPeerCaughtUp(int peer) {
+        return getLeader().isPeerCaughtUp(peer);
     }
 
     /** Starts a ReadIndex check on the leader, and returns the round to pass to {@link #isRoundConfirmed}. */
@@ -218,14 +239,16 @@ public final class Raft {
 
     /** Handles a message whose first byte, type, has already been read. */
     public void onMessage(Link link, MessageType type, ByteReader message) {
+        updateMembers();
         switch (type) {
             case FETCH_LOG_SEGMENT -> repair.onFetchSegment(link, message);
             case LOG_SEGMENT -> repair.onSegment(link, message);
             case RAFT -> {
                 long epochMillis = message.readLong();
+                boolean isFromCurrentVoters = state.hasCurrentVoters(message.readVarint());
                 state.clock.addSample(link.getPeer(), epochMillis);
                 peerClocks.forEach(reader -> reader.onTimestamp(link, epochMillis));
-                decodeOrClose(link, message).ifPresent(decoded -> onRaftMessage(link, decoded));
+                decodeOrClose(link, message).ifPresent(decoded -> onRaftMessage(link, decoded, isFromCurrentVoters));
             }
             default -> throw new MalformedDataException("unknown message type=" + type + " between sequencers");
         }
@@ -246,6 +269,7 @@ public final class Raft {
 
     /** Advances the role and the commit index. A new leader must append an entry before {@link #sendOutput}. */
     public void updateState() {
+        updateMembers();
         clockRounds.updateRounds();
         if (election.hasWonPreVote()) {
             startElection();
@@ -268,6 +292,8 @@ public final class Raft {
                 election.postpone();
             }
         }
+        // A commit may have changed the layout.
+        updateMembers();
     }
 
     /** Starts disk writes and sends messages, and returns the time of the next duty cycle at the latest. */
@@ -279,7 +305,8 @@ public final class Raft {
         restartRule.sendQueries(nowNanos);
         peerClocks.forEach(reader -> reader.sendRequestIfDue(nowNanos));
         long clockDeadlineNanos = Math.min(
-                clockRounds.askWitnessesIfDue(peerClocks, nowNanos), nowNanos + GroupClock.MAX_UPDATE_INTERVAL_NANOS);
+                clockRounds.askWitnessesIfDue(otherZoneClocks, nowNanos),
+                nowNanos + GroupClock.MAX_UPDATE_INTERVAL_NANOS);
         state.clock.doWork(nowNanos);
         if (leader != null) {
             return Math.min(clockDeadlineNanos, leader.replicate(nowNanos, expectsAppend));
@@ -291,7 +318,7 @@ public final class Raft {
             }
         }
         // The links to all peers are kept open, because an election should not have to wait for a handshake.
-        state.peers.forEach(state.links::getLink);
+        state.getMembers().votingPeers().forEach(state.links::getLink);
         return Math.min(
                 Math.min(clockDeadlineNanos, election.checkTimer(nowNanos)),
                 nowNanos + 2 * state.timeout.getHeartbeatIntervalNanos());
@@ -303,9 +330,11 @@ public final class Raft {
         lostDiskRule.addProblems(problems);
         state.refusal.addProblems(problems);
         if (leader != null && !leader.hasHealthyQuorum()) {
-            problems.add("Cannot commit: no follower is connected, trusted since its restart and has disk space.");
+            problems.add(
+                    "Cannot commit: too few followers are connected, trusted since their restart and have disk space.");
         } else if (leader == null && (follower == null || !follower.hasLiveLeader())) {
-            problems.add("No leader: an election needs two trusted sequencers, or all three.");
+            problems.add("No leader: an election needs " + state.getMembers().getMajority()
+                    + " trusted sequencers, or all " + state.getMembers().getVoterCount() + ".");
         }
         if (leader != null && isTimeDisputed()) {
             problems.add(
@@ -325,6 +354,33 @@ public final class Raft {
         }
     }
 
+    /** A change of the voters voids the replies that have been counted toward a majority; see model/group.pml. */
+    private void updateMembers() {
+        if (!state.updateMembers()) {
+            return;
+        }
+        updatePeerClocks();
+        restartRule.onVotersChanged();
+        election.postpone();
+        if (!state.getMembers().isVoter()) {
+            stepDown("it is no longer a voter");
+        } else if (leader != null) {
+            leader.onVotersChanged();
+        }
+    }
+
+    private void updatePeerClocks() {
+        List<Integer> peers = state.getMembers().votingPeers();
+        peerClocks.removeIf(reader -> !peers.contains(reader.getPeer()));
+        for (int peer : peers) {
+            if (peerClocks.stream().noneMatch(reader -> reader.getPeer() == peer)) {
+                peerClocks.add(new PeerClockReader(state, clockRounds, peer));
+            }
+        }
+        otherZoneClocks.clear();
+        peerClocks.stream().filter(PeerClockReader::isInOtherZone).forEach(otherZoneClocks::add);
+    }
+
     /** An entry that fails its checksum has changed no state, and the leader resends it on the next link. */
     private Optional<RaftMessage> decodeOrClose(Link link, ByteReader message) {
         try {
@@ -337,36 +393,42 @@ public final class Raft {
         }
     }
 
-    private void onRaftMessage(Link link, RaftMessage message) {
+    private void onRaftMessage(Link link, RaftMessage message, boolean isFromCurrentVoters) {
         if (message.term() > getTerm()) {
             startTerm(message.term());
         }
         boolean isCurrentTerm = message.term() == getTerm();
         switch (message) {
-            case TermQuery _ -> state.send(link, new TermReply(getTerm()));
-            case TermReply _ -> restartRule.onTermReply(link.getPeer());
+            case TermQuery _ -> sendTerm(link);
+            case TermReply reply
+            when isFromCurrentVoters -> restartRule.onTermReply(link.getPeer(), reply.isConfirmed());
             case VoteRequest request ->
                 election.onVoteRequest(link, request, leader != null || (follower != null && follower.hasLiveLeader()));
-            case VoteReply reply -> election.onVoteReply(link.getPeer(), reply);
+            case VoteReply reply when isFromCurrentVoters -> election.onVoteReply(link, reply);
+            case TermReply _, VoteReply _ -> {}
             case Append append when isCurrentTerm -> onAppend(link, append);
-            case Append _ -> state.send(link, new TermReply(getTerm()));
+            case Append _ -> sendTerm(link);
             case AppendReply reply -> {
                 if (leader != null && isCurrentTerm) {
-                    leader.onAppendReply(link, reply);
+                    leader.onAppendReply(link, reply, isFromCurrentVoters);
                 }
             }
             case StartRefused refusal -> {
                 if (leader != null && isCurrentTerm && state.refusal.onRefused(link.getPeer(), refusal)) {
-                    stepDown("both followers have computed other input hashes");
+                    stepDown("too many followers have computed other input hashes");
                     election.postpone();
                 }
             }
             case TimeoutNow _ -> {
-                if (isCurrentTerm && isTrusted()) {
+                if (isCurrentTerm && isTrusted() && state.getMembers().isVoter()) {
                     startElection();
                 }
             }
         }
+    }
+
+    private void sendTerm(Link link) {
+        state.send(link, new TermReply(getTerm(), restartRule.isTermConfirmed()));
     }
 
     private void onAppend(Link link, Append append) {
@@ -413,6 +475,10 @@ public final class Raft {
         runtime.registerMetric("hexmoor_raft_leader", "1 on the leader.", () -> isLeader() ? 1 : 0);
         runtime.registerMetric(
                 "hexmoor_raft_trusted", "1 once caught up since the restart.", () -> isTrusted() ? 1 : 0);
+        runtime.registerMetric(
+                "hexmoor_raft_tolerated_failures",
+                "On the leader, how many more sequencers can fail before the log stops.",
+                () -> leader == null ? 0 : leader.countToleratedFailures());
         runtime.registerMetric("hexmoor_raft_commit_index", "The last committed entry.", this::getCommitIndex);
         runtime.registerMetric("hexmoor_raft_last_index", "The last appended entry.", log::getLastIndex);
         runtime.registerMetric(

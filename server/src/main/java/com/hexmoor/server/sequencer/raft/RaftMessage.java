@@ -29,7 +29,7 @@ public sealed interface RaftMessage {
         long term = in.readVarint();
         return switch (type) {
             case TERM_QUERY -> new TermQuery(term);
-            case TERM_REPLY -> new TermReply(term);
+            case TERM_REPLY -> new TermReply(term, in.readBoolean());
             case VOTE_REQUEST -> new VoteRequest(term, in.readBoolean(), in.readVarint(), in.readVarint());
             case VOTE_REPLY ->
                 new VoteReply(term, in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readBoolean());
@@ -78,11 +78,11 @@ public sealed interface RaftMessage {
         }
     }
 
-    /** Answers a TermQuery, or an Append of an earlier term. */
-    record TermReply(long term) implements RaftMessage {
+    /** Answers a TermQuery, or an Append of an earlier term. For isConfirmed, see {@link RestartRule}. */
+    record TermReply(long term, boolean isConfirmed) implements RaftMessage {
         @Override
         public void encode(ByteWriter out) {
-            out.writeByte(TERM_REPLY).writeVarint(term);
+            out.writeByte(TERM_REPLY).writeVarint(term).writeBoolean(isConfirmed);
         }
     }
 
@@ -111,7 +111,7 @@ public sealed interface RaftMessage {
      *
      * @param stream increases whenever the leader rewinds, so that it can ignore the rejections of older appends
      * @param round increases with each heartbeat; a reply that echoes it confirms the leadership for reads
-     * @param durableIndex the last entry sent so far that the leader has fsynced
+     * @param durableIndex the last entry sent so far that lacks only the receiver's fsync to be committed
      */
     record Append(
             long term,

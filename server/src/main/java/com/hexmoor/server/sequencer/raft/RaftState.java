@@ -1,8 +1,7 @@
 package com.hexmoor.server.sequencer.raft;
 
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -11,16 +10,14 @@ import com.hexmoor.server.sequencer.clock.GroupClock;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import java.util.ArrayDeque;
-import java.util.List;
 
-/** What election and replication share: the term, the commit index, the log, the links and the clock. */
+/** What election and replication share: the members, the term, the commit index, the log, the links and the clock. */
 final class RaftState {
-    private record DeferredMessage(Link link, RaftMessage message) {}
+    private record DeferredMessage(Link link, RaftMessage message, long layoutVersion) {}
 
     final NodeRuntime runtime;
     final SegmentLog log;
     final int self;
-    final List<Integer> peers;
     final PeerLinks links;
     final ElectionTimeout timeout;
     final GroupClock clock;
@@ -30,6 +27,12 @@ final class RaftState {
     private final Raft.AppendSender appendSender;
     private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
     private final ByteWriter out = new ByteWriter();
+    private Layout layout;
+    private Members members;
+
+    /** The layout version with which this node got its current voters. */
+    private long votersVersion;
+
     private long term;
     private long commitIndex;
 
@@ -44,25 +47,41 @@ final class RaftState {
         this.runtime = runtime;
         this.log = log;
         this.stateMachine = stateMachine;
-        int selfIndex = runtime.getSelf().index();
-        self = selfIndex;
-        peers = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
-                .map(NodeConfig::index)
-                .filter(index -> index != selfIndex)
-                .toList();
+        self = runtime.getSelf().index();
+        layout = runtime.getCluster().layout();
+        members = Members.fromLayout(layout, self);
+        votersVersion = layout.version();
         links = new PeerLinks(runtime);
         timeout = new ElectionTimeout(runtime);
-        clock = new GroupClock(runtime, peers);
+        clock = new GroupClock(runtime, members.votingPeers());
         term = log.getWriter().getDurableTerm();
         commitIndex = log.getReplayStartIndex();
     }
 
-    int getGroupSize() {
-        return peers.size() + 1;
+    Members getMembers() {
+        return members;
     }
 
-    int getMajority() {
-        return getGroupSize() / 2 + 1;
+    /** Follows the runtime's layout, and returns whether the voters have changed. */
+    @SuppressWarnings("ReferenceEquality") // Each change of the layout creates a new instance.
+    boolean updateMembers() {
+        if (layout == runtime.getCluster().layout()) {
+            return false;
+        }
+        layout = runtime.getCluster().layout();
+        Members previous = members;
+        members = Members.fromLayout(layout, self);
+        if (members.hasSameVoters(previous)) {
+            return false;
+        }
+        votersVersion = layout.version();
+        clock.setPeers(members.votingPeers());
+        return true;
+    }
+
+    /** Returns whether a reply that was created with layoutVersion may count toward a majority of the current voters. */
+    boolean hasCurrentVoters(long layoutVersion) {
+        return layoutVersion >= votersVersion;
     }
 
     String getNodeId(int nodeIndex) {
@@ -101,7 +120,7 @@ final class RaftState {
 
     /** Sends message once its term is durable, so that no peer sees a term that a crash could erase. */
     void send(Link link, RaftMessage message) {
-        deferredMessages.add(new DeferredMessage(link, message));
+        deferredMessages.add(new DeferredMessage(link, message, layout.version()));
         sendDeferredMessages();
     }
 
@@ -109,7 +128,8 @@ final class RaftState {
         while (!deferredMessages.isEmpty()
                 && deferredMessages.getFirst().message.term() <= log.getWriter().getDurableTerm()) {
             DeferredMessage deferred = deferredMessages.removeFirst();
-            deferred.message.encode(MessageType.RAFT.startMessage(out.clear()).writeLong(runtime.getEpochMillis()));
+            MessageType.RAFT.startMessage(out.clear()).writeLong(runtime.getEpochMillis());
+            deferred.message.encode(out.writeVarint(deferred.layoutVersion));
             if (deferred.message instanceof RaftMessage.Append append) {
                 appendSender.sendAppend(deferred.link, out, append.entries());
             } else {

@@ -38,6 +38,10 @@ final class Replicator {
     private long confirmedRound;
     private long lastReplyNanos;
     private boolean isTrusted;
+
+    /** Whether the follower has replied since the voters last changed. Until then its acknowledgements do not count. */
+    private boolean hasCurrentVoters;
+
     private DiskSpace diskSpace = DiskSpace.SUFFICIENT;
 
     /** Assumes that the follower has the log through sentIndex, until it rejects an append. */
@@ -56,10 +60,10 @@ final class Replicator {
 
     /** Returns the acknowledged index that counts toward a commit. */
     long getTrustedMatchIndex() {
-        return isTrusted ? matchIndex : 0;
+        return isTrusted && hasCurrentVoters ? matchIndex : 0;
     }
 
-    /** Returns the highest index that the follower may commit without this node, from its own copy and this node's. */
+    /** Returns the highest index that the follower may commit without this node, once it has its own copy. */
     long getSentDurableIndex() {
         return sentDurableIndex;
     }
@@ -81,11 +85,17 @@ final class Replicator {
         return link.isOpen() && isTrusted && diskSpace == DiskSpace.SUFFICIENT;
     }
 
-    void onReply(AppendReply reply) {
+    void onVotersChanged() {
+        hasCurrentVoters = false;
+        confirmedRound = 0;
+    }
+
+    void onReply(AppendReply reply, boolean isFromCurrentVoters) {
+        hasCurrentVoters = isFromCurrentVoters;
         lastReplyNanos = state.runtime.getNanoTime();
         isTrusted = reply.isTrusted();
         diskSpace = reply.diskSpace();
-        if (isTrusted) {
+        if (isTrusted && hasCurrentVoters) {
             confirmedRound = Math.max(confirmedRound, reply.round());
         }
         if (reply.isAccepted()) {
@@ -103,8 +113,11 @@ final class Replicator {
         }
     }
 
-    /** Sends the entries that fit in the window, and otherwise a heartbeat if round is new or it could cause a commit. */
-    void replicate(long round, long nowNanos) {
+    /**
+     * Sends the entries that fit in the window, and otherwise a heartbeat if round is new or it could cause a commit. The entries
+     * through durableIndex lack only this follower's copy to be committed.
+     */
+    void replicate(long round, long durableIndex, long nowNanos) {
         if (!link.isOpen() || link.getQueuedBytes() > 2 * windowBytes) {
             return;
         }
@@ -115,7 +128,7 @@ final class Replicator {
             if (entries.isEmpty()) {
                 break;
             }
-            sendAppend(round, entries);
+            sendAppend(round, durableIndex, entries);
             long byteCount = entries.stream().mapToLong(entry -> entry.length).sum();
             sentIndex = entries.getLast().getIndex();
             appendsInFlight.add(
@@ -126,9 +139,8 @@ final class Replicator {
         long knownCommitIndex = Math.max(sentCommitIndex, isTrusted ? sentDurableIndex : 0);
         if (round > sentRound
                 || Math.min(state.getCommitIndex(), sentIndex) > knownCommitIndex
-                || Math.min(log.getWriter().getDurableIndex(), sentIndex)
-                        > Math.max(sentDurableIndex, sentCommitIndex)) {
-            sendAppend(round, List.of());
+                || Math.min(durableIndex, sentIndex) > Math.max(sentDurableIndex, sentCommitIndex)) {
+            sendAppend(round, durableIndex, List.of());
         }
     }
 
@@ -173,11 +185,11 @@ final class Replicator {
         return entries;
     }
 
-    private void sendAppend(long round, List<LogEntry> entries) {
+    private void sendAppend(long round, long durableIndex, List<LogEntry> entries) {
         sentRound = round;
         sentCommitIndex = state.getCommitIndex();
         long endIndex = entries.isEmpty() ? sentIndex : entries.getLast().getIndex();
-        sentDurableIndex = Math.max(sentDurableIndex, Math.min(log.getWriter().getDurableIndex(), endIndex));
+        sentDurableIndex = Math.max(sentDurableIndex, Math.min(durableIndex, endIndex));
         long previousTerm = log.findTerm(sentIndex);
         state.send(
                 link,

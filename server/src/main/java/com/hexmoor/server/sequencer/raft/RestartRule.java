@@ -1,13 +1,14 @@
 package com.hexmoor.server.sequencer.raft;
 
 import java.lang.System.Logger.Level;
+import java.util.BitSet;
 import java.util.List;
-import java.util.TreeSet;
 
 /**
- * A restarted sequencer distrusts its disk, because an old copy of it looks intact. It votes only after every peer has
- * reported its term, and never in the term reached by then. Its votes and acknowledgements count toward a majority only
- * after it has also caught up with a leader. model/restart.pml checks this rule.
+ * A restarted sequencer distrusts its disk, because an old copy of it looks intact. Its term is confirmed once all other voters
+ * have reported theirs, or a majority of the voters whose own terms are confirmed. It votes only after that, and never in the term
+ * reached by then. Its votes and acknowledgements count toward a majority only after it has also caught up with a leader.
+ * model/restart.pml and model/group.pml check this rule.
  */
 final class RestartRule {
     /** The ids of the sequencers, separated by commas, that the operator declares to have a current disk. */
@@ -15,7 +16,9 @@ final class RestartRule {
 
     private final RaftState state;
     private final boolean isOverridden;
-    private final TreeSet<Integer> unconfirmedPeers = new TreeSet<>();
+    private final BitSet answeredPeers = new BitSet();
+    private final BitSet confirmedPeers = new BitSet();
+    private boolean isTermConfirmed;
     private boolean isTrusted;
     private long lastNonVotingTerm;
     private long nextQueryNanos;
@@ -28,9 +31,7 @@ final class RestartRule {
                 && state.runtime.getCluster().settings().getTrustedSequencers().contains(state.getNodeId(state.self));
         isTrusted = isOverridden;
         lastNonVotingTerm = state.getTerm();
-        if (!isOverridden) {
-            unconfirmedPeers.addAll(state.peers);
-        }
+        isTermConfirmed = isOverridden;
     }
 
     boolean isTrusted() {
@@ -38,7 +39,7 @@ final class RestartRule {
     }
 
     boolean isTermConfirmed() {
-        return unconfirmedPeers.isEmpty();
+        return isTermConfirmed;
     }
 
     /** Returns whether this node certainly cast no vote in term before it restarted. */
@@ -47,10 +48,22 @@ final class RestartRule {
     }
 
     /** Handles a peer's reply, whose term the caller has already adopted if it was higher. */
-    void onTermReply(int peer) {
-        if (unconfirmedPeers.remove(peer)) {
+    void onTermReply(int peer, boolean isPeerConfirmed) {
+        if (!isTermConfirmed) {
+            answeredPeers.set(peer);
+            confirmedPeers.set(peer, isPeerConfirmed || confirmedPeers.get(peer));
+            Members members = state.getMembers();
+            isTermConfirmed = members.countVotingPeers(answeredPeers)
+                            == members.votingPeers().size()
+                    || members.countVotingPeers(confirmedPeers) >= members.getMajority();
             lastNonVotingTerm = state.getTerm();
         }
+    }
+
+    void onVotersChanged() {
+        answeredPeers.clear();
+        confirmedPeers.clear();
+        nextQueryNanos = 0;
     }
 
     /** Reports that the log holds everything that the current term's leader had after this node restarted. */
@@ -64,9 +77,9 @@ final class RestartRule {
     void sendQueries(long nowNanos) {
         if (!isTermConfirmed() && nowNanos >= nextQueryNanos) {
             nextQueryNanos = nowNanos + state.timeout.getHeartbeatIntervalNanos();
-            for (int peer : unconfirmedPeers) {
-                state.send(state.links.getLink(peer), new RaftMessage.TermQuery(state.getTerm()));
-            }
+            state.getMembers().votingPeers().stream()
+                    .filter(peer -> !confirmedPeers.get(peer))
+                    .forEach(peer -> state.send(state.links.getLink(peer), new RaftMessage.TermQuery(state.getTerm())));
         }
     }
 
@@ -78,7 +91,10 @@ final class RestartRule {
             problems.add("Restarted, and neither votes nor counts toward a commit until it hears from "
                     + String.join(
                             " and ",
-                            unconfirmedPeers.stream().map(state::getNodeId).toList())
+                            state.getMembers().votingPeers().stream()
+                                    .filter(peer -> !answeredPeers.get(peer))
+                                    .map(state::getNodeId)
+                                    .toList())
                     + ". Start or replace the missing sequencer, or override with the setting " + OVERRIDE_SETTING
                     + ".");
         } else if (!isTrusted) {

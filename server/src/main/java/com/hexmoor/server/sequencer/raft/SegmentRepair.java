@@ -32,7 +32,7 @@ final class SegmentRepair {
     /** A copy that does not fit on the disk is not worth fetching often. */
     private static final long LOW_DISK_RETRY_INTERVAL_NANOS = 5_000_000_000L;
 
-    /** A peer that lacked a segment may have copied it from the third sequencer since. */
+    /** A peer that lacked a segment may have copied it from another sequencer since. */
     private static final long REPEAT_INTERVAL_NANOS = 5_000_000_000L;
 
     private record Request(Raft.IndexRange range, int peer) {}
@@ -69,7 +69,7 @@ final class SegmentRepair {
 
     /** Returns whether every needed gap is filled, or every peer has answered that it cannot fill it. */
     boolean isSettled() {
-        return unavailableRequests.size() == neededGaps.size() * state.peers.size() && !isWriting;
+        return !isWriting && streamRequests(neededGaps.stream()).allMatch(unavailableRequests::containsKey);
     }
 
     List<Raft.IndexRange> findDamagedSegments() {
@@ -162,14 +162,17 @@ final class SegmentRepair {
 
     /** A request that a peer could not serve is repeated after REPEAT_INTERVAL_NANOS, or when no other remains. */
     private List<Request> listRequests(long nowNanos) {
-        List<Request> requests = Stream.concat(findDamagedSegments().stream(), neededGaps.stream())
-                .flatMap(range -> state.peers.stream().map(peer -> new Request(range, peer)))
+        List<Request> requests = streamRequests(Stream.concat(findDamagedSegments().stream(), neededGaps.stream()))
                 .toList();
         List<Request> unanswered = requests.stream()
                 .filter(request -> !unavailableRequests.containsKey(request)
                         || nowNanos - unavailableRequests.get(request) > REPEAT_INTERVAL_NANOS)
                 .toList();
         return unanswered.isEmpty() ? requests : unanswered;
+    }
+
+    private Stream<Request> streamRequests(Stream<Raft.IndexRange> ranges) {
+        return ranges.flatMap(range -> state.getMembers().votingPeers().stream().map(peer -> new Request(range, peer)));
     }
 
     private void fillGap(Segment copy, List<LogEntry> entries) {

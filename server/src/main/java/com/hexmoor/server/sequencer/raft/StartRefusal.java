@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Keeps a SEGMENT_START uncommitted until two sequencers have computed its content. A follower that has computed other content
- * refuses the entry, and takes nothing from that leader until the other follower has outvoted it. A leader that both followers
- * refuse removes the entry, which no other log can have, and lets one of them lead.
+ * Keeps a SEGMENT_START uncommitted until a majority has computed its content. A follower that has computed other content
+ * refuses the entry, and takes nothing from that leader until the others have outvoted it. A leader that so many refuse that
+ * no majority remains removes the entry, and lets one of them lead.
  */
 final class StartRefusal {
     /** A follower is normally elected within one election timeout. */
@@ -62,8 +62,12 @@ final class StartRefusal {
     /** Takes a refusal of the current term on its leader. Returns true if it has removed the entry, so that the caller must step down. */
     boolean onRefused(int peer, StartRefused refusal) {
         receivedRefusals.put(peer, refusal);
+        long refusalCount = state.getMembers().votingPeers().stream()
+                .map(receivedRefusals::get)
+                .filter(refusal::equals)
+                .count();
         if (refusal.index() <= state.getCommitIndex()
-                || !state.peers.stream().map(receivedRefusals::get).allMatch(refusal::equals)) {
+                || refusalCount < state.getMembers().getBlockingCount()) {
             return false;
         }
         state.log.truncateAfter(refusal.index() - 1);
@@ -79,7 +83,7 @@ final class StartRefusal {
     void addProblems(List<String> problems) {
         if (state.getCommitIndex() < ownRefusal.index()) {
             problems.add("Has computed other input hashes than the leader, and refuses the entry at index "
-                    + ownRefusal.index() + " until the third sequencer decides.");
+                    + ownRefusal.index() + " until the other sequencers decide.");
         }
     }
 }
