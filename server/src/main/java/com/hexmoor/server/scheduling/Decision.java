@@ -13,11 +13,16 @@ public final class Decision extends ReadSet {
     public static final int PACKED_LEDGER_BITS = 12;
     public static final int MAX_PACKED_PARTICIPANTS = Long.SIZE / PACKED_LEDGER_BITS;
 
+    public static final long NO_HISTORY_SLOT = -1;
+
     /** 0 while the decision is in the pool. */
     public long position;
 
     /** When to start asking other replicas for the outcome. */
     public long repairNanos;
+
+    /** The slot of its record in the history, or NO_HISTORY_SLOT if only its position is known. */
+    public long historySlot;
 
     /** Whether the operation opens an account. It is set only while the id check is pending. */
     public boolean opensAccount;
@@ -145,12 +150,11 @@ public final class Decision extends ReadSet {
             writeRead(out, Rank.SHAPE, shape);
         }
         int failedRank = ownFailure >> Outcome.CODE_BITS;
-        for (int rank = 0; rank <= Math.min(failedRank, Rank.ACCOUNT); rank++) {
-            if (rank == failedRank) {
-                writeRead(out, rank, LegRead.encodeFailure(getFailureCode(ownFailure)));
-            } else if (hasOwnRead(rank)) {
-                writeRead(out, rank, LegRead.PASSED);
-            }
+        int rankLimit = Math.min(failedRank, Rank.ACCOUNT + 1);
+        writePassedReads(out, ownLow & getMaskBelow(rankLimit), 0);
+        writePassedReads(out, ownHigh & getMaskBelow(rankLimit - Long.SIZE), Long.SIZE);
+        if (failedRank <= Rank.ACCOUNT) {
+            writeRead(out, failedRank, LegRead.encodeFailure(getFailureCode(ownFailure)));
         }
         return out;
     }
@@ -166,6 +170,12 @@ public final class Decision extends ReadSet {
     /** Like {@link #getOwnPassedLow}, for the ranks from 64 on. */
     public long getOwnPassedHigh() {
         return ownHigh & getMaskBelow(Math.min(getFailedRank(), Rank.SHAPE) - Long.SIZE);
+    }
+
+    private static void writePassedReads(ByteWriter out, long rankBits, int firstRank) {
+        for (long bits = rankBits; bits != 0; bits &= bits - 1) {
+            writeRead(out, firstRank + Long.numberOfTrailingZeros(bits), LegRead.PASSED);
+        }
     }
 
     static void writeRead(ByteWriter out, int rank, long read) {
@@ -229,6 +239,7 @@ public final class Decision extends ReadSet {
 
     void reset(long newPosition) {
         position = newPosition;
+        historySlot = NO_HISTORY_SLOT;
         participantCount = 0;
         participants = null;
         hasLoggedChecks = false;
@@ -242,6 +253,11 @@ public final class Decision extends ReadSet {
         clearReads();
         knownOutcome = Outcome.UNDECIDED;
         hasAwaitedChecks = false;
+    }
+
+    /** Loads each cache line of this object. The caller must consume the result. */
+    long loadFields() {
+        return pendingLow + unpublishedRead + (firstEntry == null ? 0 : 1);
     }
 
     boolean hasOwnRead(int rank) {

@@ -14,6 +14,9 @@ final class DecisionTable {
     private final IdAllocator ids = new IdAllocator();
     private Decision[] decisions = {};
 
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
     int getCount() {
         return log.getOperationCount();
     }
@@ -35,6 +38,18 @@ final class DecisionTable {
     @Nullable
     Decision findDecision(long position) {
         return getByIndex(log.findOperation(position));
+    }
+
+    /** Loads the operations at the first count positions, and their decisions. The caller must consume the result. */
+    long prefetchOperations(long[] positions, int count) {
+        long sum = log.prefetchOperations(positions, count);
+        for (int item = 0; item < count && ids.getUsedCount() > 0; item++) {
+            int id = log.getPrefetchedDecisionId(item);
+            if (id != NONE) {
+                sum += decisions[id].loadFields();
+            }
+        }
+        return sum;
     }
 
     Decision createDecision(long position) {
@@ -73,6 +88,13 @@ final class DecisionTable {
         if (id >= decisions.length) {
             decisions = RecordArrays.growToInclude(decisions, id, Decision::new);
         }
+        if (ids.hasNewWord()) {
+            long sum = 0;
+            for (long bits = ids.getReservedBits(id, decisions.length); bits != 0; bits &= bits - 1) {
+                sum += decisions[IdAllocator.getLowestId(id, bits)].loadFields();
+            }
+            prefetchSum = sum;
+        }
         Decision decision = decisions[id];
         decision.reset(position);
         return decision;
@@ -83,6 +105,7 @@ final class DecisionTable {
         decision.logIndex = index;
 
         decision.repairNanos = log.getRepairNanos(index);
+        decision.historySlot = log.getHistorySlot(index);
         decision.setShape(log.getShape(index) >>> Byte.SIZE);
         decision.setPackedParticipants(0, log.getPackedParticipants(index));
         decision.markPassed(log.getShape(index) & 0xFF);

@@ -101,6 +101,18 @@ public final class DependencyGraph {
         pool.trimSpare(maxSpareBytes);
     }
 
+    /** Returns the position of {@link #getOldest}, or 0. Unlike that method, it gives the operation no {@link Decision}. */
+    public long getOldestPosition() {
+        return log.getPosition(log.findOldest());
+    }
+
+    /** Returns the {@link Decision#repairNanos} of the oldest operation, which must exist. */
+    public long getOldestRepairNanos() {
+        int index = log.findOldest();
+        int decisionId = log.getDecisionId(index);
+        return decisionId == NONE ? log.getRepairNanos(index) : decisions.getById(decisionId).repairNanos;
+    }
+
     /** Returns the undecided operation that was created first. */
     public @Nullable Decision getOldest() {
         return decisions.getOldest();
@@ -143,7 +155,7 @@ public final class DependencyGraph {
 
     /** Loads what deciding the operations at the first count positions needs into the cache. */
     public void prefetchOperations(long[] positions, int count) {
-        pool.prefetchSum += log.prefetchOperations(positions, count);
+        pool.prefetchSum += decisions.prefetchOperations(positions, count);
     }
 
     /** Decides an operation from {@link #addPassedOperation}. Returns false if it is unknown or has a {@link Decision}. */

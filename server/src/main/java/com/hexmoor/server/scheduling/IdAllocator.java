@@ -18,13 +18,30 @@ public final class IdAllocator extends Padded {
     /** The ids of the word at wordIndex that are yet to be allocated. They already count as used. */
     private long reservedBits;
 
+    private boolean hasNewWord;
+
     public int allocateId() {
-        if (reservedBits == 0) {
+        hasNewWord = reservedBits == 0;
+        if (hasNewWord) {
             reserveWord();
         }
         long bits = reservedBits;
         reservedBits = bits & (bits - 1);
         return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits);
+    }
+
+    /** Returns whether the last id was the first of its word. The records of the word's other ids have left the cache, and are needed next. */
+    boolean hasNewWord() {
+        return hasNewWord;
+    }
+
+    /** Returns a bit for each id below limitId that follows lastId, the last one allocated, in its word. */
+    long getReservedBits(int lastId, int limitId) {
+        return reservedBits & ReadSet.getMaskBelow(limitId - (lastId & -Long.SIZE));
+    }
+
+    static int getLowestId(int lastId, long reservedBits) {
+        return (lastId & -Long.SIZE) + Long.numberOfTrailingZeros(reservedBits);
     }
 
     public int getUsedCount() {

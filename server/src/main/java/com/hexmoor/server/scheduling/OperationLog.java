@@ -112,13 +112,17 @@ final class OperationLog {
         long sum = 0;
         for (int item = 0; item < count; item++) {
             sum += getPosition(indexes[item]) + getCheckLimit(indexes[item]);
-            indexes[item] = getFirstCheck(indexes[item]);
         }
         for (int item = 0; item < count; item++) {
-            int offset = Math.min(2 * indexes[item], checks.length - 4);
+            int offset = Math.min(2 * getFirstCheck(indexes[item]), checks.length - 4);
             sum += checks[offset] + checks[offset + 3];
         }
         return sum;
+    }
+
+    /** Returns the decision's id of the operation that {@link #prefetchOperations} has loaded for item, or NONE. */
+    int getPrefetchedDecisionId(int item) {
+        return getPosition(prefetchIndexes[item]) == 0 ? NONE : getDecisionId(prefetchIndexes[item]);
     }
 
     private void hashNewOperations() {

@@ -141,6 +141,14 @@ public final class QueuePool extends Padded {
         if (id >= entries.length) {
             entries = RecordArrays.growToInclude(entries, id, added -> new Entry(added, queue));
         }
+        if (entryIds.hasNewWord()) {
+            long sum = 0;
+            for (long bits = entryIds.getReservedBits(id, entries.length); bits != 0; bits &= bits - 1) {
+                Entry upcoming = entries[IdAllocator.getLowestId(id, bits)];
+                sum += upcoming.id + upcoming.next.id;
+            }
+            prefetchSum += sum;
+        }
         return entries[id];
     }
 

@@ -29,7 +29,7 @@ final class ReadBuffer {
             long position = positions.getLong(index);
             int offset = offsets.getInt(index);
             int length = offsets.getInt(index + 1) - offset;
-            if (length > 0 && graph.findDecision(position) != null) {
+            if (length > 0 && graph.log.findOperation(position) != IdAllocator.NONE) {
                 out.addReads(position, ledger, bytes.getArray(), offset, length);
             }
         }

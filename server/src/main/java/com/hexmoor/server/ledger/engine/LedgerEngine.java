@@ -134,8 +134,12 @@ public final class LedgerEngine {
     }
 
     public long getDecidedPosition() {
-        Decision oldest = graph.getOldest();
-        return oldest == null ? getCursor().position() : oldest.position - 1;
+        return graph.getUndecidedCount() == 0 ? getCursor().position() : graph.getOldestPosition() - 1;
+    }
+
+    /** Returns the time from which the oldest undecided operation, which must exist, is overdue. */
+    public long getOldestRepairNanos() {
+        return graph.getOldestRepairNanos();
     }
 
     /** Returns a position after which this ledger has no executed operation. */
@@ -180,7 +184,7 @@ public final class LedgerEngine {
         return publisher.getLinkCount();
     }
 
-    /** Returns the oldest undecided operation, or null. The caller must not change it. */
+    /** Returns the oldest undecided operation, or null. The caller must not change it. It takes the operation off the fast path. */
     public @Nullable Decision getOldestUndecided() {
         return graph.getOldest();
     }

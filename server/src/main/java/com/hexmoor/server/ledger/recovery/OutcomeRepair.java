@@ -110,20 +110,20 @@ public final class OutcomeRepair {
     }
 
     public long doWork(long nowNanos) {
-        Decision oldest = engine.getOldestUndecided();
-        if (oldest == null) {
+        if (engine.getUndecidedCount() == 0) {
             stage = Stage.AWAITING_RELAY;
             verdicts.clearVotes();
             return Long.MAX_VALUE;
         }
-        if (oldest.position != oldestPosition) {
-            awaitRelay(oldest, nowNanos);
+        long repairNanos = engine.getOldestRepairNanos();
+        if (engine.getDecidedPosition() + 1 != oldestPosition) {
+            awaitRelay(repairNanos, nowNanos);
         }
         repairedOldest = false;
-        if (nowNanos >= getDueNanos(oldest)) {
-            startRound(oldest, nowNanos);
+        if (nowNanos >= getDueNanos(repairNanos)) {
+            startRound(nowNanos);
         }
-        return getDueNanos(oldest);
+        return getDueNanos(repairNanos);
     }
 
     public void onOutcomes(int node, ByteReader message, long nowNanos) {
@@ -150,18 +150,18 @@ public final class OutcomeRepair {
         }
     }
 
-    private void awaitRelay(Decision oldest, long nowNanos) {
+    private void awaitRelay(long repairNanos, long nowNanos) {
         stage = Stage.AWAITING_RELAY;
-        oldestPosition = oldest.position;
+        oldestPosition = engine.getDecidedPosition() + 1;
         oldestSinceNanos = nowNanos;
         intervalNanos = 0;
         // While the relay makes progress, however late, a second exchange would only add to the load.
-        boolean followsRelay = oldest.repairNanos > 0 && !repairedOldest;
-        nextRoundNanos = Math.max(
-                followsRelay ? nowNanos + DELAY_NANOS / 2 : oldest.repairNanos, lastRoundNanos + getMinInterval());
+        boolean followsRelay = repairNanos > 0 && !repairedOldest;
+        nextRoundNanos =
+                Math.max(followsRelay ? nowNanos + DELAY_NANOS / 2 : repairNanos, lastRoundNanos + getMinInterval());
     }
 
-    private void startRound(Decision oldest, long nowNanos) {
+    private void startRound(long nowNanos) {
         boolean isOutage = oldestSinceNanos + RECENT_NANOS < nowNanos && engine.getUndecidedCount() > OLDEST_COUNT;
         stage = switch (stage) {
             case AWAITING_RELAY -> Stage.ASKING_SIBLINGS;
@@ -172,13 +172,13 @@ public final class OutcomeRepair {
         intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
         nextRoundNanos = nowNanos + intervalNanos;
         verdicts.startRound();
-        requestOutcomes(oldest, nowNanos);
+        requestOutcomes(nowNanos);
         isRepublicationDue |=
                 stage == Stage.ASKING_PARTICIPANTS || (stage == Stage.ROTATING && roundCount % ROTATION_ROUNDS == 0);
     }
 
-    private long getDueNanos(Decision oldest) {
-        return Math.max(Math.max(nextRoundNanos, backoffEndNanos), oldest.repairNanos);
+    private long getDueNanos(long repairNanos) {
+        return Math.max(Math.max(nextRoundNanos, backoffEndNanos), repairNanos);
     }
 
     /** A round costs time in proportion to its size, here and on every replica asked; this keeps that share small. */
@@ -186,10 +186,10 @@ public final class OutcomeRepair {
         return Math.max(MIN_INTERVAL_NANOS, engine.getUndecidedCount() * 20_000L);
     }
 
-    private void requestOutcomes(Decision oldest, long nowNanos) {
+    private void requestOutcomes(long nowNanos) {
         var positionsByLedger = new TreeMap<Integer, LongArrayList>();
         int rank = 0;
-        for (Decision decision = oldest;
+        for (Decision decision = engine.getOldestUndecided();
                 decision != null && decision.repairNanos <= nowNanos;
                 decision = engine.getNextUndecided(decision)) {
             if (stage == Stage.ROTATING

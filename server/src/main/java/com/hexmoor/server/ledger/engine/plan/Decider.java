@@ -85,6 +85,9 @@ public final class Decider {
     void startDecision(Plan plan, int operation) {
         Decision decision = graph.createDecision(plan.getPosition(operation));
         decision.repairNanos = plan.input.repairNanos;
+        if (!plan.input.inHistory) {
+            decision.historySlot = plan.getHistorySlot(operation);
+        }
         decision.setShape(plan.getShape(operation));
         long tightestRead = plan.findTightestRead(operation);
         boolean passed = !plan.isExpired(operation) && tightestRead >= 0;

@@ -57,7 +57,7 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
         }
         // A repeat was recorded when its id check completed, and passed through the graph only to release its amounts.
         if (outcome != Outcome.REPEAT) {
-            recordOutcome(decision.position, outcome);
+            recordOutcome(decision, outcome);
         }
     }
 
@@ -101,11 +101,14 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
         deferredCount = 0;
     }
 
-    void recordOutcome(long position, int outcome) {
-        if (!unverifiedOutcomes.verifyOutcome(position, outcome)) {
-            history.setOutcomeAt(position, outcome);
+    private void recordOutcome(Decision decision, int outcome) {
+        boolean isStored = unverifiedOutcomes.verifyOutcome(decision.position, outcome);
+        if (!isStored && decision.historySlot != Decision.NO_HISTORY_SLOT) {
+            history.setOutcomeAt(decision.position, decision.historySlot, outcome);
+        } else if (!isStored) {
+            history.setOutcomeAt(decision.position, outcome);
         }
-        recordStoredOutcome(position, outcome);
+        recordStoredOutcome(decision.position, outcome);
     }
 
     /** Like {@link #recordOutcome}, for an outcome that is already in the history. */

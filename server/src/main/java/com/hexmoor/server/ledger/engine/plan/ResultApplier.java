@@ -13,6 +13,11 @@ import com.hexmoor.server.scheduling.LegRead;
 public final class ResultApplier implements ResultStream.Handler, IdCheckListener {
     private static final int MAX_BUFFERED_RESULTS = 128;
 
+    /** In place of an outcome, it marks a reads record. The result's read then has the offset and the length of its body. */
+    private static final int READS = -1;
+
+    private static final byte[] NO_BYTES = {};
+
     private final DependencyGraph graph;
     private final OutcomeRecorder recorder;
 
@@ -27,6 +32,7 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
     private final int[] bufferedOutcomes = new int[MAX_BUFFERED_RESULTS];
     private final long[] bufferedReads = new long[MAX_BUFFERED_RESULTS];
     private int bufferedCount;
+    private byte[] recordBytes = NO_BYTES;
 
     public ResultApplier(DependencyGraph graph, OutcomeRecorder recorder) {
         this.graph = graph;
@@ -41,9 +47,11 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
         resultsAfterPosition = afterPosition;
         resultsThroughPosition = throughPosition;
         hasSkippedLaterResults = false;
+        recordBytes = records.getArray();
         ResultStream.decode(
                 new ByteReader().wrap(records.getArray(), records.getOffset(), records.getRemaining()), this);
         applyBufferedResults();
+        recordBytes = NO_BYTES;
     }
 
     /** Returns whether the last {@link #addResults} met a position after its throughPosition. */
@@ -61,9 +69,8 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
 
     @Override
     public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
-        Decision decision = skipResult(position) ? null : graph.findDecision(position);
-        if (decision != null) {
-            graph.addRemoteReads(decision, bytes, offset, length);
+        if (!skipResult(position)) {
+            bufferResult(position, READS, (long) offset << Integer.SIZE | length);
         }
     }
 
@@ -147,14 +154,16 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
 
     private void applyResult(long position, int outcome, long tightestRead) {
         int passedOutcome = outcome == Outcome.UNDECIDED ? Outcome.COMMITTED : outcome;
-        if (tightestRead >= 0 && graph.decidePassedOperation(position, passedOutcome)) {
+        if (outcome != READS && tightestRead >= 0 && graph.decidePassedOperation(position, passedOutcome)) {
             return;
         }
         Decision decision = graph.findDecision(position);
         if (decision == null) {
             return;
         }
-        if (outcome == Outcome.UNDECIDED) {
+        if (outcome == READS) {
+            graph.addRemoteReads(decision, recordBytes, (int) (tightestRead >>> Integer.SIZE), (int) tightestRead);
+        } else if (outcome == Outcome.UNDECIDED) {
             graph.addRemainingReads(decision, tightestRead);
         } else {
             graph.addOutcome(decision, outcome);
