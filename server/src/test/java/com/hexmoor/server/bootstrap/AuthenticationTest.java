@@ -10,12 +10,13 @@ import com.hexmoor.server.bootstrap.TestNodes.RecordingNode;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Pem;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.monitoring.ControlClient;
 import com.hexmoor.server.process.net.FrameDecoder;
 import com.hexmoor.server.process.net.LinkPurpose;
-import com.hexmoor.server.process.tls.CertificateAuthority;
 import com.hexmoor.server.runtime.Link;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -23,6 +24,8 @@ import java.net.SocketTimeoutException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -52,10 +55,16 @@ class AuthenticationTest {
     void nodePortAcceptsOnlyThisClustersNodeKeys(String provider) throws Exception {
         nodes = new TestNodes(directory.resolve("own"), Topology.LOOPBACK_HOST, Map.of("tls_provider", provider));
         var foreign = new TestNodes(directory.resolve("foreign"), Topology.LOOPBACK_HOST, Map.of());
-        // The subject is right here, but the issuer is another authority.
+        // The subject and issuer names are right here, and only the signature is wrong.
         var sameNames = new ClusterFiles(directory.resolve("same-names"));
-        CertificateAuthority.create(sameNames, nodes.readCluster().clusterId())
-                .issueNodeKey(sameNames, nodes.readCluster(), nodes.getNode(1));
+        Path validKeyFile = nodes.files.getNodeKeyFile(nodes.getNode(1).id());
+        byte[] certificate = Pem.readCertificate(validKeyFile).getEncoded();
+        certificate[certificate.length - 1] ^= 1;
+        ClusterFiles.writeSecret(
+                sameNames.getNodeKeyFile(nodes.getNode(1).id()),
+                Pem.encodePrivateKey(Pem.readPrivateKey(validKeyFile))
+                        + Pem.encodeCertificate((X509Certificate) CertificateFactory.getInstance("X.509")
+                                .generateCertificate(new ByteArrayInputStream(certificate))));
         RecordingNode node = nodes.start(0);
         int port = nodes.getNode(0).port();
         byte[] preamble = LinkPurpose.NODE.encodePreamble();

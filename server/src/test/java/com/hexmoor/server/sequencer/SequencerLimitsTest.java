@@ -11,6 +11,7 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.tokens.Scope;
+import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
@@ -145,6 +146,22 @@ class SequencerLimitsTest {
 
         assertThat(group.gateways.getFirst().client.getTokenTable().findValidToken(earlierHash))
                 .isNull();
+    }
+
+    @Test
+    void gatewayGetsOnlyTheChangesOfTheTableAlsoFromANewLeader() {
+        var group = new SequencerGroup(1, Map.of());
+        rotateAdminTokens(group, 2);
+        SequencerClient client = group.gateways.getFirst().client;
+        Token valid = client.getTokenTable().findValidToken("hash2");
+
+        group.getMachine(group.findLeader()).crash();
+        var creation = new TokenCommand.Create("later", "reader", TokenRole.READ, Scope.UNRESTRICTED);
+        group.runOnGateway(0, _ -> client.changeTokens(valid.id(), creation, _ -> {}));
+        group.waitUntil("the token exists", () -> client.getTokenTable().findByHash("later") != null);
+
+        // A decoded table would have its own copy.
+        assertThat(client.getTokenTable().findValidToken("hash2")).isSameAs(valid);
     }
 
     @Test

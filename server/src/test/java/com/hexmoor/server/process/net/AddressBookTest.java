@@ -14,6 +14,7 @@ import java.io.PrintStream;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -77,5 +78,26 @@ class AddressBookTest {
 
         answer.get().complete(false);
         assertThat(addresses.resolve(peer)).succeedsWithin(TIMEOUT).isEqualTo(address);
+    }
+
+    @Test
+    void peerIsReachedAtItsSecondAddress(@TempDir Path directory) throws IOException {
+        ClusterConfig cluster =
+                new Topology(List.of("USD"), 1, 1, 0).createCluster(new UUID(0, 1), "", new Settings(Map.of()));
+        InetAddress[] hostAddresses = {InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.1")};
+        try (var server = new ServerSocket(0, 1, hostAddresses[1])) {
+            ClusterConfig moved = cluster.withNodes(cluster.nodes().stream()
+                    .map(node -> node.withAddress("peer", server.getLocalPort()))
+                    .toList());
+            var addresses = new AddressBook(
+                    directory.resolve("cluster.toml"),
+                    moved,
+                    new EventLog("relay-0", Level.ERROR, System.err),
+                    _ -> hostAddresses);
+
+            assertThat(addresses.resolve(moved.nodes().getFirst()))
+                    .succeedsWithin(TIMEOUT)
+                    .isEqualTo(server.getLocalSocketAddress());
+        }
     }
 }
