@@ -101,7 +101,7 @@ public final class GatewayNode implements Node {
         output = new ClientOutput(runtime, settings, timers, ticks::findClientTickEnd, sequencer.getHistory());
         tracker = new OutcomeTracker(runtime, settings, admission, output, relayViews);
         tokenLease = new TokenLease(runtime, settings, sequencer);
-        lookups = new RetryLookups(runtime, relayViews::getLedger, relayViews);
+        lookups = new RetryLookups(runtime, settings, relayViews::getLedger, relayViews);
         retries = new RetryFilter(runtime, settings, lookups, admission, output, tokenLease);
         probes = new WaitProbes(runtime, admission, relayViews);
 

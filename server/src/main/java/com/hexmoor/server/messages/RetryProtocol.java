@@ -32,6 +32,9 @@ public final class RetryProtocol {
      */
     public static final int EXECUTED_POSITION = 5;
 
+    /** The id is almost certainly in use, and the original's record is being read from the local disk. */
+    public static final int IN_USE = 6;
+
     /** An unfinished request gets a reply, possibly empty, at least this often. */
     public static final long REPLY_INTERVAL_NANOS = 20_000_000;
 

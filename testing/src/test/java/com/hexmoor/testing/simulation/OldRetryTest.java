@@ -21,7 +21,6 @@ import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.schema.IdResults;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -355,7 +354,6 @@ class OldRetryTest {
     }
 
     @Test
-    @ExpectedFailure(RATE_PROMISE)
     void retriesFromARemoteArchiveMeetTheAuditsDeadline() {
         checkRetryRate(20 * MILLISECOND);
     }

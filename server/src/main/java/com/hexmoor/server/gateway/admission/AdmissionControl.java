@@ -218,11 +218,17 @@ public final class AdmissionControl {
     /** Returns the cause for a ledger of accounts whose backlog is near or above the target, or null. */
     public @Nullable RefusalCause findBackloggedLedger(List<Request.AccountKey> accounts) {
         for (Request.AccountKey key : accounts) {
-            if (gates[key.ledger()].backlogMillis > settings.targetDelayMillis() / 2) {
-                return gates[key.ledger()].backlogged;
+            RefusalCause cause = findBacklog(key.ledger());
+            if (cause != null) {
+                return cause;
             }
         }
         return null;
+    }
+
+    /** Returns the cause if the backlog of ledger is near or above the target, and otherwise null. */
+    public @Nullable RefusalCause findBacklog(int ledger) {
+        return gates[ledger].backlogMillis > settings.targetDelayMillis() / 2 ? gates[ledger].backlogged : null;
     }
 
     /** Returns how often a saturated ledger's report has freed the allowance of operations that may still be undecided. */

@@ -101,7 +101,7 @@ final class LedgerAdmission {
                 runtime,
                 "waiting_ids",
                 ErrorCode.OVERLOADED,
-                subject + " cannot check this id, because the archive or every replica is slow or unavailable",
+                subject + " cannot check this id, because the archive or the replicas are slow, busy or unavailable",
                 RefusalCause.NO_FENCE,
                 labels);
         holdsFull = new RefusalCause(

@@ -76,6 +76,12 @@ public final class ReadPermits {
         return accountCount > limits[index] / OVERLOAD_DIVISOR + principal.operationsInFlight / OPERATIONS_PER_ACCOUNT;
     }
 
+    /** Returns whether a principal has more unanswered queries than it may when it looks up an id on a backlogged ledger. */
+    public boolean exceedsQueryOverloadShare(ClientConnection connection) {
+        int index = PermitKind.QUERIES.getIndex();
+        return connection.getUsage().readPermits[index] > limits[index] / OVERLOAD_DIVISOR;
+    }
+
     public boolean isIdle() {
         return Arrays.stream(used).allMatch(permitCount -> permitCount == 0);
     }

@@ -140,6 +140,11 @@ public final class RequestHandler {
         if (cause == null && request instanceof Request.ReadBalances read && permits.exceedsOverloadShare(connection)) {
             cause = admission.findBackloggedLedger(read.accounts());
         }
+        if (cause == null
+                && request instanceof Request.LookupTransfer lookup
+                && permits.exceedsQueryOverloadShare(connection)) {
+            cause = admission.findBacklog(lookup.ledger());
+        }
         if (cause == null && output.isBacklogged(connection)) {
             cause = unreadReplies;
         }

@@ -5,9 +5,9 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.gateway.retry.RetryLookup.Original;
-import com.hexmoor.server.gateway.retry.RetryLookup.State;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RetryProtocol;
+import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.rpc.ReplicaCall;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.rpc.ReplicaClient.Route;
@@ -16,84 +16,101 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the replicas of one ledger, one after another, about a batch of lookups. One replica's ADMIT suffices, because every copy
- * checks a sequenced operation again. The lookups whose original it finds move to a confirmation, which asks its siblings.
- * So do those that another replica may need the archive for: an operation's outcome needs two replicas that can check its id.
+ * Asks the replicas of one ledger about a batch of lookups. One replica's ADMIT suffices, because every copy checks a sequenced
+ * operation again. An original needs two, and so does an ADMIT that depends on the archive: an operation's outcome needs two replicas
+ * that can check its id. The second replica is asked as soon as the first has found either case, so that both read at once.
  */
 final class LookupCall extends ReplicaCall {
-    private static final int NO_PEER = -1;
-
     /** During an archive outage fresh transfers wait for lookups, and one slow replica must not delay them. */
     private static final long OUTAGE_HEDGE_DELAY_NANOS = 8_000_000;
 
-    /** A replica whose disk is slow still sends empty replies. In a confirmation, its own path to the archive may be slow too. */
+    /** A replica whose disk or path to the archive is slow still sends empty replies. */
     private static final long HEDGE_DELAY_NANOS = 100_000_000;
 
     /** How long a lookup that may otherwise be refused waits for a silent replica, after its last route. */
     private static final long LATE_REPLY_TIMEOUT_NANOS = 500_000_000;
 
-    /** The lookups in one attempt's request. */
-    private static final class Request {
-        final List<RetryLookup> lookups;
-        boolean hasAnsweredLookup;
+    /** One lookup on this ledger. */
+    private static final class Item {
+        final RetryLookup lookup;
+        boolean needsTwoAnswers;
+        /** The first attempt that has answered it. */
+        @Nullable
+        Attempt answeredAttempt;
+        /** Null until a replica finds an original. */
+        @Nullable
+        Quorum<Original> originals;
 
+        int busyCount;
+
+        Item(RetryLookup lookup) {
+            this.lookup = lookup;
+        }
+    }
+
+    /** The items in one attempt's request. */
+    private static final class Request {
+        final List<Item> items;
+        /** Whether it was sent because an earlier attempt had no answer. */
+        final boolean isReplacement;
+
+        boolean hasAnsweredLookup;
         /** Whether the replica had not executed all records that its siblings may have only in the archive. */
         boolean isBehindCover;
 
-        Request(List<RetryLookup> lookups) {
-            this.lookups = lookups;
+        Request(List<Item> items, boolean isReplacement) {
+            this.items = items;
+            this.isReplacement = isReplacement;
         }
     }
 
     private final RetryLookups owner;
-    private final List<RetryLookup> lookups;
-
-    /** In a confirmation, the peer that has answered each lookup; otherwise NO_PEER. */
-    private final int firstVoter;
+    /** It may still have finished items. */
+    private final List<Item> awaitedItems;
 
     private final Map<Long, Request> requestsById = new HashMap<>(2);
-
     /** Whether a replica was too busy for some of the lookups. */
     private boolean wasRejected;
-
     /** Whether a replica has needed the archive, which its siblings would read no faster. */
     private boolean hasNeededArchive;
 
     private long lateReplyDeadlineNanos = Long.MAX_VALUE;
 
     LookupCall(ReplicaClient client, RetryLookups owner, int ledger, List<RetryLookup> lookups) {
-        this(client, owner, ledger, lookups, NO_PEER);
-    }
-
-    private LookupCall(
-            ReplicaClient client, RetryLookups owner, int ledger, List<RetryLookup> lookups, int firstVoter) {
         super(client, ledger);
         this.owner = owner;
-        this.lookups = lookups;
-        this.firstVoter = firstVoter;
+        awaitedItems = new ArrayList<>(lookups.size());
+        lookups.forEach(lookup -> awaitedItems.add(new Item(lookup)));
     }
 
     @Override
     protected List<Route> listRoutes() {
-        List<Route> routes = client.rankLiveRoutes(ledger);
-        routes.removeIf(route -> route.peer() == firstVoter);
-        return routes;
+        return client.rankLiveRoutes(ledger);
     }
 
+    /** An attempt that has answered an item counts as active until its last reply, so the item then needs one more beside it. */
     @Override
     protected int countMissingAnswers() {
-        return lookups.stream().anyMatch(this::awaitsLookup) ? 1 : 0;
+        awaitedItems.removeIf(item -> !item.lookup.awaitsLedger(ledger));
+        for (Item item : awaitedItems) {
+            if (item.needsTwoAnswers
+                    && (item.answeredAttempt == null || getPendingAttempts().contains(item.answeredAttempt))) {
+                return Quorum.REQUIRED_COUNT;
+            }
+        }
+        return awaitedItems.isEmpty() ? 0 : 1;
     }
 
     @Override
     protected ByteWriter encodeRequest(Attempt attempt, long nowNanos) {
-        var request = new Request(listAwaitedLookups());
-        requestsById.put(attempt.getRequestId(), request);
+        boolean isReplacement = attempt.getIndex() > 0 && awaitedItems.stream().anyMatch(item -> !item.needsTwoAnswers);
+        requestsById.put(attempt.getRequestId(), new Request(List.copyOf(awaitedItems), isReplacement));
         var message =
                 MessageType.FIND_ORIGINALS.startMessage().writeVarint(ledger).writeVarint(attempt.getRequestId());
-        request.lookups.forEach(lookup -> message.writeSizedBytes(lookup.payload));
+        awaitedItems.forEach(item -> message.writeSizedBytes(item.lookup.payload));
         return message;
     }
 
@@ -102,43 +119,40 @@ final class LookupCall extends ReplicaCall {
         if (attempt.getIndex() == 0 && owner.isArchiveStalled(ledger)) {
             return OUTAGE_HEDGE_DELAY_NANOS;
         }
-        return isConfirmation() || !hasNeededArchive ? HEDGE_DELAY_NANOS : Long.MAX_VALUE;
+        return attempt.getIndex() == 0 && hasNeededArchive ? Long.MAX_VALUE : HEDGE_DELAY_NANOS;
     }
 
     @Override
     protected void onReply(Attempt attempt, ByteReader reply, long nowNanos) {
         Request request = Objects.requireNonNull(requestsById.get(attempt.getRequestId()));
-        Route route = attempt.getRoute();
         boolean isLast = reply.readBoolean();
-        var unconfirmed = new ArrayList<RetryLookup>();
         while (reply.hasRemaining()) {
-            RetryLookup lookup = request.lookups.get(reply.readVarintAsInt());
+            Item item = request.items.get(reply.readVarintAsInt());
             int status = reply.readByte();
             if (status == RetryProtocol.EXECUTED_POSITION) {
                 request.isBehindCover = reply.readVarint() < owner.getCoverPosition(ledger);
             } else if (status == RetryProtocol.DUPLICATE) {
                 var original = new Original(
                         Outcome.markDuplicate(reply.readVarintAsInt()), reply.readVarint(), reply.readVarint());
-                // The late reply to a hedged request can confirm an original too.
-                if (lookup.awaitsLedger(ledger)) {
+                if (item.lookup.awaitsLedger(ledger)) {
                     request.hasAnsweredLookup = true;
-                    addOriginal(lookup, route.peer(), original, unconfirmed, nowNanos);
+                    addOriginal(item, attempt, original, nowNanos);
                 }
-            } else if (awaitsLookup(lookup) && !(status == RetryProtocol.ADMIT && request.isBehindCover)) {
+            } else if (item.lookup.awaitsLedger(ledger) && !(status == RetryProtocol.ADMIT && request.isBehindCover)) {
                 request.hasAnsweredLookup = true;
-                applyStatus(lookup, status, unconfirmed, nowNanos);
+                applyStatus(item, attempt, status, nowNanos);
             }
-        }
-        if (!unconfirmed.isEmpty()) {
-            client.startCall(new LookupCall(client, owner, ledger, unconfirmed, route.peer()));
         }
         if (isLast) {
             endAttempt(attempt);
             // A hedge during an outage says nothing about the first replica's files.
             boolean hasReplacedRoute =
-                    attempt.getIndex() > 0 && (route.isForwarded() || !owner.isArchiveStalled(ledger));
-            if (hasReplacedRoute && !isConfirmation() && request.hasAnsweredLookup && countMissingAnswers() == 0) {
-                client.preferRoute(ledger, route);
+                    request.isReplacement && (attempt.getRoute().isForwarded() || !owner.isArchiveStalled(ledger));
+            if (hasReplacedRoute
+                    && request.hasAnsweredLookup
+                    && request.items.stream()
+                            .allMatch(item -> item.answeredAttempt != null || !item.lookup.awaitsLedger(ledger))) {
+                client.preferRoute(ledger, attempt.getRoute());
             }
         }
     }
@@ -150,9 +164,11 @@ final class LookupCall extends ReplicaCall {
         }
         lateReplyDeadlineNanos = Math.min(lateReplyDeadlineNanos, nowNanos + LATE_REPLY_TIMEOUT_NANOS);
         boolean mayGetReply = !getPendingAttempts().isEmpty() && !wasRejected && nowNanos < lateReplyDeadlineNanos;
-        for (RetryLookup lookup : listAwaitedLookups()) {
-            if (!mayGetReply || lookup.needsArchive() || !(isConfirmation() || isCovered(lookup))) {
-                handleUnanswered(lookup);
+        for (Item item : awaitedItems) {
+            if (!mayGetReply
+                    || item.lookup.needsArchive()
+                    || !(item.answeredAttempt != null || isCovered(item.lookup))) {
+                handleUnanswered(item);
             }
         }
         if (!mayGetReply) {
@@ -160,53 +176,69 @@ final class LookupCall extends ReplicaCall {
         }
     }
 
-    /** Adds lookup to unconfirmed if peer is the first computation of the ledger to find its original. */
-    private void addOriginal(
-            RetryLookup lookup, int peer, Original original, List<RetryLookup> unconfirmed, long nowNanos) {
-        owner.recordArchiveLatency(lookup, ledger, nowNanos);
-        Original agreedOriginal = lookup.getOrCreateQuorum(ledger).addVote(peer, original);
-        if (agreedOriginal != null) {
-            owner.acceptOriginal(lookup, agreedOriginal);
-        } else if (!lookup.isConfirming(ledger)) {
-            lookup.confirmingBits |= lookup.getLedgerBit(ledger);
-            unconfirmed.add(lookup);
+    private void addOriginal(Item item, Attempt attempt, Original original, long nowNanos) {
+        owner.recordArchiveLatency(item.lookup, ledger, nowNanos);
+        addAnswer(item, attempt);
+        item.originals = item.originals == null ? new Quorum<>() : item.originals;
+        Original agreedOriginal = item.originals.addVote(attempt.getRoute().peer(), original);
+        if (agreedOriginal == null) {
+            owner.markInUse(item.lookup);
+        } else {
+            owner.acceptOriginal(item.lookup, agreedOriginal);
         }
     }
 
-    private void applyStatus(RetryLookup lookup, int status, List<RetryLookup> unconfirmed, long nowNanos) {
-        hasNeededArchive |= status == RetryProtocol.ARCHIVED_ID || status == RetryProtocol.ARCHIVED_RECORD;
+    private static void addAnswer(Item item, Attempt attempt) {
+        item.needsTwoAnswers = true;
+        item.answeredAttempt = item.answeredAttempt == null ? attempt : item.answeredAttempt;
+    }
+
+    private void applyStatus(Item item, Attempt attempt, int status, long nowNanos) {
+        RetryLookup lookup = item.lookup;
         long ledgerBit = lookup.getLedgerBit(ledger);
         switch (status) {
             case RetryProtocol.ADMIT -> {
                 owner.recordArchiveLatency(lookup, ledger, nowNanos);
                 boolean dependsOnArchive =
                         (lookup.archiveBits & ledgerBit) != 0 || (isCovered(lookup) && owner.isArchiveStalled(ledger));
-                if (dependsOnArchive && !isConfirmation()) {
-                    lookup.confirmingBits |= ledgerBit;
+                if (dependsOnArchive
+                        && (item.answeredAttempt == null
+                                || item.answeredAttempt.getRoute().peer()
+                                        == attempt.getRoute().peer())) {
+                    addAnswer(item, attempt);
                     lookup.archiveStartNanos = nowNanos;
-                    unconfirmed.add(lookup);
                 } else {
                     owner.admitOnLedger(lookup, ledgerBit);
                 }
             }
-            case RetryProtocol.ARCHIVED_ID ->
-                owner.awaitArchive(
-                        lookup, ledgerBit, lookup.hasOriginal() ? State.ARCHIVED_RECORD : State.ARCHIVED_ID, nowNanos);
-            case RetryProtocol.ARCHIVED_RECORD ->
-                owner.awaitArchive(lookup, ledgerBit, State.ARCHIVED_RECORD, nowNanos);
-            case RetryProtocol.BUSY -> wasRejected = true;
+            case RetryProtocol.IN_USE -> {
+                item.needsTwoAnswers = true;
+                owner.markInUse(lookup);
+            }
+            case RetryProtocol.ARCHIVED_ID, RetryProtocol.ARCHIVED_RECORD -> {
+                item.needsTwoAnswers = true;
+                hasNeededArchive = true;
+                owner.awaitArchive(lookup, ledgerBit, status == RetryProtocol.ARCHIVED_RECORD, nowNanos);
+            }
+            case RetryProtocol.BUSY -> {
+                wasRejected = true;
+                // No two replicas are left, and nothing depends on a retry.
+                if (++item.busyCount == Quorum.REQUIRED_COUNT && lookup.isIdInUse()) {
+                    owner.markUnreadable(lookup, false);
+                }
+            }
             default -> throw new MalformedDataException("unknown lookup status=" + status);
         }
     }
 
     /** An original that only one computation has found counts as no answer. */
-    private void handleUnanswered(RetryLookup lookup) {
+    private void handleUnanswered(Item item) {
+        RetryLookup lookup = item.lookup;
         long ledgerBit = lookup.getLedgerBit(ledger);
         boolean needsArchive = (lookup.archiveBits & ledgerBit) != 0;
-        if (wasRejected && (isConfirmation() || !needsArchive)) {
-            lookup.confirmingBits &= ~ledgerBit;
+        if (wasRejected && !needsArchive && !lookup.isIdInUse()) {
             owner.queueLookup(ledger, lookup);
-        } else if (needsArchive || isCovered(lookup)) {
+        } else if (wasRejected || needsArchive || isCovered(lookup)) {
             owner.markUnreadable(lookup, needsArchive);
         } else {
             // The operation is admitted on this ledger, because unreachable replicas are no reason to refuse what the
@@ -218,17 +250,5 @@ final class LookupCall extends ReplicaCall {
     /** Returns whether lookup's operation could be sequenced, and then wait for the archive. */
     private boolean isCovered(RetryLookup lookup) {
         return (lookup.coveredBits & lookup.getLedgerBit(ledger)) != 0 && owner.isAvailable(ledger);
-    }
-
-    private boolean isConfirmation() {
-        return firstVoter != NO_PEER;
-    }
-
-    private List<RetryLookup> listAwaitedLookups() {
-        return lookups.stream().filter(this::awaitsLookup).toList();
-    }
-
-    private boolean awaitsLookup(RetryLookup lookup) {
-        return lookup.awaitsLedger(ledger) && lookup.isConfirming(ledger) == isConfirmation();
     }
 }

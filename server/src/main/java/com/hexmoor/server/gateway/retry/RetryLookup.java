@@ -1,24 +1,17 @@
 package com.hexmoor.server.gateway.retry;
 
-import com.hexmoor.server.rpc.Quorum;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-
 /** One operation's lookup on each ledger where its id may be old. */
 public final class RetryLookup {
     public enum State {
         /** A replica searches its local files. */
         SEARCHING,
-        /** The search needs the archive. */
-        ARCHIVED_ID,
-        /** The id is in use, so the operation has no effect and others may pass it. Its result needs the archive. */
-        ARCHIVED_RECORD,
+        /** The search, or the original's record, needs the archive. */
+        ARCHIVED,
         /** Final: the operation is to be sequenced. */
         ADMIT,
         /** Final: the getters describe the original. */
         DUPLICATE,
-        /** Final: the check may need the archive, and no replica could finish it, or no two agree on the original. */
+        /** Final: the check may need the archive or has found the id in use, and no two replicas have finished it alike. */
         UNREADABLE
     }
 
@@ -40,9 +33,6 @@ public final class RetryLookup {
     /** Likewise, the ledgers whose intervals of archived ids contain the id, or are unknown. */
     long coveredBits;
 
-    /** Likewise, the ledgers on which one replica has answered, and its siblings are asked. */
-    long confirmingBits;
-
     State state = State.SEARCHING;
 
     /** When a replica first needed the archive. */
@@ -50,9 +40,6 @@ public final class RetryLookup {
 
     boolean isIdInUse;
     private Original agreedOriginal = NO_ORIGINAL;
-
-    /** Null until a replica finds an original, so that a fresh id allocates no map. */
-    private @Nullable Map<Integer, Quorum<Original>> originalsByLedger;
 
     RetryLookup(byte[] payload, RetryUsage usage, int[] ledgers) {
         this.payload = payload;
@@ -69,7 +56,7 @@ public final class RetryLookup {
         return state != State.SEARCHING && !needsArchive();
     }
 
-    /** Returns whether the state has ever been ARCHIVED_RECORD. */
+    /** Returns whether a replica has found the id, so that the operation has no effect and others may pass it. */
     public boolean isIdInUse() {
         return isIdInUse;
     }
@@ -92,26 +79,8 @@ public final class RetryLookup {
         return agreedOriginal.timeMillis;
     }
 
-    /** Returns the votes of ledger's computations. Replicas of different ledgers may have stored one computation's outcome. */
-    Quorum<Original> getOrCreateQuorum(int ledger) {
-        if (originalsByLedger == null) {
-            originalsByLedger = new HashMap<>(2);
-        }
-        return originalsByLedger.computeIfAbsent(ledger, _ -> new Quorum<>());
-    }
-
-    /** Returns whether any replica has found an original. */
-    boolean hasOriginal() {
-        return originalsByLedger != null
-                && originalsByLedger.values().stream().anyMatch(quorum -> quorum.getVoteCount() > 0);
-    }
-
     void setAgreedOriginal(Original original) {
         agreedOriginal = original;
-    }
-
-    boolean isConfirming(int ledger) {
-        return confirmingBits != 0 && (confirmingBits & getLedgerBit(ledger)) != 0;
     }
 
     long getLedgerBit(int ledger) {
@@ -127,7 +96,12 @@ public final class RetryLookup {
     }
 
     boolean needsArchive() {
-        return state == State.ARCHIVED_ID || state == State.ARCHIVED_RECORD;
+        return state == State.ARCHIVED;
+    }
+
+    /** Returns whether it waits for the archive or for the record of an original. */
+    boolean isDeferred() {
+        return needsArchive() || (state == State.SEARCHING && isIdInUse);
     }
 
     int estimateBytes() {

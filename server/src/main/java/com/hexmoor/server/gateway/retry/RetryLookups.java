@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.retry.RetryLookup.Original;
 import com.hexmoor.server.gateway.retry.RetryLookup.State;
 import com.hexmoor.server.messages.ClusterHealth;
@@ -45,6 +46,9 @@ public final class RetryLookups {
     /** A principal's half is 6,000 lookups, which keep the replicas busy without a long queue. */
     private static final long MAX_SEARCHING_BYTES = 2 << 20;
 
+    /** While a ledger has a backlog, a principal keeps this fraction of the budget for its retries. */
+    private static final int OVERLOAD_DIVISOR = 256;
+
     private static final class Ledger {
         final ArchivedIds archivedIds;
         List<RetryLookup> unsent = new ArrayList<>();
@@ -58,7 +62,8 @@ public final class RetryLookups {
     private final NodeRuntime runtime;
     private final IntFunction<ClusterHealth.Ledger> getHealth;
     private final ReplicaClient replicas;
-    private final long maxArchivedBytes;
+    private final long maxDeferredBytes;
+    private final long maxBacklogMillis;
     private final List<Ledger> ledgers = new ArrayList<>();
     private final RetryUsage totalUsage = new RetryUsage();
     private final BitSet askedNodes = new BitSet();
@@ -72,11 +77,16 @@ public final class RetryLookups {
     private long lookupCount;
     private long duplicateCount;
 
-    public RetryLookups(NodeRuntime runtime, IntFunction<ClusterHealth.Ledger> getHealth, ReplicaClient.Relays relays) {
+    public RetryLookups(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            IntFunction<ClusterHealth.Ledger> getHealth,
+            ReplicaClient.Relays relays) {
         this.runtime = runtime;
         this.getHealth = getHealth;
         replicas = new ReplicaClient(runtime, new PeerLinks(runtime), relays, MAX_QUEUED_BYTES);
-        maxArchivedBytes = Math.clamp(runtime.getMemoryBytes() / 32, 1 << 20, 32 << 20);
+        maxDeferredBytes = Math.clamp(runtime.getMemoryBytes() / 32, 1 << 20, 32 << 20);
+        maxBacklogMillis = settings.targetDelayMillis() / 2;
         onClusterChanged();
         runtime.registerMetric(
                 "hexmoor_gateway_id_lookups_total", "Operations looked up before their admission", () -> lookupCount);
@@ -261,18 +271,31 @@ public final class RetryLookups {
         }
     }
 
-    void awaitArchive(RetryLookup lookup, long ledgerBit, State state, long nowNanos) {
+    void awaitArchive(RetryLookup lookup, long ledgerBit, boolean isIdInUse, long nowNanos) {
         lookup.archiveBits |= ledgerBit;
-        lookup.isIdInUse |= state == State.ARCHIVED_RECORD;
-        if (lookup.needsArchive()) {
-            setState(lookup, state);
-        } else {
-            lookup.archiveStartNanos = nowNanos;
-            boolean fits = FairBudget.computeAvailableAmount(
-                            lookup.usage.archivedBytes, maxArchivedBytes - totalUsage.archivedBytes)
-                    >= 0;
-            setState(lookup, fits ? state : State.UNREADABLE);
-        }
+        lookup.archiveStartNanos = lookup.needsArchive() ? lookup.archiveStartNanos : nowNanos;
+        deferLookup(lookup, State.ARCHIVED, isIdInUse);
+    }
+
+    void markInUse(RetryLookup lookup) {
+        deferLookup(lookup, lookup.state, true);
+    }
+
+    /** Moves lookup to the budget of those that may take long, or refuses it if that is full. */
+    private void deferLookup(RetryLookup lookup, State state, boolean isIdInUse) {
+        // Retries are refused before the backlog reaches the delay at which payments are.
+        boolean isShed = isIdInUse
+                && lookup.usage.deferredBytes > maxDeferredBytes / OVERLOAD_DIVISOR
+                && getHealth.apply(lookup.getLedger()).load().backlogMillis() > maxBacklogMillis;
+        boolean fits = lookup.isDeferred()
+                || (!isShed
+                        && FairBudget.computeAvailableAmount(
+                                        lookup.usage.deferredBytes, maxDeferredBytes - totalUsage.deferredBytes)
+                                >= 0);
+        countLookup(lookup, -1);
+        lookup.isIdInUse |= isIdInUse;
+        lookup.state = fits ? state : State.UNREADABLE;
+        countLookup(lookup, 1);
     }
 
     private void setState(RetryLookup lookup, State state) {

@@ -1,14 +1,14 @@
 package com.hexmoor.server.gateway.retry;
 
-/** The heap of unfinished lookups, of one principal or of all. An outage of the archive must not block local searches. */
+/** The heap of unfinished lookups, of one principal or of all. Those that wait for the archive or a record must not block the searches of fresh ids. */
 public final class RetryUsage {
     long searchingBytes;
-    long archivedBytes;
+    long deferredBytes;
 
     /** Counts lookup in its current state; sign is 1 to add it, and -1 to remove it. */
     void countLookup(RetryLookup lookup, long sign) {
-        if (lookup.needsArchive()) {
-            archivedBytes += sign * lookup.estimateBytes();
+        if (lookup.isDeferred()) {
+            deferredBytes += sign * lookup.estimateBytes();
         } else if (!lookup.isFinished()) {
             searchingBytes += sign * lookup.estimateBytes();
         }

@@ -25,11 +25,11 @@ import java.util.List;
 
 /**
  * Looks up the operations that may be old retries before they are admitted. An operation keeps its turn in its connection
- * meanwhile, unless it waits for the archive and delays others.
+ * meanwhile, unless its id is in use or waits for the archive, and it delays others.
  */
 public final class RetryFilter {
-    /** An operation that others have passed can no longer be sequenced as a conflict, so it waits this long even for a stalled archive. */
-    private static final long RECORD_WAIT_NANOS = 20_000_000;
+    /** An operation that others have passed can no longer be sequenced as a conflict, so it waits this long even in a flood of retries or for a stalled archive. */
+    private static final long RECORD_WAIT_NANOS = 10_000_000;
 
     private static final long SWEEP_INTERVAL_NANOS = 10_000_000;
 
@@ -183,6 +183,9 @@ public final class RetryFilter {
             boolean mayWait,
             long nowNanos) {
         long number = frame.firstOperationNumber + frame.nextItemIndex;
+        if (lookup.isIdInUse() && !lookup.isFinished()) {
+            return awaitRecord(connection, frame, lookup, mayWait, nowNanos);
+        }
         return switch (lookup.getState()) {
             case ADMIT -> {
                 // The operation may yet wait for the window, and must count once.
@@ -193,7 +196,7 @@ public final class RetryFilter {
             case DUPLICATE -> tryAnswerDuplicate(connection, number, lookup) ? Verdict.ANSWERED : Verdict.ADMIT;
             case SEARCHING -> mayWait ? Verdict.WAIT : skipLookup(connection, frame, operation);
             case UNREADABLE -> refuseUnchecked(connection, frame, operation, lookup);
-            case ARCHIVED_ID -> {
+            case ARCHIVED -> {
                 if (!lookups.isOverdue(lookup, nowNanos)) {
                     yield mayWait ? Verdict.WAIT : skipLookup(connection, frame, operation);
                 }
@@ -201,21 +204,31 @@ public final class RetryFilter {
                         ? Verdict.WAIT
                         : refuseUnchecked(connection, frame, operation, lookup);
             }
-            case ARCHIVED_RECORD -> {
-                boolean isOverdue = lookups.isOverdue(lookup, nowNanos)
-                        || (lookups.isArchiveStalled(lookup.getLedger())
-                                && nowNanos - frame.arrivalNanos > RECORD_WAIT_NANOS);
-                if (mayWait && !(isOverdue && delaysAdmission(connection, frame))) {
-                    yield Verdict.WAIT;
-                }
-                admission.changeOperationsInFlight(connection, 1);
-                long timeoutNanos =
-                        Math.min(frame.timeoutMillis, FrameLimits.MAX_TIMEOUT_MILLIS) * GatewaySettings.NANOS_PER_MILLI;
-                overtakenItems.add(
-                        new OvertakenItem(connection, number, lookup, frame.arrivalNanos + timeoutNanos / 2));
-                yield Verdict.ANSWERED;
-            }
         };
+    }
+
+    /** Lets later operations pass one whose id is in use, once its result takes long. */
+    private Verdict awaitRecord(
+            ClientConnection connection, QueuedFrame frame, RetryLookup lookup, boolean mayWait, long nowNanos) {
+        boolean isArchived = lookup.getState() == State.ARCHIVED;
+        boolean waitsBriefly = !isArchived
+                || connection.retryScore.isResending(minRetryCount)
+                || lookups.isArchiveStalled(lookup.getLedger());
+        boolean isOverdue = (isArchived && lookups.isOverdue(lookup, nowNanos))
+                || (waitsBriefly && nowNanos - frame.arrivalNanos > RECORD_WAIT_NANOS);
+        if (mayWait && !(isOverdue && delaysAdmission(connection, frame))) {
+            return Verdict.WAIT;
+        }
+        connection.retryScore.addOldRetry();
+        admission.changeOperationsInFlight(connection, 1);
+        long timeoutNanos =
+                Math.min(frame.timeoutMillis, FrameLimits.MAX_TIMEOUT_MILLIS) * GatewaySettings.NANOS_PER_MILLI;
+        overtakenItems.add(new OvertakenItem(
+                connection,
+                frame.firstOperationNumber + frame.nextItemIndex,
+                lookup,
+                frame.arrivalNanos + timeoutNanos / 2));
+        return Verdict.ANSWERED;
     }
 
     private boolean tryAnswerOvertaken(OvertakenItem item, long nowNanos) {
@@ -244,6 +257,9 @@ public final class RetryFilter {
     /** An operation whose id is in use has no effect, so no later one depends on it. */
     private Verdict refuseUnchecked(
             ClientConnection connection, QueuedFrame frame, Operation operation, RetryLookup lookup) {
+        if (lookup.isIdInUse()) {
+            connection.retryScore.addOldRetry();
+        }
         RefusalCause cause = lookup.isIdInUse()
                 ? admission.getIdRefusal(lookup.getLedger())
                 : admission.fenceUncheckedId(connection.fences, lookup.getLedger(), operation);

@@ -52,11 +52,11 @@ final class ColdCheck {
     /** Whether its result has been reported, possibly while a task still runs it. Only the node thread uses it. */
     boolean isDelivered;
 
-    /** Whether the buffers must be searched if the files lack the key. */
-    boolean hasSkippedBuffers;
-
     /** The sealed partitions through this position are known to lack the key. */
     long skippedPosition;
+
+    /** The end of the first file that the last search has found only in the archive. */
+    long archivedFilePosition;
 
     /** The end of the sealed partitions in the last search. */
     long viewPosition;
@@ -100,6 +100,11 @@ final class ColdCheck {
     /** Returns whether execution waits for it, so that it precedes other lookups. */
     boolean isUrgent() {
         return lookup == null || isReadAhead;
+    }
+
+    /** Returns whether a gateway has sent it with an operation, and may refuse that operation instead. */
+    boolean isRetryLookup() {
+        return !isUrgent() && payload.length > 0;
     }
 
     long getOldestCandidate() {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger.ids;
 
+import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,11 +12,12 @@ import java.util.function.Consumer;
 final class ColdCheckPool {
     private static final int MIN_PURGE_COUNT = 512;
 
-    /** Puts checks whose reads are adjacent in one batch: searches by key, and then matches by position. */
-    private static final Comparator<ColdCheck> READ_ORDER =
-            Comparator.comparingLong(check -> check.state == ColdCheck.State.MATCH
-                    ? check.getOldestCandidate()
-                    : Long.MIN_VALUE + (check.key.hash() >>> IdSource.KEY_SHIFT));
+    /** Puts checks whose reads are adjacent in one batch: searches by file and key, and then matches by position. */
+    private static final Comparator<ColdCheck> READ_ORDER = Comparator.<ColdCheck>comparingLong(
+                    check -> check.state == ColdCheck.State.MATCH
+                            ? check.getOldestCandidate()
+                            : Long.MIN_VALUE + check.archivedFilePosition)
+            .thenComparingLong(check -> check.key.hash() >>> IdSource.KEY_SHIFT);
 
     /**
      * @param lookupThreadCount the threads that lookups may occupy
@@ -31,8 +33,11 @@ final class ColdCheckPool {
         /** Waking a thread costs as much as dozens of reads from the page cache. */
         static final Policy LOCAL = new Policy(4, 2, 256, 1024, 2_000_000, false);
 
+        /** The records of retries must delay neither execution nor the searches of fresh ids. */
+        static final Policy RETRIES = new Policy(2, 2, 256, 2048, 2_000_000, true);
+
         /** Latency dominates a request to the archive, so checks are spread over all threads. */
-        static final Policy ARCHIVE = new Policy(16, 12, 1, 1024, 0, true);
+        static final Policy ARCHIVE = new Policy(40, 32, 1, 1024, 0, true);
     }
 
     record Worker(BackgroundQueue queue, ColdSearch search) {}
@@ -53,6 +58,7 @@ final class ColdCheckPool {
     }
 
     private final Policy policy;
+    private final IdCheckQueues.LookupBudget budget;
     private final ArrayDeque<Worker> idleWorkers;
     private final ArrayDeque<ColdCheck> operations = new ArrayDeque<>();
     private final ArrayDeque<ColdCheck> lookups = new ArrayDeque<>();
@@ -62,14 +68,14 @@ final class ColdCheckPool {
 
     private int operationCount;
     private int lookupBatchCount;
-    private long freeLookupBytes;
+    private long lookupBytes;
     private long nextStartNanos;
     private int nextPurgeCount = MIN_PURGE_COUNT;
 
-    ColdCheckPool(Policy policy, List<Worker> workers, long maxLookupBytes) {
+    ColdCheckPool(Policy policy, List<Worker> workers, IdCheckQueues.LookupBudget budget) {
         this.policy = policy;
         idleWorkers = new ArrayDeque<>(workers);
-        freeLookupBytes = maxLookupBytes;
+        this.budget = budget;
     }
 
     /** Returns false for a retry's lookup above the memory limit. Queries have a limit of their own. */
@@ -78,10 +84,10 @@ final class ColdCheckPool {
             operationCount++;
             return operations.add(check);
         }
-        if (freeLookupBytes <= 0 && check.payload.length > 0) {
+        if (FairBudget.computeAvailableAmount(lookupBytes, budget.freeBytes) <= 0 && check.isRetryLookup()) {
             return false;
         }
-        freeLookupBytes -= ColdCheck.estimateBytes(check.payload);
+        chargeBudget(ColdCheck.estimateBytes(check.payload));
         return lookups.add(check);
     }
 
@@ -93,7 +99,7 @@ final class ColdCheckPool {
         for (int remaining = lookups.size(); remaining > 0; remaining--) {
             ColdCheck check = lookups.remove();
             if (check.lookup != null && check.lookup.isCancelled()) {
-                freeLookupBytes += ColdCheck.estimateBytes(check.payload);
+                chargeBudget(-ColdCheck.estimateBytes(check.payload));
                 check.hasFailed = true;
                 onRemoved.accept(check);
             } else {
@@ -167,10 +173,20 @@ final class ColdCheckPool {
         idleWorkers.push(batch.worker);
         if (batch.hasLookups) {
             lookupBatchCount--;
-            batch.checks.forEach(check -> freeLookupBytes += ColdCheck.estimateBytes(check.payload));
+            batch.checks.forEach(check -> chargeBudget(-ColdCheck.estimateBytes(check.payload)));
         } else {
             operationBatches.remove(batch);
             operationCount -= batch.checks.size();
         }
+    }
+
+    /** No other call may follow. */
+    void close() {
+        chargeBudget(-lookupBytes);
+    }
+
+    private void chargeBudget(long byteCount) {
+        lookupBytes += byteCount;
+        budget.freeBytes -= byteCount;
     }
 }

@@ -21,6 +21,9 @@ final class ColdCheckRunner {
     private static final int RETRY_COUNT = 32;
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
 
+    /** A larger batch of lookups reports which ids are in use before it reads their records. */
+    private static final int MAX_UNSPLIT_LOOKUP_COUNT = 16;
+
     /** The checks that are done, and the lookups that have failed. */
     final ArrayDeque<ColdCheck> finished = new ArrayDeque<>();
 
@@ -32,6 +35,7 @@ final class ColdCheckRunner {
     private final SealedFiles sealedFiles;
     private final long partitionPositions;
     private final ColdCheckPool local;
+    private final ColdCheckPool retries;
     private final ColdCheckPool archived;
     private final LookupCache cache;
     private final ArrayDeque<ColdCheck> failed = new ArrayDeque<>();
@@ -59,13 +63,23 @@ final class ColdCheckRunner {
         this.sealedFiles = sealedFiles;
         partitionPositions = limits.partitionPositions();
         var summaries = new LruCache<>(limits.summaryCacheBytes(), IdSummary::estimateHeapBytes);
-        local = createPool(Policy.LOCAL, "id-check", () -> new ColdSearch(directory, sealedFiles, summaries, null, 0));
+        local = createPool(
+                Policy.LOCAL,
+                "id-check",
+                sharedQueues.searchBudget,
+                () -> new ColdSearch(directory, sealedFiles, summaries, null, 0));
+        retries = createPool(
+                Policy.RETRIES,
+                "id-retry",
+                sharedQueues.retryBudget,
+                () -> new ColdSearch(directory, sealedFiles, summaries, null, 0));
         int maxRangePageCount = Math.clamp(runtime.getMemoryBytes() >> 21, 16, 1024);
         archived = createPool(
                 Policy.ARCHIVE,
                 "id-archive-check",
+                sharedQueues.archiveBudget,
                 () -> new ColdSearch(directory, sealedFiles, summaries, archive, maxRangePageCount));
-        cache = new LookupCache(getMaxLookupBytes());
+        cache = new LookupCache(getMaxCacheBytes());
     }
 
     /** Queues check for its next step. */
@@ -99,7 +113,12 @@ final class ColdCheckRunner {
             return;
         }
         check.queuedNanos = check.isSlow || check.isFollower ? runtime.getNanoTime() : check.startNanos;
-        if (check.hasFailed || !(needsArchive ? archived : local).tryAdd(check)) {
+        ColdCheckPool pool = needsArchive ? archived : local;
+        if (!needsArchive && check.lookup != null && check.isRetryLookup() && check.state == ColdCheck.State.MATCH) {
+            check.lookup.onRecordNeeded();
+            pool = retries;
+        }
+        if (check.hasFailed || !pool.tryAdd(check)) {
             check.hasFailed = true;
             (check.lookup == null ? failed : finished).add(check);
         }
@@ -138,6 +157,8 @@ final class ColdCheckRunner {
         long deadlineNanos = Math.min(
                 local.startBatches(nowNanos, batch -> startBatch(local, batch, view)),
                 archived.startBatches(nowNanos, batch -> startBatch(archived, batch, view)));
+        deadlineNanos =
+                Math.min(deadlineNanos, retries.startBatches(nowNanos, batch -> startBatch(retries, batch, view)));
         return failed.isEmpty() ? deadlineNanos : Math.min(deadlineNanos, nextRetryNanos);
     }
 
@@ -150,20 +171,22 @@ final class ColdCheckRunner {
 
     void close() {
         isClosed = true;
+        List.of(local, retries, archived).forEach(ColdCheckPool::close);
     }
 
-    private long getMaxLookupBytes() {
+    private long getMaxCacheBytes() {
         long replicaBytes = runtime.getMemoryBytes()
                 / Math.max(1, runtime.getSelf().ledgers().size());
         return Math.clamp(replicaBytes / 64, 64 << 10, 8 << 20);
     }
 
-    private ColdCheckPool createPool(Policy policy, String threadName, Supplier<ColdSearch> createSearch) {
+    private ColdCheckPool createPool(
+            Policy policy, String threadName, IdCheckQueues.LookupBudget budget, Supplier<ColdSearch> createSearch) {
         List<ColdCheckPool.Worker> workers = Stream.generate(
                         () -> new ColdCheckPool.Worker(runtime.createBackgroundQueue(threadName), createSearch.get()))
                 .limit(policy.threadCount())
                 .toList();
-        return new ColdCheckPool(policy, workers, getMaxLookupBytes());
+        return new ColdCheckPool(policy, workers, budget);
     }
 
     private boolean needsArchive(ColdCheck check) {
@@ -189,8 +212,8 @@ final class ColdCheckRunner {
         List<ColdCheck> searches = new ArrayList<>(batch.checks.size());
         List<ColdCheck> matches = new ArrayList<>();
         long maxPosition = 0;
-        // In the local pool, digests take the place of the records through this position.
-        long archivedPosition = pool.equals(local) ? records.getLocalPosition() : 0;
+        // In the local pools, digests take the place of the records through this position.
+        long archivedPosition = pool.equals(archived) ? 0 : records.getLocalPosition();
         for (ColdCheck check : batch.checks) {
             if (check.state != ColdCheck.State.MATCH) {
                 searches.add(check);
@@ -209,14 +232,17 @@ final class ColdCheckRunner {
                 search.sealedReadCounts.forEach(sealedFiles::countReads);
             });
         }
+        boolean isSplit = pool.equals(local) && batch.hasLookups && searches.size() > MAX_UNSPLIT_LOOKUP_COUNT;
+        List<ColdCheck> matched = isSplit
+                ? batch.checks.stream().filter(check -> !check.isRetryLookup()).toList()
+                : batch.checks;
         // The queue runs this directly after the searches, so their candidates need no second wake-up.
         records.scan(
                 maxPosition,
                 queue,
                 matcher -> {
-                    matchDigests(matcher, batch.checks, archivedPosition);
-
-                    runMatches(matcher, searches, matches);
+                    matchDigests(matcher, matched, archivedPosition);
+                    runMatches(matcher, isSplit ? List.of() : searches, matches);
                 },
                 () -> finishBatch(pool, batch));
     }

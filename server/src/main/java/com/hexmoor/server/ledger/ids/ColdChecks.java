@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
-import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,6 @@ final class ColdChecks {
     private final ColdCheckRunner runner;
     private final IdRecords records;
     private final ObjLongConsumer<IdKey> claimId;
-    private final ToLongFunction<IdKey> findInBuffers;
 
     private final ColdCheckTable leaders = new ColdCheckTable();
     /** Only the node thread may queue a check, and claims may run on a worker. */
@@ -36,12 +34,7 @@ final class ColdChecks {
     private long startedCount;
     private int unfinishedCount;
 
-    ColdChecks(
-            ColdCheckRunner runner,
-            IdRecords records,
-            ObjLongConsumer<IdKey> claimId,
-            ToLongFunction<IdKey> findInBuffers) {
-        this.findInBuffers = findInBuffers;
+    ColdChecks(ColdCheckRunner runner, IdRecords records, ObjLongConsumer<IdKey> claimId) {
         this.runner = runner;
         this.records = records;
         this.claimId = claimId;
@@ -166,14 +159,6 @@ final class ColdChecks {
     }
 
     private void deliverLookup(ColdCheck check, IdLookup lookup) {
-        long position = check.hasSkippedBuffers && check.original == null ? findInBuffers.applyAsLong(check.key) : 0;
-        if (position != 0) {
-            check.hasSkippedBuffers = false;
-            check.hasFailed = false;
-            check.setOriginalPosition(position);
-            runner.add(check);
-            return;
-        }
         unfinishedCount--;
         if (check.hasFailed) {
             lookup.onUnavailable(!check.isSlow);

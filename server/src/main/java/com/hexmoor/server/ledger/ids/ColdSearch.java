@@ -124,7 +124,11 @@ final class ColdSearch {
                 isSearched = searchPartition(child.name(), layout, covered);
             }
             if (!isSearched) {
-                covered.forEach(check -> check.state = ColdCheck.State.ARCHIVE_SEARCH);
+                for (ColdCheck check : covered) {
+                    check.archivedFilePosition =
+                            check.state == ColdCheck.State.ARCHIVE_SEARCH ? check.archivedFilePosition : lastPosition;
+                    check.state = ColdCheck.State.ARCHIVE_SEARCH;
+                }
             }
         }
     }

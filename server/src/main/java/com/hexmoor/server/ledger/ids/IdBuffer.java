@@ -32,11 +32,24 @@ final class IdBuffer implements IdSource {
 
         long[] claims = {};
         int count;
+        /** The lookups since the buckets were sized. */
+        int lookupCount;
         /** The lowest and highest position of each chunk. */
         long[] chunkBounds = {};
 
         int getBucket(long hash) {
             return (int) (hash >>> IdSource.KEY_SHIFT) & (bucketHeads.length - 1);
+        }
+
+        /** Links the entries into bucketCount buckets, which must be a power of 2. */
+        void rebuildBuckets(int bucketCount) {
+            bucketHeads = new int[bucketCount];
+            for (int index = 0; index < count; index++) {
+                int bucket = (int) claims[CLAIM_LONGS * index + 4] & (bucketCount - 1);
+                olderLinks[index] = bucketHeads[bucket];
+                bucketHeads[bucket] = index + 1;
+            }
+            lookupCount = 0;
         }
 
         boolean hasId(int index, long space, long high, long low) {
@@ -109,6 +122,10 @@ final class IdBuffer implements IdSource {
     /** Returns the position that claimed the id, or 0. */
     long findPosition(long hash, long space, long high, long low) {
         Shard shard = getShard(hash);
+        // In a flood of retries, the long buckets would cost more than this does.
+        if (shard.count > 4 * shard.bucketHeads.length && ++shard.lookupCount > shard.count / BUCKET_ENTRY_COUNT) {
+            shard.rebuildBuckets(Integer.highestOneBit(shard.count));
+        }
         for (int link = shard.bucketHeads[shard.getBucket(hash)]; link != 0; link = shard.olderLinks[link - 1]) {
             if (shard.hasId(link - 1, space, high, low)) {
                 return shard.getPosition(link - 1);
@@ -188,7 +205,7 @@ final class IdBuffer implements IdSource {
     void clear() {
         for (Shard shard : shards) {
             shard.count = 0;
-            Arrays.fill(shard.bucketHeads, 0);
+            shard.rebuildBuckets(countInitialBuckets());
         }
         entryCount = 0;
         claimHash = 0;
@@ -225,6 +242,10 @@ final class IdBuffer implements IdSource {
         return entryHash;
     }
 
+    private int countInitialBuckets() {
+        return Integer.highestOneBit(1 + shardCapacity / BUCKET_ENTRY_COUNT);
+    }
+
     private Shard getShard(long hash) {
         return shards[(int) (hash >>> IdSource.KEY_SHIFT >>> shardShift)];
     }
@@ -232,7 +253,7 @@ final class IdBuffer implements IdSource {
     private void growShard(Shard shard) {
         int length = shard.olderLinks.length;
         if (length == 0) {
-            shard.bucketHeads = new int[Integer.highestOneBit(1 + shardCapacity / BUCKET_ENTRY_COUNT)];
+            shard.bucketHeads = new int[countInitialBuckets()];
         }
         int capacity = Math.max(length + length / 4 + 4, Math.min(4 * length, shardCapacity));
         shard.olderLinks = Arrays.copyOf(shard.olderLinks, capacity);

@@ -45,7 +45,7 @@ final class IdBuffers {
         return buffers;
     }
 
-    /** Returns the position that claimed the id, or 0. Workers may call it for distinct shards. */
+    /** Returns the position that claimed the id, or 0.  */
     long findPosition(long hash, long space, long high, long low) {
         long position = active.findPosition(hash, space, high, low);
         for (int index = frozen.size() - 1; position == 0 && index >= 0; index--) {

@@ -146,11 +146,7 @@ public final class IdIndex {
         digests = new ClaimDigests(runtime, directory);
         runner = new ColdCheckRunner(
                 runtime, ledger, checkQueues, records, digests, directory, sealedFiles, archive, limits);
-        checks = new ColdChecks(
-                runner,
-                records,
-                this::claimFresh,
-                key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()));
+        checks = new ColdChecks(runner, records, this::claimFresh);
         cachedSearch = new CachedSearch(tiers, partitions);
         readAhead = new ReadAheadChecks(runtime, tiers);
         archivedIntervals = new ArchivedIntervals(directory.queue, partitions);
@@ -302,20 +298,13 @@ public final class IdIndex {
         }
     }
 
-    /**
-     * Finds the first use of key and compares it with payload. It may miss a recent one, because it scans the buffers only
-     * after the files.
-     */
+    /** Finds the first use of key and compares it with payload. */
     public void findOriginal(IdKey key, byte[] payload, IdLookup lookup) {
-        long result = filter.mayContain(key.hash())
-                ? MAY_BE_FILTERED
-                : findInMemory(key.hash(), key.space(), key.high(), key.low(), false);
+        long result = findInMemory(key.hash(), key.space(), key.high(), key.low(), filter.mayContain(key.hash()));
         if (result == FRESH) {
             lookup.onResult(null);
         } else {
-            var check = new ColdCheck(key, 0, payload, lookup);
-            check.hasSkippedBuffers = result == MAY_BE_FILTERED;
-            addCheck(check, result);
+            addCheck(new ColdCheck(key, 0, payload, lookup), result);
         }
     }
 

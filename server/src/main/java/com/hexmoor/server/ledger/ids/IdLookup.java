@@ -7,6 +7,9 @@ public interface IdLookup {
     /** The lookup needs the archive. If hasCandidate, the id is almost certainly in use, and only its record is missing. */
     default void onArchiveNeeded(boolean hasCandidate) {}
 
+    /** The id is almost certainly in use, and its record waits for the local disk. */
+    default void onRecordNeeded() {}
+
     /** Whether nobody waits for the result any more, so that the lookup may end as unavailable. */
     default boolean isCancelled() {
         return false;

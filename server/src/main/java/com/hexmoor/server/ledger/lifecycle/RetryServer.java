@@ -97,8 +97,8 @@ final class RetryServer {
         final ByteWriter items = new ByteWriter();
         int pendingCount;
 
-        /** The pending items that wait for the archive. */
-        int archivedCount;
+        /** The pending items that wait for the archive or for a record. */
+        int deferredCount;
 
         long nextReplyNanos;
         private final Link link;
@@ -114,7 +114,7 @@ final class RetryServer {
 
         /** Returns whether the request has ended. */
         boolean replyIfDue(long nowNanos) {
-            if (nowNanos < nextReplyNanos && pendingCount > (items.isEmpty() ? 0 : archivedCount)) {
+            if (nowNanos < nextReplyNanos && pendingCount > (items.isEmpty() ? 0 : deferredCount)) {
                 return false;
             }
             boolean isLast = pendingCount == 0 || nowNanos >= timeoutNanos;
@@ -130,7 +130,7 @@ final class RetryServer {
     private static final class Item implements IdLookup {
         private final Request request;
         private final int index;
-        private int archiveStatus = RetryProtocol.ADMIT;
+        private int waitStatus = RetryProtocol.ADMIT;
 
         Item(Request request, int index) {
             this.request = request;
@@ -139,10 +139,18 @@ final class RetryServer {
 
         @Override
         public void onArchiveNeeded(boolean hasCandidate) {
-            int status = hasCandidate ? RetryProtocol.ARCHIVED_RECORD : RetryProtocol.ARCHIVED_ID;
-            if (status != archiveStatus) {
-                request.archivedCount += archiveStatus == RetryProtocol.ADMIT ? 1 : 0;
-                archiveStatus = status;
+            reportWait(hasCandidate ? RetryProtocol.ARCHIVED_RECORD : RetryProtocol.ARCHIVED_ID);
+        }
+
+        @Override
+        public void onRecordNeeded() {
+            reportWait(RetryProtocol.IN_USE);
+        }
+
+        private void reportWait(int status) {
+            if (status != waitStatus) {
+                request.deferredCount += waitStatus == RetryProtocol.ADMIT ? 1 : 0;
+                waitStatus = status;
                 addStatus(status);
             }
         }
@@ -174,7 +182,7 @@ final class RetryServer {
 
         private void finishItem() {
             request.pendingCount--;
-            request.archivedCount -= archiveStatus == RetryProtocol.ADMIT ? 0 : 1;
+            request.deferredCount -= waitStatus == RetryProtocol.ADMIT ? 0 : 1;
         }
     }
 }
