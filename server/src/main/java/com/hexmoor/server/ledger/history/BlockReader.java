@@ -12,6 +12,9 @@ final class BlockReader {
 
     final RecordBlock block = new RecordBlock(0);
 
+    /** A reader whose result is compared with a digest needs no other check of the records. */
+    boolean verifiesLedger = true;
+
     private final HistoryRecord record = new HistoryRecord();
     private final ByteReader payload = new ByteReader();
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
@@ -38,7 +41,9 @@ final class BlockReader {
             unreadBlocks.wrap(buffer.getArray(), 0, buffer.getLength());
         }
         Segment.decodeBlock(unreadBlocks, block);
-        verifyLedger(store, position);
+        if (verifiesLedger) {
+            verifyLedger(store, position);
+        }
         nextPosition = block.getLastPosition() + 1;
         if (!block.isDecided()) {
             lateOutcomes.applyTo(block);

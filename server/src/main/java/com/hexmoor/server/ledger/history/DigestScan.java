@@ -15,6 +15,7 @@ record DigestScan(long totalDigest, long sealedCount, long prefixPosition, long 
 
     /** Reads the records after the prefix and the sealed segments. isUndecided accepts none through decidedPosition. It blocks. */
     DigestScan continueScan(HistoryScanner scanner, long decidedPosition, LongPredicate isUndecided) {
+        scanner.skipLedgerChecks();
         long newSealedCount = scanner.getSealedCount();
         long position = newSealedCount == sealedCount ? prefixPosition : scanner.getSealedPosition();
         long digest = newSealedCount == sealedCount ? prefixDigest : 0;

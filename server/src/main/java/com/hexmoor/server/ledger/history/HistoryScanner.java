@@ -211,6 +211,11 @@ public final class HistoryScanner {
                 .forEach(store.directory::delete);
     }
 
+    /** See {@link BlockReader#verifiesLedger}. */
+    void skipLedgerChecks() {
+        reader.verifiesLedger = false;
+    }
+
     /** Returns a mark at or soon after position, which is at most the end position. Calls must ascend. */
     LogCursor findMark(long position) {
         if (marks == null) {

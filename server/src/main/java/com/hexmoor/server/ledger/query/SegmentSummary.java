@@ -9,8 +9,7 @@ import com.hexmoor.server.ledger.history.HistorySummaryFile;
 import com.hexmoor.server.ledger.history.SegmentRange;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
+import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +29,8 @@ public final class SegmentSummary {
 
     /** Rows are sorted and encoded in runs, which are then merged, so that no array is large enough for the old generation. */
     private static final int ROWS_PER_RUN = 24_000;
+
+    private static final int RECENT_ROW_COUNT = 1024;
 
     /**
      * What a segment holds for one account.
@@ -118,13 +119,23 @@ public final class SegmentSummary {
     }
 
     private final EntryWriter openings = new EntryWriter();
-    private final LongArrayList accounts = new LongArrayList();
-    private final IntArrayList blocks = new IntArrayList();
-    private final LongArrayList amounts = new LongArrayList();
+    private final long[] accounts;
+    private final int[] blocks;
+    private final long[] amounts;
+    private int rowCount;
+
+    /** By an account's hash: a row that may be its last one. A busy account has many legs in a block, which share one row. */
+    private final int[] recentRows = new int[RECENT_ROW_COUNT];
+
     private final ByteWriter runBuffer = new ByteWriter();
     private final List<RunReader> runs = new ArrayList<>();
 
-    private SegmentSummary() {}
+    private SegmentSummary(long segmentBytes) {
+        int runRowCount = Math.clamp(segmentBytes / Long.BYTES, 1, ROWS_PER_RUN);
+        accounts = new long[runRowCount];
+        blocks = new int[runRowCount];
+        amounts = new long[runRowCount];
+    }
 
     /** Returns null if the segment has no valid summary. */
     static @Nullable Postings readPostings(HistoryScanner scanner, int ledger, SegmentRange range, long account) {
@@ -157,7 +168,7 @@ public final class SegmentSummary {
 
     /** Writes the summary of a sealed segment. */
     public static void build(HistoryScanner scanner, int ledger, SegmentRange range, HistorySummaryFile file) {
-        var summary = new SegmentSummary();
+        var summary = new SegmentSummary(scanner.getSegmentBytes());
         visitRows(scanner, ledger, range, summary::addRow);
         summary.finishRun();
         summary.mergeRuns(file);
@@ -209,34 +220,37 @@ public final class SegmentSummary {
             openings.addBlock(block);
             return;
         }
-        accounts.addLong(account);
-        blocks.addInt(block);
-        amounts.addLong(amount);
-        if (accounts.size() >= ROWS_PER_RUN) {
+        int hash = Hashing.hash(account) & (RECENT_ROW_COUNT - 1);
+        int recentRow = recentRows[hash];
+        if (accounts[recentRow] == account && blocks[recentRow] == block && recentRow < rowCount) {
+            amounts[recentRow] += amount;
+            return;
+        }
+        recentRows[hash] = rowCount;
+        accounts[rowCount] = account;
+        blocks[rowCount] = block;
+        amounts[rowCount] = amount;
+        if (++rowCount == accounts.length) {
             finishRun();
         }
     }
 
     private void finishRun() {
-        if (accounts.isEmpty()) {
+        if (rowCount == 0) {
             return;
         }
-        int firstBlock = blocks.getInt(0);
-        long[] keys = accounts.toLongArray();
-        int[] order = RadixSort.sortIndexes(keys, keys.length);
+        int firstBlock = blocks[0];
         runBuffer.clear();
         long previousAccount = 0;
-        for (int row : order) {
-            runBuffer.writeVarint(keys[row] - previousAccount).writeSignedVarint(amounts.getLong(row));
-            runBuffer.writeVarint(blocks.getInt(row) - firstBlock);
-            previousAccount = keys[row];
+        for (int row : RadixSort.sortIndexes(accounts, rowCount)) {
+            runBuffer.writeVarint(accounts[row] - previousAccount).writeSignedVarint(amounts[row]);
+            runBuffer.writeVarint(blocks[row] - firstBlock);
+            previousAccount = accounts[row];
         }
         var run = new RunReader(new ByteReader(runBuffer.toByteArray()), firstBlock);
         run.readNext();
         runs.add(run);
-        accounts.clear();
-        blocks.clear();
-        amounts.clear();
+        rowCount = 0;
     }
 
     private void mergeRuns(HistorySummaryFile file) {
