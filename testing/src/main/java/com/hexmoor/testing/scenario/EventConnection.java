@@ -1,69 +1,15 @@
 package com.hexmoor.testing.scenario;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.frame.FrameLimits;
-import com.hexmoor.protocol.frame.FrameType;
-import com.hexmoor.protocol.frame.Hello;
-import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.protocol.frame.ReplyFrame;
-import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.protocol.frame.RequestFrame;
-import java.io.DataInputStream;
+import java.io.Closeable;
 import java.io.IOException;
-import java.net.Socket;
-import java.net.URI;
-import java.nio.ByteBuffer;
-import java.util.List;
-import javax.net.ssl.SSLSocketFactory;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One member's blocking connection for its events. The client library would take a platform thread for each member. */
-final class EventConnection implements AutoCloseable {
-    private static final int WAIT_MILLIS = 10_000;
-    private static final int TIMEOUT_MILLIS = 2 * WAIT_MILLIS;
+interface EventConnection extends Closeable {
+    int WAIT_MILLIS = 10_000;
 
-    private final Socket socket;
-    private final DataInputStream in;
-    private long requestId;
-
-    EventConnection(SSLSocketFactory tls, String endpoint, String token) throws IOException {
-        URI address = URI.create("tls://" + endpoint);
-        socket = tls.createSocket(address.getHost(), address.getPort());
-        socket.setTcpNoDelay(true);
-        var hello = new ByteWriter();
-        new Hello(token).encode(hello);
-        sendFrame(hello);
-        in = new DataInputStream(socket.getInputStream());
-    }
-
-    /** Waits for the events after cursor or, if that is empty, from firstPosition on. */
-    Reply readEvents(String cursor, long firstPosition) throws IOException {
-        var request = new Request.ReadEvents(
-                cursor, cursor.isEmpty() ? firstPosition : 0, List.of(), FrameLimits.MAX_ITEMS, WAIT_MILLIS);
-        var out = new ByteWriter();
-        new RequestFrame(++requestId, TIMEOUT_MILLIS, request).encode(out);
-        sendFrame(out);
-        while (true) {
-            var frame = new ByteReader(in.readNBytes(in.readInt()));
-            int type = frame.readByte();
-            if (type == FrameType.REPLY) {
-                return ReplyFrame.decode(frame).reply();
-            } else if (type == FrameType.GOODBYE) {
-                throw new IOException("the gateway ended the connection with " + Reply.Failure.decodeBody(frame));
-            }
-        }
-    }
-
-    @Override
-    public void close() throws IOException {
-        socket.close();
-    }
-
-    private void sendFrame(ByteWriter frame) throws IOException {
-        socket.getOutputStream()
-                .write(ByteBuffer.allocate(Integer.BYTES + frame.getLength())
-                        .putInt(frame.getLength())
-                        .put(frame.getArray(), 0, frame.getLength())
-                        .array());
-    }
+    /** Waits for the next page, and passes onEvent each position. Returns the code of a failure, or null. */
+    @Nullable
+    String readPage(LongConsumer onEvent) throws IOException;
 }

@@ -6,8 +6,6 @@ import com.hexmoor.cli.bench.Population;
 import com.hexmoor.cli.bench.Workload;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.protocol.frame.RecordPage;
-import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.AccessToken;
 import com.hexmoor.protocol.model.AccountRange;
@@ -71,19 +69,25 @@ final class EventScenario {
         Population population = context.createPopulation(Workload.CLEARING);
         var mix = new TransferMix(population, _ -> true);
         List<String> secrets;
+        long creationNanos = System.nanoTime();
         try (HexmoorClient admin = cluster.connectClient()) {
             secrets = createTokens(admin.withTimeout(Duration.ofMinutes(2)), population);
             startPosition = HexmoorClient.await(admin.readPosition());
         }
+        printLine("created %,d tokens in %.0f s", secrets.size(), (System.nanoTime() - creationNanos) / 1e9);
         SSLSocketFactory tls = DirectConnection.createTlsContext(config).getSocketFactory();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
                 for (int member = 0; member < secrets.size(); member++) {
-                    String endpoint =
-                            config.endpoints().get(member % config.endpoints().size());
-                    var connection = new EventConnection(tls, endpoint, secrets.get(member));
+                    int gateway = member % config.endpoints().size();
+                    EventConnection connection = context.options.usesHttp
+                            ? new HttpEventConnection(
+                                    tls, config.httpEndpoints().get(gateway), secrets.get(member), startPosition + 1)
+                            : new BinaryEventConnection(
+                                    tls, config.endpoints().get(gateway), secrets.get(member), startPosition + 1);
                     threads.execute(() -> readPages(connection));
                 }
+                printLine("all members are connected");
                 runLoad(cluster, config, mix);
             } finally {
                 threads.shutdownNow();
@@ -175,17 +179,15 @@ final class EventScenario {
 
     private void readPages(EventConnection connection) {
         try (connection) {
-            for (String cursor = ""; ; ) {
-                Reply reply = connection.readEvents(cursor, startPosition + 1);
-                if (reply instanceof Reply.Events page) {
-                    for (RecordPage.Cursor record = page.page().openCursor(); record.readNext(); ) {
-                        recordArrival(eventTimes, record.getPosition());
-                    }
-                    eventCount.add(page.page().getRecordCount());
+            while (true) {
+                String failure = connection.readPage(position -> {
+                    recordArrival(eventTimes, position);
+                    eventCount.increment();
+                });
+                if (failure == null) {
                     pageCount.increment();
-                    cursor = page.nextCursor();
                 } else {
-                    failureCounts.merge(((Reply.Failure) reply).code().getPublicName(), 1L, Long::sum);
+                    failureCounts.merge(failure, 1L, Long::sum);
                     Thread.sleep(RETRY_INTERVAL);
                 }
             }

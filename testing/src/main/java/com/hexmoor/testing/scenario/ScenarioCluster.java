@@ -63,7 +63,7 @@ final class ScenarioCluster implements AutoCloseable {
         var topology = new Topology(
                 codes,
                 options.ledgerNodeCount + 1,
-                ClusterConfig.ZONE_COUNT,
+                options.gatewayCount,
                 3 * options.standbysPerLedger,
                 0,
                 options.standbysPerLedger);

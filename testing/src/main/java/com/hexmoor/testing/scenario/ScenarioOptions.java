@@ -1,6 +1,7 @@
 package com.hexmoor.testing.scenario;
 
 import com.hexmoor.cli.bench.Workload;
+import com.hexmoor.server.cluster.ClusterConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,12 @@ final class ScenarioOptions {
 
     @Option(names = "--members", description = "For events: the members that follow their events.")
     int memberCount = 15_000;
+
+    @Option(names = "--http", description = "For events: the members follow through HTTP.")
+    boolean usesHttp;
+
+    @Option(names = "--gateways", description = "The cluster's gateways.")
+    int gatewayCount = ClusterConfig.ZONE_COUNT;
 
     @Option(names = "--workloads", split = ",", description = "For capacity: the workloads to measure.")
     List<Workload> workloads = List.of(Workload.UNIFORM, Workload.TIGHT_MAKERS, Workload.CLEARING);

@@ -3,7 +3,7 @@ package com.hexmoor.server.gateway.events;
 import com.hexmoor.protocol.frame.FrameLimits;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.Iterator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
 
@@ -34,7 +34,7 @@ final class EventMerge {
 
     private final long[] startPositions;
     private final BitSet requestedLedgers;
-    private final PriorityQueue<EventSource> sources = new PriorityQueue<>(BY_POSITION);
+    private final PriorityQueue<EventSource> sources = new PriorityQueue<>(2, BY_POSITION);
 
     EventMerge(long[] startPositions, BitSet requestedLedgers) {
         this.startPositions = startPositions;
@@ -48,7 +48,7 @@ final class EventMerge {
     }
 
     /** chunks must have each record of subscription after the ledger's start position and through endPosition. */
-    void addChunks(int ledger, Iterator<EventChunk> chunks, Subscription subscription, long endPosition) {
+    void addChunks(int ledger, List<EventChunk> chunks, Subscription subscription, long endPosition) {
         endPositions[ledger] = Math.max(startPositions[ledger], endPosition);
         advanceSource(new EventSource(ledger, chunks, subscription, startPositions[ledger]));
     }

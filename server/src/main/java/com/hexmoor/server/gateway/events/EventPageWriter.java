@@ -16,10 +16,9 @@ import com.hexmoor.server.cluster.tokens.TokenTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Applies the rule of what a token may see of a record, and encodes one page. Its page numbers the principals anew. */
 final class EventPageWriter {
@@ -27,6 +26,7 @@ final class EventPageWriter {
     private static final int REDACTED_REJECTION = Outcome.encodeFailure(Outcome.MAX_CODE);
 
     private static final long[] NO_APPROVERS = {};
+    private static final long NO_NUMBER = -1;
 
     /** Buffers that all pages of a gateway share. */
     static final class Scratch {
@@ -46,7 +46,7 @@ final class EventPageWriter {
     private final AccessPolicy policy;
     private final RecordPage.Builder page = new RecordPage.Builder();
     private final BitSet redactedIndexes = new BitSet();
-    private final Map<Long, Long> pageNumbersByPrincipal = new HashMap<>();
+    private final Long2LongHashMap pageNumbersByPrincipal = new Long2LongHashMap(NO_NUMBER);
     private final List<String> principals = new ArrayList<>();
 
     private long submitter;
@@ -73,7 +73,7 @@ final class EventPageWriter {
 
     /** Decodes the current record of source, which matches the subscription, and returns whether it is an event of the token. */
     boolean loadRecord(EventSource source) {
-        submitter = wrapPayload(source).readVarint();
+        submitter = wrapPayload(source).readShortVarint();
         approvers = RecordPayload.decodeApprovers(wrapPayload(source), operation);
         outcome = source.getChunk().getOutcome(source.getIndex());
         boolean isHold = operation.getHoldEffect() == HoldEffect.RESERVE;
@@ -83,9 +83,16 @@ final class EventPageWriter {
                         : operation.resolver.equals(token.principal()));
         // Another resolver's name can have the same key.
         return (!isHold || isEventLedger(source.ledger))
-                && (outcome == Outcome.COMMITTED
-                        || submitter == token.principalNumber()
-                        || Arrays.stream(approvers).anyMatch(approver -> approver == token.principalNumber()));
+                && (outcome == Outcome.COMMITTED || submitter == token.principalNumber() || isApprover());
+    }
+
+    private boolean isApprover() {
+        for (long approver : approvers) {
+            if (approver == token.principalNumber()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether the gateway knows the ledgers and principals of the loaded record, which can arrive before them. */
@@ -174,10 +181,13 @@ final class EventPageWriter {
     }
 
     private long assignPageNumber(long principal) {
-        return pageNumbersByPrincipal.computeIfAbsent(principal, _ -> {
+        long number = pageNumbersByPrincipal.get(principal);
+        if (number == NO_NUMBER) {
+            number = principals.size();
+            pageNumbersByPrincipal.put(principal, number);
             principals.add(Objects.requireNonNull(tokens.findPrincipalName(principal)));
-            return principals.size() - 1L;
-        });
+        }
+        return number;
     }
 
     private ByteReader wrapPayload(EventSource source) {

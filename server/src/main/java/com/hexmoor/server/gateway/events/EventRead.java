@@ -249,18 +249,15 @@ final class EventRead {
         for (int ledger = ledgers.nextSetBit(0); ledger >= 0; ledger = ledgers.nextSetBit(ledger + 1)) {
             LedgerFeed feed = feeds.getFeed(ledger);
             long position = positions[ledger];
-            EventChunk chunk = history.findChunk(ledger);
             if (position >= subscription.lastMatchPositions[ledger]) {
                 merge.skipLedgerThrough(ledger, feed.getEndPosition());
             } else if (position >= feed.getStartPosition()) {
-                merge.addChunks(ledger, feed.iterateChunksAfter(position), subscription, feed.getEndPosition());
-            } else if (chunk != null) {
+                merge.addChunks(ledger, feed.listChunksAfter(position), subscription, feed.getEndPosition());
+            } else if (history.findChunk(ledger) instanceof EventChunk chunk) {
                 boolean reachesRing = chunk.lastPosition == feed.getStartPosition();
                 merge.addChunks(
                         ledger,
-                        reachesRing
-                                ? feed.iterateChunksAfter(chunk)
-                                : List.of(chunk).iterator(),
+                        reachesRing ? feed.listChunksFrom(chunk) : List.of(chunk),
                         subscription,
                         reachesRing ? feed.getEndPosition() : chunk.lastPosition);
             }

@@ -1,7 +1,7 @@
 package com.hexmoor.server.gateway.events;
 
 import java.util.BitSet;
-import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -9,15 +9,16 @@ import org.jspecify.annotations.Nullable;
 final class EventSource {
     final int ledger;
 
-    private final Iterator<EventChunk> chunks;
+    private final List<EventChunk> chunks;
     private final Subscription subscription;
     private final long afterPosition;
     private final BitSet matchingIndexes = new BitSet();
     private @Nullable EventChunk chunk;
+    private int nextChunkIndex;
     private int index;
     private long position;
 
-    EventSource(int ledger, Iterator<EventChunk> chunks, Subscription subscription, long afterPosition) {
+    EventSource(int ledger, List<EventChunk> chunks, Subscription subscription, long afterPosition) {
         this.ledger = ledger;
         this.chunks = chunks;
         this.subscription = subscription;
@@ -27,8 +28,8 @@ final class EventSource {
     /** Moves to the next record, or returns false at the end. */
     boolean readNext() {
         index = matchingIndexes.nextSetBit(index + 1);
-        while (index < 0 && chunks.hasNext()) {
-            chunk = chunks.next();
+        while (index < 0 && nextChunkIndex < chunks.size()) {
+            chunk = chunks.get(nextChunkIndex++);
             matchingIndexes.clear();
             chunk.collectRecords(subscription.accountsByLedger[ledger], matchingIndexes);
             for (long resolverKey : subscription.resolverKeys) {

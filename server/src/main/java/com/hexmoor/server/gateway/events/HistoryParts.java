@@ -79,6 +79,9 @@ final class HistoryParts {
     /** Returns the time until which a pending query delays the page, or Long.MIN_VALUE. */
     long getWaitEndNanos() {
         long endNanos = Long.MIN_VALUE;
+        if (!hasParts()) {
+            return endNanos;
+        }
         for (Part part : partsByLedger.values()) {
             endNanos = part.chunk == null && !part.hasFailed ? Math.max(endNanos, part.deadlineNanos) : endNanos;
         }
@@ -87,6 +90,9 @@ final class HistoryParts {
 
     /** Removes the failed parts that may be asked for again, and returns when the next one may, or Long.MAX_VALUE. */
     long removeFailedParts(long nowNanos) {
+        if (!hasParts()) {
+            return Long.MAX_VALUE;
+        }
         partsByLedger.values().removeIf(part -> part.hasFailed && part.deadlineNanos <= nowNanos);
         long retryNanos = Long.MAX_VALUE;
         for (Part part : partsByLedger.values()) {
@@ -108,7 +114,7 @@ final class HistoryParts {
     }
 
     void releaseAllParts() {
-        partsByLedger.values().forEach(this::releaseBytes);
+        partsByLedger.forEach((_, part) -> releaseBytes(part));
     }
 
     /** Asks for the records of subscription from after afterPosition to the ring of feed. Returns false if the principal lacks the memory. */

@@ -7,12 +7,9 @@ import com.hexmoor.server.gateway.read.QueryCaller;
 import com.hexmoor.server.messages.AccountRanges;
 import com.hexmoor.server.messages.Query;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one ledger for all of a gateway's readers, and keeps its recent chunks. */
@@ -35,7 +32,9 @@ final class LedgerFeed {
     private final EventContext context;
     private final EventFeeds feeds;
     private final int ledger;
-    private final TreeMap<Long, EventChunk> chunksByLastPosition = new TreeMap<>();
+
+    /** The ring, oldest first. */
+    private final List<EventChunk> chunks = new ArrayList<>();
 
     /** The chunks have every record after startPosition and through endPosition. */
     private long startPosition;
@@ -74,38 +73,51 @@ final class LedgerFeed {
     }
 
     /** Returns the chunks that end after position, which must be at least the start position. */
-    Iterator<EventChunk> iterateChunksAfter(long position) {
-        return chunksByLastPosition.tailMap(position, false).values().iterator();
+    List<EventChunk> listChunksAfter(long position) {
+        return chunks.subList(findIndexAfter(position), chunks.size());
     }
 
     /** Returns historyChunk, which must end at the start position, and then the chunks of the ring. */
-    Iterator<EventChunk> iterateChunksAfter(EventChunk historyChunk) {
-        var chunks = new ArrayList<>(List.of(historyChunk));
-        chunks.addAll(chunksByLastPosition.values());
-        return chunks.iterator();
+    List<EventChunk> listChunksFrom(EventChunk historyChunk) {
+        var joined = new ArrayList<>(List.of(historyChunk));
+        joined.addAll(chunks);
+        return joined;
     }
 
     /** Returns the first chunk that ends at or after position, or null. */
     @Nullable
     EventChunk findChunk(long position) {
-        Map.Entry<Long, EventChunk> entry = chunksByLastPosition.ceilingEntry(position);
-        return entry == null ? null : entry.getValue();
+        int index = findIndexAfter(position - 1);
+        return index < chunks.size() ? chunks.get(index) : null;
+    }
+
+    /** Nearly all positions are within a few chunks of the end, so the search starts there with growing steps. */
+    private int findIndexAfter(long position) {
+        int index = chunks.size();
+        int step = 1;
+        for (; step <= index && chunks.get(index - step).lastPosition > position; step *= 2) {
+            index -= step;
+        }
+        for (step /= 2; step > 0; step /= 2) {
+            index -= step <= index && chunks.get(index - step).lastPosition > position ? step : 0;
+        }
+        return index;
     }
 
     /** Returns the last position of the oldest chunk, or Long.MAX_VALUE. */
     long getOldestChunkPosition() {
-        return chunksByLastPosition.isEmpty() ? Long.MAX_VALUE : chunksByLastPosition.firstKey();
+        return chunks.isEmpty() ? Long.MAX_VALUE : chunks.getFirst().lastPosition;
     }
 
     void removeOldestChunk() {
-        EventChunk chunk = chunksByLastPosition.pollFirstEntry().getValue();
+        EventChunk chunk = chunks.removeFirst();
         startPosition = chunk.lastPosition;
         feeds.addRingBytes(-chunk.getHeapBytes());
     }
 
     void close() {
         isClosed = true;
-        while (!chunksByLastPosition.isEmpty()) {
+        while (!chunks.isEmpty()) {
             removeOldestChunk();
         }
     }
@@ -153,8 +165,8 @@ final class LedgerFeed {
         isUnavailable = false;
         endPosition = chunk.lastPosition;
         if (chunk.getRecordCount() > 0) {
-            chunksByLastPosition.put(chunk.lastPosition, chunk);
-            if (chunksByLastPosition.size() > MAX_CHUNK_COUNT) {
+            chunks.add(chunk);
+            if (chunks.size() > MAX_CHUNK_COUNT) {
                 removeOldestChunk();
             }
             feeds.addRingBytes(chunk.getHeapBytes());

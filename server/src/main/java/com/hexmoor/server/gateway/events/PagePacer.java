@@ -6,7 +6,7 @@ package com.hexmoor.server.gateway.events;
  */
 final class PagePacer {
     static final long TARGET_PAGES_PER_SECOND = 10_000;
-    static final long MAX_INTERVAL_NANOS = 50_000_000;
+    static final long MAX_INTERVAL_NANOS = 60_000_000;
 
     private static final long STEP_NANOS = 5_000_000;
     private static final long PERIOD_NANOS = 100_000_000;
