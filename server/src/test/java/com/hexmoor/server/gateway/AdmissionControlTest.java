@@ -10,6 +10,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.messages.ClusterHealth;
@@ -301,6 +302,33 @@ class AdmissionControlTest {
                 .isBetween(500L, 502L);
         assertThat(client.submitOperation(createTransfer(1, USD, 1, 2, 1)).code())
                 .isNull();
+    }
+
+    @Test
+    void memberAdminLeavesPartOfTheQuotaToTheOthers() {
+        fixture.reportAccountQuota(600);
+        fixture.runForMillis(500);
+        var scope = new ScopeRange(USD, 0, Long.MAX_VALUE);
+        String secret =
+                fixture.createToken("greedy", TokenRole.MEMBER_ADMIN, scope).secret();
+        List<FrameClient> clients = List.of(fixture.connectClient(0, secret), fixture.connectClient(1, secret));
+        List<byte[]> openings = Collections.nCopies(1000, Operations.encode(createOpening(USD, 1, 0)));
+        clients.forEach(sender -> sender.sendItems(FrameClient.TIMEOUT_MILLIS, openings));
+        clients.forEach(FrameClient::waitForAllResults);
+
+        assertThat(clients.stream()
+                        .flatMap(sender -> sender.results.values().stream())
+                        .filter(result -> result.code() == null))
+                .hasSizeBetween(200, 450);
+        assertThat(clients.getFirst()
+                        .submitOperation(createOpening(USD, 2000, 0))
+                        .message())
+                .contains("its share");
+        assertThat(fixture.connectWithNewToken("other", TokenRole.MEMBER_ADMIN, scope)
+                        .submitOperation(createOpening(USD, 2001, 0))
+                        .code())
+                .isNull();
+        assertThat(client.submitOperation(createOpening(USD, 2002, 0)).code()).isNull();
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.connection.ClientConnection;
@@ -39,6 +40,8 @@ public final class AdmissionControl {
     private final SecondReplicaLimit secondReplica;
     /** Ledgers share their node's heap, so one count covers the openings of all of them. */
     private final UnreportedUsage openings;
+
+    private final OpeningShares openingShares = new OpeningShares();
 
     private final RefusalCause noLeader;
     private final RefusalCause leaderNotAccepting;
@@ -149,6 +152,9 @@ public final class AdmissionControl {
         if (cause == null && operation.getHoldEffect() == HoldEffect.RESERVE) {
             cause = checkHoldCapacity(connection.getToken().principalNumber(), operation);
         }
+        if (cause == null && exceedsOpeningShare(connection.getToken(), operation)) {
+            cause = gates[operation.ledger].openingShareFull;
+        }
         return cause != null ? cause : checkLoad(connection.getUsage(), operation, isCleared);
     }
 
@@ -183,6 +189,7 @@ public final class AdmissionControl {
         }
         if (operation.opensAccount()) {
             openings.addUnits(1);
+            openingShares.addOpenings(submission.connection().getToken(), submission.hasCountedOpenings() ? 1 : 0);
         } else if (operation.participantCount > 1 || gates[operation.participants[0]].mayHaveUndecided()) {
             chargeHeap(operation);
         }
@@ -206,6 +213,9 @@ public final class AdmissionControl {
     /** Counts an operation of submission as answered with outcome. */
     public void completeOperation(AdmittedOperations submission, int outcome) {
         changeOperationsInFlight(submission.connection(), -1);
+        if (submission.hasCountedOpenings() && outcome != Outcome.COMMITTED) {
+            openingShares.addOpenings(submission.connection().getToken(), -1);
+        }
         window.completeOperation(
                 submission.charge(), Outcome.isDuplicate(outcome) || Outcome.getCode(outcome) == Outcome.ID_CONFLICT);
     }
@@ -504,11 +514,17 @@ public final class AdmissionControl {
         return null;
     }
 
-    /** Returns whether operation is an account opening or a hold of principal for which a ledger has no memory. */
-    public boolean exceedsCapacity(long principal, Operation operation) {
+    /** Returns whether operation is an account opening or a hold of token for which a ledger or a share has no memory. */
+    public boolean exceedsCapacity(Token token, Operation operation) {
         return operation.opensAccount()
-                ? getOpeningLimits().getFreeCount(operation.ledger) <= 0
-                : operation.getHoldEffect() == HoldEffect.RESERVE && findFullHoldShare(principal, operation) != null;
+                ? getOpeningLimits().getFreeCount(operation.ledger) <= 0 || exceedsOpeningShare(token, operation)
+                : operation.getHoldEffect() == HoldEffect.RESERVE
+                        && findFullHoldShare(token.principalNumber(), operation) != null;
+    }
+
+    private boolean exceedsOpeningShare(Token token, Operation operation) {
+        return OpeningShares.isCounted(token, operation)
+                && openingShares.isExhausted(token, getOpeningLimits().getFreeCount(operation.ledger), gatewayCount);
     }
 
     /** Between reports each gateway uses an equal part of the openings that may be unreported. */

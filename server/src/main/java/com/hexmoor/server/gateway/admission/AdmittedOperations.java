@@ -8,4 +8,7 @@ public interface AdmittedOperations {
     ClientConnection connection();
 
     WindowCharge charge();
+
+    /** Returns whether all of them count in {@link OpeningShares}. */
+    boolean hasCountedOpenings();
 }

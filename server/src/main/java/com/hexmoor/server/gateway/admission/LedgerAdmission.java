@@ -30,6 +30,7 @@ final class LedgerAdmission {
     final RefusalCause saturatedForUpdates;
     final RefusalCause stalledIds;
     final RefusalCause full;
+    final RefusalCause openingShareFull;
     final RefusalCause holdsFull;
 
     /** The heap of the admitted operations that allowance does not reflect. */
@@ -109,6 +110,13 @@ final class LedgerAdmission {
                 "hold_capacity",
                 ErrorCode.OVERLOADED,
                 "the principal has its share of the memory for open holds on " + subject + "; resolve some first",
+                RefusalCause.NO_FENCE,
+                labels);
+        openingShareFull = new RefusalCause(
+                runtime,
+                "account_share",
+                ErrorCode.FORBIDDEN,
+                "the principal has its share of the memory for accounts on " + subject + "; an admin can open more",
                 RefusalCause.NO_FENCE,
                 labels);
         full = new RefusalCause(

@@ -157,7 +157,7 @@ public final class RetryFilter {
      * sequenced, so only a lookup can recognize a repeat.
      */
     private boolean isLookupMandatory(ClientConnection connection, Operation operation) {
-        return admission.exceedsCapacity(connection.getToken().principalNumber(), operation)
+        return admission.exceedsCapacity(connection.getToken(), operation)
                 || lookups.mayNeedArchive(connection.getToken().principalNumber(), operation);
     }
 

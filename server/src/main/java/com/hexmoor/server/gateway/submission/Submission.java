@@ -14,7 +14,8 @@ public record Submission(
         long arrivalNanos,
         int timeoutMillis,
         WindowCharge charge,
-        @Nullable OutcomeListener listener)
+        @Nullable OutcomeListener listener,
+        boolean hasCountedOpenings)
         implements AdmittedOperations {
     /** Returns the deadline of a frame that arrived at arrivalNanos. */
     public static long computeDeadline(long arrivalNanos, int timeoutMillis) {
@@ -23,5 +24,9 @@ public record Submission(
 
     long getDeadlineNanos() {
         return computeDeadline(arrivalNanos, timeoutMillis);
+    }
+
+    Submission copyForCountedOpenings() {
+        return new Submission(connection, firstOperationNumber, arrivalNanos, timeoutMillis, charge, listener, true);
     }
 }

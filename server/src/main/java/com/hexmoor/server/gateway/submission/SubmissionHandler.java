@@ -13,6 +13,7 @@ import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.admission.AdmissionControl;
 import com.hexmoor.server.gateway.admission.AdmissionWindow;
+import com.hexmoor.server.gateway.admission.OpeningShares;
 import com.hexmoor.server.gateway.admission.TickIntervals;
 import com.hexmoor.server.gateway.admission.WaitProbes;
 import com.hexmoor.server.gateway.approval.ApprovalFilter;
@@ -113,7 +114,8 @@ public final class SubmissionHandler {
                 frame.arrivalNanos,
                 frame.timeoutMillis,
                 window.openCharge(connection.getUsage(), nowNanos),
-                null);
+                null,
+                false);
         Token token = connection.getToken();
         ByteReader items = frame.items;
         int firstIndex = frame.nextItemIndex;
@@ -154,8 +156,10 @@ public final class SubmissionHandler {
             }
             RefusalCause cause = admission.checkOperation(connection, operation, probes.isCleared(frame, nowNanos));
             if (cause == null) {
-                admission.admitOperation(submission, operation, length);
-                addRecord(submission, frame.nextItemIndex, token, (ApprovalVerifier.Approved) approval);
+                Submission admitted =
+                        OpeningShares.isCounted(token, operation) ? submission.copyForCountedOpenings() : submission;
+                admission.admitOperation(admitted, operation, length);
+                addRecord(admitted, frame.nextItemIndex, token, (ApprovalVerifier.Approved) approval);
                 admittedCount++;
                 continue;
             }
@@ -220,7 +224,8 @@ public final class SubmissionHandler {
                     nowNanos,
                     timeoutMillis,
                     window.openCharge(connection.getUsage(), nowNanos),
-                    listener);
+                    listener,
+                    false);
             admission.admitOperation(submission, operation, resolution.length);
             chunkTokens.addOperation(connection.getToken().id());
             chunkTokens.addApprover(branchId);
