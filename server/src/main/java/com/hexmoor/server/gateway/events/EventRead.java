@@ -253,7 +253,11 @@ final class EventRead {
                 merge.skipLedgerThrough(ledger, feed.getEndPosition());
             } else if (position >= feed.getStartPosition()) {
                 merge.addChunks(ledger, feed.listChunksAfter(position), subscription, feed.getEndPosition());
-            } else if (history.findChunk(ledger) instanceof EventChunk chunk) {
+            } else {
+                EventChunk chunk = history.findChunk(ledger);
+                if (chunk == null) {
+                    continue;
+                }
                 boolean reachesRing = chunk.lastPosition == feed.getStartPosition();
                 merge.addChunks(
                         ledger,
