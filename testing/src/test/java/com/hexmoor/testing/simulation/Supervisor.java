@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts production nodes and restarts them, as a service manager would. A stop without an injected cause fails. */
 final class Supervisor {
@@ -20,6 +21,8 @@ final class Supervisor {
 
     private final SimulationContext context;
     private final Set<Integer> damagedNodes = new HashSet<>();
+    private @Nullable String divergedLedgerCode;
+    private long divergenceNanos;
 
     Supervisor(SimulationContext context) {
         this.context = context;
@@ -56,6 +59,11 @@ final class Supervisor {
         damagedNodes.add(machine.getConfig().index());
     }
 
+    void markDiverged(int ledger) {
+        divergedLedgerCode = context.getLedgers().getCode(ledger);
+        divergenceNanos = context.getScheduler().getNowNanos();
+    }
+
     boolean isDamaged(SimulatedMachine machine) {
         return damagedNodes.contains(machine.getConfig().index());
     }
@@ -70,13 +78,27 @@ final class Supervisor {
         for (LogEvent event : context.getCluster().getLogEvents()) {
             PromiseViolation.require(
                     !Set.of(REBUILD_EVENT, "total_not_conserved").contains(event.name())
-                            || damagedNodes.contains(event.nodeIndex()),
+                            || damagedNodes.contains(event.nodeIndex())
+                            || rejectsCopiedHistory(event),
                     "replicas agree without rebuilding",
                     () -> context.getCluster()
                                     .getMachine(event.nodeIndex())
                                     .getConfig()
                                     .id() + " logged " + event);
         }
+    }
+
+    /** A snapshot from a diverged copy can have wrong records after its certified checkpoint, which their execution finds. */
+    private boolean rejectsCopiedHistory(LogEvent rebuild) {
+        return rebuild.name().equals(REBUILD_EVENT)
+                && rebuild.fields().get(1).equals(divergedLedgerCode)
+                && rebuild.fields().getLast().startsWith("its history has ")
+                && context.getCluster().getLogEvents().stream()
+                        .takeWhile(event -> !event.equals(rebuild))
+                        .anyMatch(event -> event.name().equals("snapshot_installed")
+                                && event.nodeIndex() == rebuild.nodeIndex()
+                                && event.timeNanos() >= divergenceNanos
+                                && event.fields().get(1).equals(divergedLedgerCode));
     }
 
     private void setHandlers(SimulatedMachine machine) {
