@@ -1,14 +1,14 @@
 # Dependent FX transfers are slow after restarts with delayed roots and a lost ledger
 
-**Found by** a model's independent audit on real processes, at 395ce6f6. It saw no wrong answer or loss. The bug is open.
+**Found by** a model's independent audit on real processes, at 395ce6f6. It saw no wrong answer or loss.
 
 **How it showed.** JPY was lost with 10,000 waiting transfers, and the one-way delay between the roots was 300 ms. Every healthy replica
 restarted. Then a replica of each ledger, a root and a sequencer were down for 12 s. In 4 of 11 rounds, the other ledgers fell from 2,500 transfers/s to
 30–300. That happened in 0 of 8 rounds without the delay, and in 0 of 4 at d98f370.
 
-**Cause.** Not established. The roots' votes of 026b9d2a are a suspect, but the test has no result for an earlier commit.
+**First guess.** The roots' votes of 026b9d2a. That was wrong; the cause is at the end.
 
-**Test.** `DelayedRootsTest.dependentTransfersMeetTheDeadlineWithDelayedRoots` is expected to miss a deadline of 3 s, which its control without the delay meets.
+**Test.** `DelayedRootsTest.dependentTransfersMeetTheDeadlineWithDelayedRoots` missed a deadline of 3 s, which its control without the delay meets.
 300 transfers wait for JPY. The roots restart, then the replicas. A replica of each ledger stays down, and a root crashes as the others start.
 Of the 6,464 submissions of the next 4 s, 36 miss the deadline. The test therefore shows long latencies under that trigger, but not the fall in throughput.
 
@@ -33,3 +33,15 @@ Of the 6,464 submissions of the next 4 s, 36 miss the deadline. The test therefo
 
 **After [chunk stamps](chunk-stamps.md).** With the root of zone 1 crashed, 91 start delays gave at most 627 ms, which looked like a fix. It was only another schedule:
 with the crashed root's zone varied, a later build took 682 to 5,407 ms in nine runs. The test now crashes each zone's root at each start delay.
+
+**Cause.** The restarted replicas execute operations that the restarted roots no longer have, so they fetch each other's verdicts. A round settles only the first few entries of a contended queue.
+Its interval doubled to 500 ms, and returned to 10 ms only when the oldest operation was decided, which waits for the lost ledger. The delay between the roots only left more operations undecided at the crash.
+
+| Fix | Maximum latency of the 84 runs | Runs over 1 s |
+|---|---|---|
+| None | 6,849 ms | 70 |
+| One more request after each reply that decides an operation | 2,807 ms | 4 |
+| **After such a reply, requests at a doubling interval from 10 ms (chosen)** | 349 ms | 0 |
+
+The first fix stalled when a ledger's request came just before the other ledger had decided: it got nothing new, and waited for the next round. The further requests publish nothing again, and obey the same backoff.
+The trigger was not repeated on real processes.

@@ -13,7 +13,6 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -48,17 +48,17 @@ class DelayedRootsTest {
 
     /** The latency depends on the phase of the nodes' timers, and on the zone of the crashed root. */
     @Test
-    @ExpectedFailure(LATENCY_PROMISE)
     void dependentTransfersMeetTheDeadlineWithDelayedRoots() {
-        for (int startDelayMillis = 0; startDelayMillis < 1000; startDelayMillis += 37) {
-            for (int crashedZone = 0; crashedZone < 3; crashedZone++) {
-                var run = new DelayedRootsTest();
-                run.openAccounts();
-                run.crashLedgerWithWaitingTransfers();
-                run.context.getScheduler().runFor(startDelayMillis * MILLISECOND);
-                run.checkLatencyAfterRestarts(300, crashedZone);
-            }
-        }
+        IntStream.iterate(0, millis -> millis < 1000, millis -> millis + 37).boxed().toList().parallelStream()
+                .forEach(startDelayMillis -> {
+                    for (int crashedZone = 0; crashedZone < 3; crashedZone++) {
+                        var run = new DelayedRootsTest();
+                        run.openAccounts();
+                        run.crashLedgerWithWaitingTransfers();
+                        run.context.getScheduler().runFor(startDelayMillis * MILLISECOND);
+                        run.checkLatencyAfterRestarts(300, crashedZone);
+                    }
+                });
     }
 
     @Test

@@ -68,6 +68,13 @@ public final class OutcomeRepair {
     private long intervalNanos;
     private long nextRoundNanos;
     private long lastRoundNanos;
+
+    /**
+     * A reply that decides an operation may settle its dependents' checks, so further requests follow at this doubling interval.
+     * The rounds alone are too rare for that while the oldest operation waits for a lost ledger.
+     */
+    private long followUpIntervalNanos = MAX_INTERVAL_NANOS;
+
     private long backoffEndNanos;
     private long roundCount;
     private long loggedDisputePosition;
@@ -122,14 +129,20 @@ public final class OutcomeRepair {
         repairedOldest = false;
         if (nowNanos >= getDueNanos(repairNanos)) {
             startRound(nowNanos);
+        } else if (nowNanos >= getFollowUpNanos()) {
+            sendRound(nowNanos);
         }
-        return getDueNanos(repairNanos);
+        return Math.min(getDueNanos(repairNanos), getFollowUpNanos());
     }
 
     public void onOutcomes(int node, ByteReader message, long nowNanos) {
         long latencyNanos = nowNanos - message.readVarint();
         long decidedBefore = engine.getDecidedPosition();
+        long undecidedBefore = engine.getUndecidedCount();
         verdicts.applyReply(node, message);
+        if (engine.getUndecidedCount() < undecidedBefore) {
+            followUpIntervalNanos = getMinInterval();
+        }
         repairedOldest |= engine.getDecidedPosition() > decidedBefore;
         long maxBackoffNanos =
                 Math.min(MAX_BACKOFF_NANOS, engine.getUndecidedCount() * MAX_BACKOFF_NANOS_PER_OPERATION);
@@ -155,6 +168,7 @@ public final class OutcomeRepair {
         oldestPosition = engine.getDecidedPosition() + 1;
         oldestSinceNanos = nowNanos;
         intervalNanos = 0;
+        followUpIntervalNanos = MAX_INTERVAL_NANOS;
         // While the relay makes progress, however late, a second exchange would only add to the load.
         boolean followsRelay = repairNanos > 0 && !repairedOldest;
         nextRoundNanos =
@@ -168,13 +182,24 @@ public final class OutcomeRepair {
             case ASKING_SIBLINGS, ASKING_PARTICIPANTS, ROTATING ->
                 isOutage ? Stage.ROTATING : Stage.ASKING_PARTICIPANTS;
         };
-        lastRoundNanos = nowNanos;
         intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
         nextRoundNanos = nowNanos + intervalNanos;
-        verdicts.startRound();
-        requestOutcomes(nowNanos);
+        sendRound(nowNanos);
         isRepublicationDue |=
                 stage == Stage.ASKING_PARTICIPANTS || (stage == Stage.ROTATING && roundCount % ROTATION_ROUNDS == 0);
+    }
+
+    private void sendRound(long nowNanos) {
+        followUpIntervalNanos = Math.min(2 * followUpIntervalNanos, MAX_INTERVAL_NANOS);
+        lastRoundNanos = nowNanos;
+        verdicts.startRound();
+        requestOutcomes(nowNanos);
+    }
+
+    private long getFollowUpNanos() {
+        return followUpIntervalNanos >= MAX_INTERVAL_NANOS
+                ? Long.MAX_VALUE
+                : Math.max(lastRoundNanos + followUpIntervalNanos, backoffEndNanos);
     }
 
     private long getDueNanos(long repairNanos) {
