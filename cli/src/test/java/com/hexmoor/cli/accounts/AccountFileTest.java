@@ -77,7 +77,7 @@ class AccountFileTest {
                     USD,9223372036854775808,5,0,open | line 4: account '9223372036854775808' is outside
                     USD,2,5,-1,open                  | line 4: overdraft_limit '-1' is negative
                     JPY,2,5,0,open                   | line 4: ledger 'JPY' does not exist
-                    USD,2,5,0,dormant                | line 4: state must be open, frozen or closed
+                    USD,2,5,0,dormant                | line 4: state must be open, frozen, blocked or closed
                     USD,2,5,0,closed                 | line 4: state closed needs a zero balance
                     USD,1,5,0,open                   | line 4: account USD:1 has other values on line 2
                     """)
