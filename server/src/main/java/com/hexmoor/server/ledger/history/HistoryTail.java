@@ -28,6 +28,9 @@ final class HistoryTail {
     /** Above a block's size, because the slice that completes a write adds further blocks. */
     private static final int WRITE_BYTES_PER_BLOCK = 12 << 10;
 
+    /** With one more block, the writer's buffer still fits the processor's cache and the young generation. */
+    private static final int MAX_WRITE_BYTES = 112 << 10;
+
     private static final int MAX_MARK_INTERVAL_BYTES = 32 << 10;
 
     /** Each mark in memory lengthens the interval by this, which keeps their number near 1,500. */
@@ -66,7 +69,7 @@ final class HistoryTail {
 
     private LogCursor mark = LogCursor.START;
     private long bytesSinceStoredMark;
-    private List<Supplier<RecordBlock.Encoded>> writableBlocks = new ArrayList<>();
+    private List<WritableBlock> writableBlocks = new ArrayList<>();
     private SegmentWriter.Progress written;
     private SegmentWriter.Progress durable;
 
@@ -100,7 +103,8 @@ final class HistoryTail {
         minMarkIntervalBytes = Math.min(memoryBytes / 512, segmentBytes / 16);
         blocksPerWrite = Math.clamp(memoryBytes >> 17, 1, MAX_BLOCKS_PER_WRITE);
         blocks = new RecentBlocks(segmentBytes, memoryBytes);
-        writer = new SegmentWriter(store, segmentBytes, blocksPerWrite * WRITE_BYTES_PER_BLOCK);
+        writer = new SegmentWriter(
+                store, segmentBytes, Math.min(blocksPerWrite * WRITE_BYTES_PER_BLOCK, MAX_WRITE_BYTES));
         mark = state.mark;
         journal.recoverFile(state);
         store.restoreState(state);
@@ -200,10 +204,10 @@ final class HistoryTail {
     }
 
     private void startWrite(Runnable afterWriteTask, Runnable onWritten) {
-        List<Supplier<RecordBlock.Encoded>> taken = writableBlocks;
+        List<WritableBlock> taken = writableBlocks;
         writableBlocks = new ArrayList<>();
         Supplier<SegmentWriter.Progress> task = () -> {
-            writer.appendBlocks(taken.stream().map(Supplier::get).toList());
+            writer.appendBlocks(taken);
             afterWriteTask.run();
             return writer.getProgress();
         };

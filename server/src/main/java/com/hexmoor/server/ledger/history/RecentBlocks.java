@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * The newest blocks of a history, in recycled memory. A block is <em>buffered</em> until it is full and decided, then handed
@@ -152,9 +151,9 @@ final class RecentBlocks {
 
     /**
      * Moves the leading full blocks through markPosition to out: the decided ones, and any above the memory limit. Any
-     * thread may call the suppliers until {@link #markWritten}.
+     * thread may write them until {@link #markWritten}.
      */
-    void takeWritableBlocks(long markPosition, List<Supplier<RecordBlock.Encoded>> out) {
+    void takeWritableBlocks(long markPosition, List<WritableBlock> out) {
         for (; handedSequence < nextSequence; handedSequence++) {
             RecordBlock block = getBlock(handedSequence);
             if (!block.isFull(blockBytes)
@@ -162,12 +161,7 @@ final class RecentBlocks {
                     || (!block.isDecided() && nextSequence - handedSequence <= maxBufferedCount)) {
                 return;
             }
-            if (block.isDecided()) {
-                out.add(block::encodeDecided);
-            } else {
-                RecordBlock.Encoded encoded = block.encode(markPosition, encodingBuffer);
-                out.add(() -> encoded);
-            }
+            out.add(block.isDecided() ? block.asWritable() : block.encode(markPosition, encodingBuffer));
         }
     }
 

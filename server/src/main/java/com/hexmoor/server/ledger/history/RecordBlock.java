@@ -27,14 +27,34 @@ import org.jspecify.annotations.Nullable;
 final class RecordBlock {
     static final int INDEX_BITS = 8;
     static final int MAX_RECORDS = 1 << INDEX_BITS;
-    private static final int TYPICAL_HEADER_BYTES = 3 * MAX_RECORDS;
 
     private static final int PAIRS_PER_WORD = Long.BYTES / 2;
     private static final long PAIR_DELTA_BITS = 0x00FF_00FF_00FF_00FFL;
     private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
     /** An immutable encoding, which any thread may read. */
-    record Encoded(byte[] bytes, long lastPosition, long lastTimeMillis, int payloadBytes, boolean isDecided) {}
+    record Encoded(byte[] bytes, long lastPosition, long lastTimeMillis, int payloadBytes, boolean isDecided)
+            implements WritableBlock {
+        @Override
+        public void writeTo(ByteWriter out) {
+            out.writeBytes(bytes, 0, bytes.length);
+        }
+    }
+
+    /** A full and decided block, which the writer encodes straight into its buffer. */
+    private record Decided(RecordBlock block, long lastPosition, long lastTimeMillis, int payloadBytes)
+            implements WritableBlock {
+        @Override
+        public boolean isDecided() {
+            return true;
+        }
+
+        @Override
+        public void writeTo(ByteWriter out) {
+            block.encodeColumns(block.count, out);
+            out.writeBytes(block.payloads, block.payloadOffsets[0], payloadBytes);
+        }
+    }
 
     private final long[] positions = new long[MAX_RECORDS];
     private final long[] timesMillis = new long[MAX_RECORDS];
@@ -203,16 +223,21 @@ final class RecordBlock {
         return encoded;
     }
 
-    /** Encodes a full and decided block, which no longer changes. Any thread may call it. */
-    Encoded encodeDecided() {
-        return encodeRecords(count, new ByteWriter(TYPICAL_HEADER_BYTES));
+    /** The block must be full and decided. The result is valid until the block is reused. */
+    WritableBlock asWritable() {
+        return new Decided(this, getLastPosition(), timesMillis[count - 1], payloadOffsets[count] - payloadOffsets[0]);
+    }
+
+    /** Appends everything but the payloads of the first limit records, and returns whether they are decided. */
+    private boolean encodeColumns(int limit, ByteWriter out) {
+        out.writeVarint(limit);
+        encodePositionsAndLengths(limit, out);
+        encodeTimes(limit, out);
+        return encodeOutcomes(limit, out);
     }
 
     private Encoded encodeRecords(int limit, ByteWriter buffer) {
-        buffer.clear().writeVarint(limit);
-        encodePositionsAndLengths(limit, buffer);
-        encodeTimes(limit, buffer);
-        boolean isDecided = encodeOutcomes(limit, buffer);
+        boolean isDecided = encodeColumns(limit, buffer.clear());
         int payloadBytes = payloadOffsets[limit] - payloadOffsets[0];
         var bytes = new byte[buffer.getLength() + payloadBytes];
         System.arraycopy(payloads, payloadOffsets[0], bytes, buffer.getLength(), payloadBytes);

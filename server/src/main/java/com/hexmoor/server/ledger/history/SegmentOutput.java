@@ -22,17 +22,16 @@ final class SegmentOutput {
     }
 
     /** Appends blocks. They enter the index only once they are in the file, because readers share the index. */
-    void appendBlocks(List<RecordBlock.Encoded> blocks) {
+    void appendBlocks(List<? extends WritableBlock> blocks) {
+        var endOffsets = new long[blocks.size()];
         for (int start = 0, end = 0; start < blocks.size(); start = end) {
             for (; end < blocks.size() && buffer.getLength() < writeBytes; end++) {
-                byte[] bytes = blocks.get(end).bytes();
-                addBlock(out -> out.writeBytes(bytes, 0, bytes.length));
+                addBlock(blocks.get(end)::writeTo);
+                endOffsets[end] = bufferOffset + buffer.getLength();
             }
-            long endOffset = bufferOffset;
             writeBuffer();
-            for (RecordBlock.Encoded block : blocks.subList(start, end)) {
-                endOffset += ChecksummedBlock.HEADER_BYTES + block.bytes().length;
-                segment.index().addBlock(block.lastPosition(), endOffset);
+            for (int index = start; index < end; index++) {
+                segment.index().addBlock(blocks.get(index).lastPosition(), endOffsets[index]);
             }
         }
     }

@@ -37,7 +37,7 @@ final class SegmentWriter {
         return new Progress(number, afterPosition, writtenPosition, index.getEndOffset());
     }
 
-    void appendBlocks(List<RecordBlock.Encoded> blocks) {
+    void appendBlocks(List<WritableBlock> blocks) {
         for (int start = 0, end = 0; start < blocks.size(); start = end) {
             for (; end < blocks.size() && payloadBytes < segmentBytes; end++) {
                 payloadBytes += blocks.get(end).payloadBytes();
@@ -48,7 +48,7 @@ final class SegmentWriter {
             }
             SegmentOutput activeOutput = Objects.requireNonNull(output);
             activeOutput.appendBlocks(blocks.subList(start, end));
-            RecordBlock.Encoded last = blocks.get(end - 1);
+            WritableBlock last = blocks.get(end - 1);
             var range = new SegmentRange(number, afterPosition, last.lastPosition(), last.lastTimeMillis());
             boolean isFull = payloadBytes >= segmentBytes;
             if (isFull) {
