@@ -1,22 +1,23 @@
 package com.hexmoor.server.cluster.tokens;
 
+import com.google.protobuf.ByteString;
+import com.hexmoor.protocol.codec.ByteWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.LongStream;
 
 /**
  * An immutable directory of every principal that has ever had a token. A name keeps its number forever: records store the number, and
  * a returning principal's retries must find their originals.
  *
- * @param byteCount the encoded size of the names
+ * @param encodedNames in the order of their numbers
  */
 record Principals(
         CopyOnWriteMap<Long, String> namesByNumber,
         CopyOnWriteMap<String, Long> numbersByName,
         int count,
-        long byteCount) {
+        ByteString encodedNames) {
     static Principals copyOf(List<String> names) {
         Map<Long, String> namesByNumber = new HashMap<>();
         Map<String, Long> numbersByName = new HashMap<>();
@@ -28,7 +29,7 @@ record Principals(
                 CopyOnWriteMap.copyOf(namesByNumber),
                 CopyOnWriteMap.copyOf(numbersByName),
                 names.size(),
-                names.stream().mapToLong(name -> name.length() + 1).sum());
+                encodeNames(names));
     }
 
     long findNumber(String name) {
@@ -42,12 +43,12 @@ record Principals(
                         namesByNumber.withValue((long) count, name),
                         numbersByName.withValue(name, (long) count),
                         count + 1,
-                        byteCount + name.length() + 1);
+                        encodedNames.concat(encodeNames(List.of(name))));
     }
 
-    List<String> listNames() {
-        return LongStream.range(0, count)
-                .mapToObj(number -> Objects.requireNonNull(namesByNumber.get(number)))
-                .toList();
+    private static ByteString encodeNames(List<String> names) {
+        var out = new ByteWriter();
+        names.forEach(out::writeString);
+        return ByteString.copyFrom(out.getArray(), 0, out.getLength());
     }
 }

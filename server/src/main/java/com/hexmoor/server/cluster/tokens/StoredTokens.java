@@ -1,9 +1,11 @@
 package com.hexmoor.server.cluster.tokens;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.TokenRole;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -25,14 +27,26 @@ record StoredTokens(
     private static final int HAS_BINARY_HASH = 8;
     private static final int HASH_BYTES = 32;
 
-    byte[] encode(Principals principals) {
-        var out = new ByteWriter(64 * tokens.size() + 64).writeByte(0).writeByte(0);
+    static ByteString encode(
+            long creationCount, long revocationCount, long checksum, Principals principals, TokenIndex index) {
+        List<TokenIndex.Page> pages = index.pages()
+                .streamValues()
+                .sorted(Comparator.comparingLong(TokenIndex.Page::number))
+                .toList();
+        var out = new ByteWriter().writeByte(0).writeByte(0);
         out.writeVarint(creationCount).writeVarint(revocationCount).writeLong(checksum);
-        out.writeVarint(principalNames.size());
-        principalNames.forEach(out::writeString);
-        out.writeVarint(tokens.size());
-        tokens.forEach(token -> encodeToken(token, principals, out));
-        return out.toByteArray();
+        appendBytes(principals.encodedNames(), out.writeVarint(principals.count()));
+        out.writeVarint(pages.stream().mapToLong(TokenIndex.Page::tokenCount).sum()
+                + index.revokedTokens().size());
+        pages.forEach(page -> appendBytes(page.encoding(), out));
+        index.revokedTokens().forEach(token -> encodeToken(token, principals.findNumber(token.principal()), out));
+        return ByteString.copyFrom(out.getArray(), 0, out.getLength());
+    }
+
+    static ByteWriter appendBytes(ByteString bytes, ByteWriter out) {
+        int offset = out.reserve(bytes.size());
+        bytes.copyTo(out.getArray(), offset);
+        return out;
     }
 
     static StoredTokens decode(ByteReader in) {
@@ -66,7 +80,8 @@ record StoredTokens(
         return isPresent;
     }
 
-    private static void encodeToken(Token token, Principals principals, ByteWriter out) {
+    /** nameNumber is that of the token's principal, which a revoked token may lack. */
+    static void encodeToken(Token token, long nameNumber, ByteWriter out) {
         byte[] binaryHash = parseHash(token.hash());
         boolean lacksNumber = token.principalNumber() == TokenTable.UNKNOWN_PRINCIPAL;
         boolean hasExpiry = token.expiresAtMillis() != Token.NO_EXPIRY;
@@ -74,8 +89,7 @@ record StoredTokens(
                 | (hasExpiry ? HAS_EXPIRY : 0)
                 | (lacksNumber ? LACKS_PRINCIPAL_NUMBER : 0)
                 | (binaryHash != null ? HAS_BINARY_HASH : 0));
-        out.writeVarint(token.id())
-                .writeVarint(lacksNumber ? principals.findNumber(token.principal()) : token.principalNumber());
+        out.writeVarint(token.id()).writeVarint(nameNumber);
         if (binaryHash != null) {
             out.writeBytes(binaryHash, 0, HASH_BYTES);
         } else {

@@ -1,5 +1,7 @@
 package com.hexmoor.server.cluster.tokens;
 
+import com.google.protobuf.ByteString;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.TokenRole;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,12 +9,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * An immutable set of tokens. A change takes about the same time at any size.
  *
  * @param validByPrincipal by principal number, in id order
+ * @param pages by id / PAGE_ID_COUNT, the encoding of those valid tokens. Encoding 30,000 at once would stall a leader for 50 ms.
  * @param revokedTokens in the order of their revocation
  * @param validBytes the sum of {@link Token#countBytes} of the valid tokens
  * @param administratorCount the valid unscoped admin tokens without an expiry
@@ -21,9 +25,24 @@ record TokenIndex(
         CopyOnWriteMap<Long, Token> byId,
         CopyOnWriteMap<String, Token> byHash,
         CopyOnWriteMap<Long, List<Token>> validByPrincipal,
+        CopyOnWriteMap<Long, Page> pages,
         List<Token> revokedTokens,
         long validBytes,
         long administratorCount) {
+    private static final int PAGE_ID_COUNT = 32;
+
+    /** The valid tokens of one range of ids. */
+    record Page(long number, int tokenCount, ByteString encoding) {
+        static Page create(List<Token> tokens) {
+            var out = new ByteWriter();
+            tokens.forEach(token -> StoredTokens.encodeToken(token, token.principalNumber(), out));
+            return new Page(
+                    tokens.getFirst().id() / PAGE_ID_COUNT,
+                    tokens.size(),
+                    ByteString.copyFrom(out.getArray(), 0, out.getLength()));
+        }
+    }
+
     /** The revoked ones among tokens are in the order of their revocation. */
     static TokenIndex copyOf(List<Token> tokens) {
         List<Token> valid = tokens.stream()
@@ -34,6 +53,10 @@ record TokenIndex(
                         CopyOnWriteMap.copyOf(tokens.stream().collect(Collectors.toMap(Token::id, token -> token))),
                         CopyOnWriteMap.copyOf(tokens.stream().collect(Collectors.toMap(Token::hash, token -> token))),
                         CopyOnWriteMap.copyOf(valid.stream().collect(Collectors.groupingBy(Token::principalNumber))),
+                        CopyOnWriteMap.copyOf(valid.stream()
+                                .collect(Collectors.groupingBy(
+                                        token -> token.id() / PAGE_ID_COUNT,
+                                        Collectors.collectingAndThen(Collectors.toList(), Page::create)))),
                         tokens.stream().filter(Token::revoked).toList(),
                         valid.stream().mapToLong(Token::countBytes).sum(),
                         valid.stream().filter(TokenIndex::isAdministrator).count())
@@ -68,6 +91,7 @@ record TokenIndex(
                 byId.withValue(token.id(), token),
                 byHash.withValue(token.hash(), token),
                 validByPrincipal.withValue(token.principalNumber(), owned),
+                replacePage(token),
                 revokedTokens,
                 validBytes + token.countBytes(),
                 administratorCount + (isAdministrator(token) ? 1 : 0));
@@ -83,10 +107,22 @@ record TokenIndex(
                         byId.withValue(valid.id(), revoked),
                         byHash.withValue(valid.hash(), revoked),
                         validByPrincipal.withValue(valid.principalNumber(), owned.isEmpty() ? null : owned),
+                        replacePage(revoked),
                         allRevoked,
                         validBytes - valid.countBytes(),
                         administratorCount - (isAdministrator(valid) ? 1 : 0))
                 .evictExcess();
+    }
+
+    /** Returns the pages after changed has been added or has replaced the token with its id. */
+    private CopyOnWriteMap<Long, Page> replacePage(Token changed) {
+        long number = changed.id() / PAGE_ID_COUNT;
+        List<Token> valid = LongStream.range(number * PAGE_ID_COUNT, (number + 1) * PAGE_ID_COUNT)
+                .boxed()
+                .flatMap(id -> Stream.ofNullable(id == changed.id() ? changed : byId.get(id)))
+                .filter(token -> !token.revoked())
+                .toList();
+        return pages.withValue(number, valid.isEmpty() ? null : Page.create(valid));
     }
 
     private TokenIndex evictExcess() {
@@ -103,7 +139,8 @@ record TokenIndex(
                 keptRevoked.add(token);
             }
         }
-        return new TokenIndex(keptById, keptByHash, validByPrincipal, keptRevoked, validBytes, administratorCount);
+        return new TokenIndex(
+                keptById, keptByHash, validByPrincipal, pages, keptRevoked, validBytes, administratorCount);
     }
 
     private static boolean isAdministrator(Token token) {

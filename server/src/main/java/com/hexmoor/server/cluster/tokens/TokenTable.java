@@ -115,7 +115,7 @@ public final class TokenTable {
 
     /** Returns the encoded size of the names of all principals that have ever had a token. */
     public long getPrincipalBytes() {
-        return principals.byteCount();
+        return principals.encodedNames().size();
     }
 
     /** Returns the name of principalNumber, or null if this version of the table does not have it. */
@@ -238,19 +238,14 @@ public final class TokenTable {
     public ByteString toBytes() {
         ByteString bytes = encoding;
         if (bytes == null) {
-            var stored = new StoredTokens(
-                    creationCount, revocationCount, checksum, principals.listNames(), index.listTokens());
-            bytes = ByteString.copyFrom(stored.encode(principals));
+            bytes = StoredTokens.encode(creationCount, revocationCount, checksum, principals, index);
             encoding = bytes;
         }
         return bytes;
     }
 
     public ByteWriter encode(ByteWriter out) {
-        ByteString bytes = toBytes();
-        int offset = out.reserve(bytes.size());
-        bytes.copyTo(out.getArray(), offset);
-        return out;
+        return StoredTokens.appendBytes(toBytes(), out);
     }
 
     public static TokenTable decode(ByteReader in) {
@@ -263,16 +258,21 @@ public final class TokenTable {
     }
 
     private static TokenTable create(StoredTokens stored) {
-        Principals principals = Principals.copyOf(stored.principalNames());
-        return new TokenTable(
+        return create(
                 TokenIndex.copyOf(stored.tokens()),
-                principals,
+                Principals.copyOf(stored.principalNames()),
                 stored.creationCount(),
                 stored.revocationCount(),
-                stored.checksum() == StoredTokens.NO_CHECKSUM
-                        ? computeChecksum(stored.encode(principals))
-                        : stored.checksum(),
-                List.of());
+                stored.checksum());
+    }
+
+    private static TokenTable create(
+            TokenIndex index, Principals principals, long creationCount, long revocationCount, long storedChecksum) {
+        long checksum = storedChecksum != StoredTokens.NO_CHECKSUM
+                ? storedChecksum
+                : computeChecksum(StoredTokens.encode(creationCount, revocationCount, storedChecksum, principals, index)
+                        .toByteArray());
+        return new TokenTable(index, principals, creationCount, revocationCount, checksum, List.of());
     }
 
     private TokenTable createSuccessor(
@@ -305,12 +305,12 @@ public final class TokenTable {
                 - index.revokedTokens().size();
         return replaced.stream().allMatch(token -> token.equals(findById(token.id())))
                 ? this
-                : create(new StoredTokens(
+                : create(
+                        TokenIndex.copyOf(replaced),
+                        principals,
                         creationCount,
                         revocationCount + newlyRevokedCount,
-                        StoredTokens.NO_CHECKSUM,
-                        principals.listNames(),
-                        replaced));
+                        StoredTokens.NO_CHECKSUM);
     }
 
     /** The first token and that of configuredId are never evicted. */
