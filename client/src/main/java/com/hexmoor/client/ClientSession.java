@@ -331,7 +331,13 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             return;
         }
         request.isInFlight = false;
-        if (frame.reply() instanceof Reply.Failure failure) {
+        Reply.Failure failure = request.acceptReply(frame.reply());
+        long position = ReplyMapper.getPosition(frame.reply());
+        // Some resolutions of a request can have results while others fail.
+        if (failure == null || position > 0) {
+            recordProgress(stalls.getProgress(request.request), position);
+        }
+        if (failure != null) {
             Refusal refusal = recordRefusal(stalls.getProgress(request.request), failure.code(), failure.message());
             request.latestRefusal = refusal;
             boolean canRetry = (retryRefusals || isGatewayStopping)
@@ -343,7 +349,6 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
                 calls.failRequest(request, refusal);
             }
         } else {
-            recordProgress(stalls.getProgress(request.request), ReplyMapper.getPosition(frame.reply()));
             calls.completeRequest(request, frame.reply());
         }
     }

@@ -207,8 +207,11 @@ final class Dispatcher {
 
     /** Like {@link #sendRequest}, but for a call that has begun, so a closed client is a {@link HexmoorException} too. */
     CompletableFuture<Reply> enqueueRequest(Request request, RetrySchedule schedule) {
-        acquireBytes(PendingRequest.getBudgetedBytes(request), schedule);
-        var pending = new PendingRequest(request, schedule, createFuture());
+        return enqueueRequest(new PendingRequest(request, schedule, createFuture()));
+    }
+
+    CompletableFuture<Reply> enqueueRequest(PendingRequest pending) {
+        acquireBytes(pending.budgetedBytes, pending.schedule);
         enqueueTask(() -> session.addRequest(pending));
         return pending.future;
     }

@@ -45,7 +45,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -366,24 +365,11 @@ public final class HexmoorClient implements AutoCloseable {
     }
 
     /**
-     * Posts or voids up to 1,000 holds, and returns their results in the same order. The call is not ordered with submissions. After an unknown
-     * result, send the same resolution again.
+     * Posts or voids up to 1,000 holds, and returns their results in the same order. Each is retried like a submission, but is not ordered with those.
+     * After an unknown result, send the same resolution again.
      */
     public CompletableFuture<List<ResolutionResult>> resolveHolds(List<Resolution> resolutions) {
-        List<Resolution> copies = List.copyOf(resolutions);
-        return call(Reply.Resolutions.class, () -> {
-                    checkCount("resolutions", copies.size(), FrameLimits.MAX_RESOLUTIONS);
-                    return new Request.ResolveHolds(copies.stream()
-                            .map(resolution -> HoldMapper.createItem(resolution, getLedgers()))
-                            .toList());
-                })
-                .handle((reply, error) -> IntStream.range(0, copies.size())
-                        .mapToObj(index -> error == null
-                                ? HoldMapper.createResult(
-                                        copies.get(index).transferId(),
-                                        reply.answers().get(index))
-                                : createResolutionFailure(copies.get(index), error))
-                        .toList());
+        return PendingResolutions.resolveHolds(dispatcher, List.copyOf(resolutions), timeoutNanos);
     }
 
     public CompletableFuture<ResolutionResult> resolveHold(Resolution resolution) {
@@ -402,14 +388,6 @@ public final class HexmoorClient implements AutoCloseable {
                         Reply.Holds.class,
                         () -> new Request.ListHolds(getIndex(ledger), account, afterPosition, checkLimit(limit)))
                 .thenApply(HoldMapper::createPage);
-    }
-
-    private static ResolutionResult createResolutionFailure(Resolution resolution, Throwable error) {
-        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-        if (!(cause instanceof HexmoorException failure)) {
-            throw new CompletionException(cause);
-        }
-        return HoldMapper.createFailure(resolution.transferId(), failure.getCode(), failure.getMessage());
     }
 
     /** Returns the opaque approval of terms, which their submitter passes to {@code Transfer.withApprovals}. */

@@ -188,6 +188,6 @@ final class PendingCalls {
         requests.remove(request.id);
         balanceReadCount -= request.request instanceof Request.ReadBalances ? 1 : 0;
         callsByDeadline.remove(request);
-        completedBytes += PendingRequest.getBudgetedBytes(request.request);
+        completedBytes += request.budgetedBytes;
     }
 }

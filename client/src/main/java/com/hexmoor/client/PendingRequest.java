@@ -10,14 +10,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A read or a token command that awaits its reply. */
-final class PendingRequest extends PendingCall {
+sealed class PendingRequest extends PendingCall permits PendingResolutions {
     private static final int OVERHEAD_BYTES = 512;
     private static final int ACCOUNT_KEY_BYTES = 64;
+    private static final int RESOLUTION_BYTES = 128;
 
     /** Enough for the read of one balance. */
     private static final int FRAME_BYTES = 48;
 
-    final Request request;
+    /** What the next attempt sends. */
+    Request request;
+
+    final long budgetedBytes;
     final CompletableFuture<Reply> future;
     boolean isInFlight;
     private boolean wasAbandoned;
@@ -34,12 +38,21 @@ final class PendingRequest extends PendingCall {
         super(schedule);
         this.future = future;
         this.request = request;
+        budgetedBytes = estimateBytes(request);
     }
 
-    static long getBudgetedBytes(Request request) {
+    private static long estimateBytes(Request request) {
+        if (request instanceof Request.ResolveHolds resolve) {
+            return OVERHEAD_BYTES + (long) RESOLUTION_BYTES * resolve.items().size();
+        }
         int keyCount =
                 request instanceof Request.ReadBalances read ? read.accounts().size() : 0;
         return OVERHEAD_BYTES + (long) ACCOUNT_KEY_BYTES * keyCount;
+    }
+
+    /** Takes the reply to the attempt in flight, and returns the failure for which the request is incomplete, or null. */
+    Reply.@Nullable Failure acceptReply(Reply reply) {
+        return reply instanceof Reply.Failure failure ? failure : null;
     }
 
     @Override

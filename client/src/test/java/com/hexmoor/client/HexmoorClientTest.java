@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.AccountRecord;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.ResolutionAnswer;
+import com.hexmoor.protocol.frame.ResolutionItem;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.Resolution;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.StatementQuery;
@@ -38,6 +42,8 @@ import org.junit.jupiter.api.Timeout;
 /** The threading of the public API, against fake gateways. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HexmoorClientTest {
+    private static final ResolutionAnswer RESOLVED = new ResolutionAnswer.Resolved(HoldState.POSTED, true, false, 9, 0);
+
     private final DefaultEventExecutor executor = new DefaultEventExecutor();
     private final FakeGateways gateways = new FakeGateways(1);
     private HexmoorClient client;
@@ -89,6 +95,67 @@ class HexmoorClientTest {
 
         assertThat(results.get().subList(0, 10_000)).allMatch(result -> result.status() == Status.UNKNOWN);
         assertThat(results.get().subList(10_000, 25_000)).allMatch(result -> result.status() == Status.REFUSED);
+    }
+
+    @Test
+    void retryHasOnlyTheResolutionsWithoutAFinalResult() throws Exception {
+        var results = client.resolveHolds(createResolutions(4));
+
+        answerRequest(
+                0,
+                RESOLVED,
+                createFailed(ErrorCode.OVERLOADED),
+                createFailed(ErrorCode.FORBIDDEN),
+                createFailed(ErrorCode.TIMEOUT));
+        answerRequest(1, RESOLVED, createFailed(ErrorCode.LEDGER_UNAVAILABLE));
+        answerRequest(2, RESOLVED);
+
+        assertThat(results.get())
+                .map(result -> result.result().code())
+                .containsExactly(
+                        ResultCode.COMMITTED, ResultCode.COMMITTED, ResultCode.FORBIDDEN, ResultCode.COMMITTED);
+        assertThat(gateways.getLastLink().requests)
+                .map(frame -> ((Request.ResolveHolds) frame.request())
+                        .items().stream().map(ResolutionItem::holdPosition).toList())
+                .containsExactly(List.of(1L, 2L, 3L, 4L), List.of(2L, 4L), List.of(4L));
+    }
+
+    @Test
+    void resolutionIsUnknownOnlyIfAnAttemptMayHaveBeenSequenced() throws Exception {
+        var results = client.resolveHolds(createResolutions(4));
+        answerRequest(
+                0,
+                RESOLVED,
+                createFailed(ErrorCode.OVERLOADED),
+                createFailed(ErrorCode.TIMEOUT),
+                createFailed(ErrorCode.OVERLOADED));
+        answerRequest(
+                1,
+                createFailed(ErrorCode.FORBIDDEN),
+                createFailed(ErrorCode.FORBIDDEN),
+                createFailed(ErrorCode.OVERLOADED));
+        waitForRequest(2);
+
+        client.close();
+
+        assertThat(results.get())
+                .map(result -> result.result().status())
+                .containsExactly(Status.COMMITTED, Status.REFUSED, Status.UNKNOWN, Status.UNKNOWN);
+    }
+
+    @Test
+    void unknownLedgerRefusesOnlyItsResolution() throws Exception {
+        connectClient(Long.MAX_VALUE);
+        var results = client.resolveHolds(List.of(
+                Resolution.createVoid("XXX", 1, new TransferId(0, 1)),
+                createResolutions(1).get(0)));
+        waitForRequest(0);
+        executor.execute(() -> gateways.getLastLink().sendReply(0, new Reply.Position(1)));
+        answerRequest(1, RESOLVED);
+
+        assertThat(results.get())
+                .map(result -> result.result().code())
+                .containsExactly(ResultCode.UNKNOWN_LEDGER, ResultCode.COMMITTED);
     }
 
     @Test
@@ -312,5 +379,28 @@ class HexmoorClientTest {
         return LongStream.rangeClosed(1, count)
                 .mapToObj(id -> createTransfer(id, "USD"))
                 .toList();
+    }
+
+    private static List<Resolution> createResolutions(int count) {
+        return LongStream.rangeClosed(1, count)
+                .mapToObj(hold -> Resolution.createPost("USD", hold, new TransferId(0, hold)))
+                .toList();
+    }
+
+    private static ResolutionAnswer createFailed(ErrorCode code) {
+        return new ResolutionAnswer.Failed(new Reply.Failure(code, "error"));
+    }
+
+    private void waitForRequest(int requestIndex) throws Exception {
+        while (executor.submit(() -> gateways.getLastLink().requests.size()).get() <= requestIndex) {
+            Thread.sleep(5);
+        }
+    }
+
+    private void answerRequest(int requestIndex, ResolutionAnswer... answers) throws Exception {
+        waitForRequest(requestIndex);
+        executor.submit(() ->
+                        gateways.getLastLink().sendReply(requestIndex, new Reply.Resolutions(9, List.of(answers))))
+                .get();
     }
 }

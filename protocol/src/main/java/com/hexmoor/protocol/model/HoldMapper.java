@@ -8,7 +8,6 @@ import com.hexmoor.protocol.frame.ResolutionItem;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Converts holds and their resolutions between the value types and the binary protocol. */
 public final class HoldMapper {
@@ -80,13 +79,8 @@ public final class HoldMapper {
                     resolved.state());
         }
         Reply.Failure failure = ((ResolutionAnswer.Failed) answer).failure();
-        return createFailure(id, ResultCode.fromError(failure.code()), failure.message());
-    }
-
-    /** A request is resent without a record of its earlier attempts, so a failure that a retry could overcome leaves the status unknown. */
-    public static ResolutionResult createFailure(TransferId id, ResultCode code, @Nullable String message) {
         return new ResolutionResult(
-                Result.fromFailure(id, code.isRetryable() ? ResultCode.TIMEOUT : code, message), null);
+                Result.fromFailure(id, ResultCode.fromError(failure.code()), failure.message()), null);
     }
 
     public static HoldInfo createInfo(long holdPosition, Reply.Hold reply, LedgerCodes ledgers) {
