@@ -2,6 +2,7 @@ package com.hexmoor.cli.bench;
 
 import com.hexmoor.protocol.codec.Texts;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,7 +22,7 @@ final class BenchOptions {
     @Option(
             names = "--workload",
             paramLabel = "NAME",
-            description = "clearing (default), tight-makers, uniform or domestic.")
+            description = "clearing (default), tight-makers, uniform, domestic or instant.")
     String workload = Workload.CLEARING.toString();
 
     @Option(names = "--accounts", paramLabel = "N", description = "Accounts on all ledgers (default: 30000000).")
@@ -108,8 +109,16 @@ final class BenchOptions {
     @Option(
             names = "--tick-us",
             paramLabel = "MICROSECONDS",
-            description = "The least time between a thread's batches (default: 1000).")
-    int tickMicros = 1000;
+            description = "The least time between a thread's batches (default: 1000, and 5000 for instant).")
+    @Nullable
+    Integer tickMicros;
+
+    @Option(
+            names = "--members",
+            paramLabel = "N",
+            description = "The banks of instant, each with a token and a connection (default: 100).")
+    @Nullable
+    Integer memberCount;
 
     @Option(names = "--extra-reads", paramLabel = "R", description = "More balance reads a second, from all instances.")
     double extraReadRate;
@@ -146,9 +155,22 @@ final class BenchOptions {
         require(threadCount == null || threadCount > 0, "--threads must be positive");
         require(connectionCount == null || connectionCount > 0, "--connections must be positive");
         require(window > 0, "--window must be positive");
-        require(tickMicros >= 0, "--tick-us must not be negative");
+        require(getTickMicros() >= 0, "--tick-us must not be negative");
+        require(memberCount == null || isInstant(), "--members needs --workload instant");
+        require(memberCount == null || (memberCount > 0 && memberCount <= 1000), "--members must be from 1 to 1000");
+        require(
+                !isInstant() || (connectionCount == null && !batchesReads),
+                "--connections and --batch-reads do not apply to instant, whose members each have one connection");
         require(extraReadRate >= 0 && Double.isFinite(extraReadRate), "--extra-reads must be finite and not negative");
         require(intervalMillis >= 10, "--interval-ms must be at least 10");
+    }
+
+    boolean isInstant() {
+        return transfersFile == null && Workload.parseName(workload) == Workload.INSTANT;
+    }
+
+    int getTickMicros() {
+        return Objects.requireNonNullElse(tickMicros, isInstant() ? 5000 : 1000);
     }
 
     /** Returns the offered transfers a second; infinite for a closed loop. */

@@ -3,6 +3,7 @@ package com.hexmoor.cli.bench;
 import com.hexmoor.cli.accounts.AccountFile;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.model.AccessToken;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.ClusterToml;
@@ -23,12 +24,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One instance's part of a benchmark: opening the accounts, the load, and the verification. */
 final class BenchRun {
     private static final double RATE_PER_THREAD = 500_000;
+    private static final double PAYMENTS_PER_PAYEE_THREAD = 50_000;
+    private static final int DEFAULT_MEMBER_COUNT = 100;
+
+    /** How long the members' tokens outlast the load, if the run ends without revoking them. */
+    private static final Duration TOKEN_MARGIN = Duration.ofDays(1);
+
     private static final int CLOSED_LOOP_THREADS = 4;
     private static final long PROGRESS_INTERVAL_SECONDS = 2;
     /** How long the replaying instance waits for the last transfers of the others. */
@@ -41,6 +50,7 @@ final class BenchRun {
     private final Schedule schedule;
     private final long idKey = new SecureRandom().nextLong();
     private final List<Traffic> traffic = new ArrayList<>();
+    private @Nullable Members members;
     private boolean isClosedLoop;
     private String rateText;
 
@@ -68,18 +78,28 @@ final class BenchRun {
                 Workload.parseName(options.workload),
                 client.getLedgers().getCodes().size(),
                 options.accountCount);
+        if (options.isInstant()) {
+            long expiresAtMillis = System.currentTimeMillis()
+                    + TOKEN_MARGIN.plusNanos(schedule.endNanos()).toMillis();
+            members = new Members(
+                    population,
+                    Objects.requireNonNullElse(options.memberCount, DEFAULT_MEMBER_COUNT),
+                    instance,
+                    expiresAtMillis);
+        }
         int threadCount = chooseThreadCount();
         for (int thread = 0; thread < threadCount; thread++) {
             int streamIndex = thread * instance.count() + instance.index();
             // Each instance has its own idKey, so instances with different thread counts still never share an id.
-            traffic.add(new GeneratedTraffic(
+            var stream = new GeneratedTraffic(
                     population,
                     options.seed,
                     idKey,
                     options.idKind,
                     streamIndex,
                     threadCount * instance.count(),
-                    options.getRate()));
+                    options.getRate());
+            traffic.add(members == null ? stream : stream.withHolds(members));
         }
         new PopulationOpener(client, population, diagnostics).openAccounts(instance);
     }
@@ -88,6 +108,11 @@ final class BenchRun {
     RunResult executeRun(Path directory, ClientConfig config, Duration timeout) throws InterruptedException {
         List<ClientConfig> targets =
                 options.zone == null ? List.of(config) : pinToZone(directory, config, options.zone);
+        Supplier<MetricSample> metrics =
+                () -> instance.index() == 0 ? MetricSample.fetchAll(directory, config) : new MetricSample(Map.of());
+        if (members != null) {
+            return measurePayments(members, targets, timeout, metrics);
+        }
         int gatewayCount = options.zone == null ? config.endpoints().size() : targets.size();
         // A replay keeps the file's order by using one connection.
         int defaultCount = options.transfersFile != null
@@ -95,12 +120,38 @@ final class BenchRun {
                 : ConnectionPool.countBalancedConnections(traffic.size(), instance.count(), gatewayCount);
         int connectionCount = Objects.requireNonNullElse(options.connectionCount, defaultCount);
         try (ConnectionPool pool = new ConnectionPool(targets, timeout, traffic.size())) {
-            return measureLoad(
-                    pool.openConnections(connectionCount, instance.index() * connectionCount),
-                    timeout,
-                    () -> instance.index() == 0
-                            ? MetricSample.fetchAll(directory, config)
-                            : new MetricSample(Map.of()));
+            List<List<HexmoorClient>> groups =
+                    pool.openConnections(connectionCount, instance.index() * connectionCount);
+            return measureLoad(groups, thread -> Sender.createRotating(groups.get(thread)), timeout, metrics);
+        }
+    }
+
+    /** Gives each member a token and a connection, and revokes the tokens after the run. */
+    private RunResult measurePayments(
+            Members payers, List<ClientConfig> targets, Duration timeout, Supplier<MetricSample> metrics)
+            throws InterruptedException {
+        List<AccessToken> tokens = payers.createTokens(client);
+        List<ClientConfig> configs = IntStream.range(0, tokens.size())
+                .mapToObj(member -> targets.get(member % targets.size())
+                        .withToken(Objects.requireNonNull(tokens.get(member).secret())))
+                .toList();
+        int groupCount = Math.clamp(
+                (long) Math.ceil(options.getRate() / instance.count() / PAYMENTS_PER_PAYEE_THREAD),
+                1,
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, tokens.size()));
+        try (ConnectionPool pool = new ConnectionPool(configs, timeout, groupCount)) {
+            List<List<HexmoorClient>> groups = pool.openConnections(tokens.size(), 0);
+            List<HexmoorClient> connections = IntStream.range(0, tokens.size())
+                    .mapToObj(member -> groups.get(member % groupCount).get(member / groupCount))
+                    .toList();
+            return measureLoad(groups, _ -> new MemberSender(payers, connections), timeout, metrics);
+        } finally {
+            // A failed revocation must not lose the measurements, and the token expires anyway.
+            tokens.stream()
+                    .map(token ->
+                            client.withTimeout(timeout).revokeToken(token.id()).exceptionally(_ -> null))
+                    .toList()
+                    .forEach(CompletableFuture::join);
         }
     }
 
@@ -118,12 +169,21 @@ final class BenchRun {
     }
 
     private RunResult measureLoad(
-            List<List<HexmoorClient>> connections, Duration timeout, Supplier<MetricSample> metrics)
+            List<List<HexmoorClient>> connections,
+            IntFunction<Sender> createSender,
+            Duration timeout,
+            Supplier<MetricSample> metrics)
             throws InterruptedException {
-        RunVerifier verifier = new RunVerifier(HexmoorClient.await(client.readPosition()), idKey);
+        long startPosition = HexmoorClient.await(client.readPosition());
+        RunVerifier verifier = new RunVerifier(startPosition, idKey);
         List<LoadDriver> drivers = IntStream.range(0, traffic.size())
-                .mapToObj(thread -> createDriver(thread, connections.get(thread), timeout, verifier))
+                .mapToObj(thread -> createDriver(thread, createSender.apply(thread), timeout, verifier))
                 .toList();
+        List<PayeeDriver> payees = (members == null ? List.<List<HexmoorClient>>of() : connections)
+                .stream()
+                        .map(group ->
+                                new PayeeDriver(group, createSettings(timeout), new Measurements(schedule), verifier))
+                        .toList();
         var profiler = new RunProfiler(metrics);
         // A collection of the setup's garbage would otherwise pause the load.
         System.gc();
@@ -131,9 +191,16 @@ final class BenchRun {
         long startNanos =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(startEpochMillis - System.currentTimeMillis());
         profiler.scheduleStart(startNanos, schedule.warmUpNanos());
+        List<CompletableFuture<Void>> payeeEnds = payees.stream()
+                .map(payee -> startThread(
+                        "payee-driver", () -> payee.runLoad(startNanos, startEpochMillis, startPosition + 1)))
+                .toList();
         runDrivers(drivers, startNanos);
+        payees.forEach(payee -> payee.onHoldsFinished(System.nanoTime() - startNanos));
         ClusterProfile profile = profiler.finishProfile();
+        payeeEnds.forEach(CompletableFuture::join);
         Measurements measurements = new Measurements(schedule);
+        payees.forEach(payee -> measurements.addAll(payee.getMeasurements()));
         drivers.forEach(driver -> measurements.addAll(driver.getMeasurements()));
         long highestPosition = connections.stream()
                 .flatMap(List::stream)
@@ -184,19 +251,21 @@ final class BenchRun {
         return options.splitLedger == null ? -1 : client.getLedgers().getIndex(options.splitLedger);
     }
 
-    private LoadDriver createDriver(
-            int thread, List<HexmoorClient> connections, Duration timeout, RunVerifier verifier) {
-        LoadDriver.Settings settings = new LoadDriver.Settings(
-                TimeUnit.MICROSECONDS.toNanos(options.tickMicros),
+    private LoadDriver.Settings createSettings(Duration timeout) {
+        return new LoadDriver.Settings(
+                TimeUnit.MICROSECONDS.toNanos(options.getTickMicros()),
                 timeout.toNanos(),
                 isClosedLoop ? Math.ceilDiv(options.window, traffic.size()) : LoadDriver.OPEN_LOOP,
                 findSplitLedger(),
                 options.batchesReads);
+    }
+
+    private LoadDriver createDriver(int thread, Sender sender, Duration timeout, RunVerifier verifier) {
         PoissonArrivals extraReads = new PoissonArrivals(
                 options.extraReadRate / instance.count() / traffic.size(),
                 new SplittableRandom(options.seed + (long) thread * instance.count() + instance.index()).split());
         return new LoadDriver(
-                settings, connections, traffic.get(thread), extraReads, new Measurements(schedule), verifier);
+                createSettings(timeout), sender, traffic.get(thread), extraReads, new Measurements(schedule), verifier);
     }
 
     private long chooseStartEpochMillis() {
@@ -215,9 +284,7 @@ final class BenchRun {
 
     private void runDrivers(List<LoadDriver> drivers, long startNanos) throws InterruptedException {
         CompletableFuture<Void> allDone = CompletableFuture.allOf(drivers.stream()
-                .map(driver -> CompletableFuture.runAsync(
-                        () -> driver.runLoad(startNanos),
-                        task -> Thread.ofPlatform().daemon().name("load-driver").start(task)))
+                .map(driver -> startThread("load-driver", () -> driver.runLoad(startNanos)))
                 .toArray(CompletableFuture[]::new));
         while (true) {
             try {
@@ -229,6 +296,11 @@ final class BenchRun {
                 throw new IllegalStateException("a sending thread failed: " + e.getCause(), e);
             }
         }
+    }
+
+    private static CompletableFuture<Void> startThread(String name, Runnable body) {
+        return CompletableFuture.runAsync(
+                body, task -> Thread.ofPlatform().daemon().name(name).start(task));
     }
 
     private void printProgress(List<LoadDriver> drivers, long elapsedNanos) {

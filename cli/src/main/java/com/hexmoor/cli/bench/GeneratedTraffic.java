@@ -20,6 +20,12 @@ final class GeneratedTraffic implements Traffic {
     private final int streamCount;
     private final SplittableRandom random;
     private final PoissonArrivals arrivals;
+    private @Nullable Members members;
+
+    /** With members, the deadlines of the holds that may be retried, in milliseconds from firstMillis. */
+    private int[] untilOffsets = {};
+
+    private long firstMillis;
     private long transferCount;
     private boolean isRetryNext;
 
@@ -42,6 +48,14 @@ final class GeneratedTraffic implements Traffic {
         this.arrivals = new PoissonArrivals(totalRate / streamCount, random.split());
     }
 
+    /** Makes each transfer a hold among newMembers. */
+    GeneratedTraffic withHolds(Members newMembers) {
+        members = newMembers;
+        untilOffsets = new int[1 << MAX_RETRY_DISTANCE_BITS];
+        firstMillis = System.currentTimeMillis();
+        return this;
+    }
+
     @Override
     public long getDueNanos() {
         return arrivals.getDueNanos();
@@ -53,6 +67,10 @@ final class GeneratedTraffic implements Traffic {
             isRetryNext = false;
             long distance = random.nextLong(Math.min(transferCount, 1L << random.nextInt(MAX_RETRY_DISTANCE_BITS + 1)));
             return fillTransfer(transferCount - 1 - distance, transfer) | RETRY;
+        }
+        if (members != null) {
+            untilOffsets[(int) (transferCount % untilOffsets.length)] =
+                    (int) (System.currentTimeMillis() + Members.HOLD_MILLIS - firstMillis);
         }
         int flags = fillTransfer(transferCount++, transfer);
         arrivals.advanceArrival();
@@ -70,6 +88,9 @@ final class GeneratedTraffic implements Traffic {
         boolean hasMaker = generator.fillTransfer(transferNumber, transfer);
         if (orderedIds != null) {
             orderedIds.setId(indexInStream, transferNumber, transfer);
+        }
+        if (members != null) {
+            members.convertToHold(transfer, firstMillis + untilOffsets[(int) (indexInStream % untilOffsets.length)]);
         }
         return hasMaker ? MARKET_MAKER : 0;
     }

@@ -72,6 +72,7 @@ final class JsonReport {
         putLatency(
                 latency.putObject("market_maker"),
                 measurements.sumLatencies(category -> (category & MARKET_MAKER) != 0));
+        measurements.latencyByStep.forEach((step, latencies) -> putLatency(latency.putObject(step), latencies));
         ObjectNode reads = report.putObject("reads")
                 .put("answered_per_second", roundValue(measurements.arrivedReadCount / durationSeconds))
                 .put("batched", result.description().batchesReads());

@@ -2,7 +2,6 @@ package com.hexmoor.cli.bench;
 
 import com.hexmoor.cli.verify.Fingerprints;
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.client.OperationBatch;
 import com.hexmoor.client.ResultListener;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
@@ -15,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
-/** One thread of load. Each tick it sends everything that is due as one batch, on the next of its connections. */
+/** One thread of load. Each tick it sends everything that is due through its {@link Sender}. */
 final class LoadDriver {
     static final int OPEN_LOOP = 0;
 
@@ -36,29 +35,30 @@ final class LoadDriver {
     private record Read(Request.AccountKey account, long dueNanos) {}
 
     private final Settings settings;
-    private final List<HexmoorClient> connections;
+    private final Sender sender;
     private final Traffic traffic;
     private final PoissonArrivals extraReads;
     private final Measurements measurements;
     private final RunVerifier verifier;
     private final AtomicLong answeredCount = new AtomicLong();
     private final Operation transfer = new Operation();
-    private final OperationBatch batch = new OperationBatch();
     private final long[] batchDueNanos = new long[MAX_BATCH_SIZE];
     private final long[] batchContents = new long[MAX_BATCH_SIZE];
     private final List<Read> reads = new ArrayList<>();
+    private SentBatch batch = new SentBatch();
+    private int batchCount;
     private long sentCount;
     private long startNanos;
 
     LoadDriver(
             Settings settings,
-            List<HexmoorClient> connections,
+            Sender sender,
             Traffic traffic,
             PoissonArrivals extraReads,
             Measurements measurements,
             RunVerifier verifier) {
         this.settings = settings;
-        this.connections = connections;
+        this.sender = sender;
         this.traffic = traffic;
         this.extraReads = extraReads;
         this.measurements = measurements;
@@ -73,16 +73,15 @@ final class LoadDriver {
     void runLoad(long runStartNanos) {
         startNanos = runStartNanos;
         sleepUntil(0);
-        for (long tick = 0; findNextDueNanos() < measurements.schedule.endNanos(); tick++) {
+        while (findNextDueNanos() < measurements.schedule.endNanos()) {
             long nowNanos = getElapsedNanos();
             int capacity = getBatchCapacity();
             int takenCount = collectTransfers(nowNanos, capacity);
             collectExtraReads(nowNanos);
-            HexmoorClient connection = connections.get((int) (tick % connections.size()));
-            sendTransfers(connection);
-            sendReads(connection);
+            boolean hasDeferred = sendTransfers();
+            sendReads();
             if (takenCount < MAX_BATCH_SIZE) {
-                long nextDueNanos = Math.min(traffic.getDueNanos(), extraReads.getDueNanos());
+                long nextDueNanos = hasDeferred ? nowNanos : Math.min(traffic.getDueNanos(), extraReads.getDueNanos());
                 long tickNanos = capacity <= 0 ? Math.max(POLL_NANOS, settings.tickNanos()) : settings.tickNanos();
                 if (findNextDueNanos() < measurements.schedule.endNanos()) {
                     sleepUntil(Math.max(nowNanos + tickNanos, nextDueNanos));
@@ -91,6 +90,7 @@ final class LoadDriver {
         }
         // Every call has a deadline, so this ends.
         while (answeredCount.get() < sentCount) {
+            sender.sendTransfers();
             LockSupport.parkNanos(POLL_NANOS);
         }
     }
@@ -119,10 +119,10 @@ final class LoadDriver {
                 }
                 continue;
             }
-            int index = batch.getCount();
+            int index = batchCount++;
             batchDueNanos[index] = dueNanos;
             batchContents[index] = Fingerprints.hashContent(transfer);
-            batch.add(transfer, SentBatch.createTag(index, category, (flags & Traffic.RETRY) != 0));
+            sender.addTransfer(transfer, SentBatch.createTag(index, category, (flags & Traffic.RETRY) != 0), batch);
             if ((flags & Traffic.WITH_READ) != 0) {
                 reads.add(new Read(traffic.sampleAccount(), dueNanos));
             }
@@ -144,26 +144,32 @@ final class LoadDriver {
         }
     }
 
-    private void sendTransfers(HexmoorClient connection) {
-        int count = batch.getCount();
-        if (count > 0) {
-            sentCount += count;
-            connection.submitBatch(
-                    batch, new SentBatch(Arrays.copyOf(batchDueNanos, count), Arrays.copyOf(batchContents, count)));
-            measurements.addSendLag(batchDueNanos[0], getElapsedNanos());
-            batch.clear();
+    /** Returns whether the sender has deferred a transfer. */
+    private boolean sendTransfers() {
+        if (batchCount == 0) {
+            return sender.sendTransfers();
         }
+        sentCount += batchCount;
+        batch.dueNanos = Arrays.copyOf(batchDueNanos, batchCount);
+        batch.contents = Arrays.copyOf(batchContents, batchCount);
+        boolean hasDeferred = sender.sendTransfers();
+        measurements.addSendLag(batchDueNanos[0], getElapsedNanos());
+        batch = new SentBatch();
+        batchCount = 0;
+        return hasDeferred;
     }
 
-    private void sendReads(HexmoorClient connection) {
+    private void sendReads() {
         int readsPerRequest = settings.batchesReads() ? reads.size() : 1;
         for (int start = 0; start < reads.size(); start += readsPerRequest) {
-            sendReadRequest(connection, List.copyOf(reads.subList(start, start + readsPerRequest)));
+            sendReadRequest(List.copyOf(reads.subList(start, start + readsPerRequest)));
         }
         reads.clear();
     }
 
-    private void sendReadRequest(HexmoorClient connection, List<Read> requestReads) {
+    private void sendReadRequest(List<Read> requestReads) {
+        HexmoorClient connection =
+                sender.getReadConnection(requestReads.getFirst().account());
         List<Request.AccountKey> accounts = new ArrayList<>(requestReads.size());
         requestReads.forEach(read -> accounts.add(read.account()));
         long seenPosition = connection.getHighestPosition();
@@ -199,13 +205,9 @@ final class LoadDriver {
         private static final int RETRY_BIT = 0x100;
         private static final int INDEX_SHIFT = 16;
 
-        private final long[] dueNanos;
-        private final long[] contents;
-
-        SentBatch(long[] dueNanos, long[] contents) {
-            this.dueNanos = dueNanos;
-            this.contents = contents;
-        }
+        // Both are set before the batch is sent.
+        long[] dueNanos = {};
+        long[] contents = {};
 
         static long createTag(int index, int category, boolean isRetry) {
             return (long) index << INDEX_SHIFT | (isRetry ? RETRY_BIT : 0) | category;

@@ -20,6 +20,11 @@ final class Measurements {
     static final int MARKET_MAKER = 2;
     static final int TOUCHES_SPLIT_LEDGER = 4;
 
+    // The steps of an instant payment that follow its hold.
+    static final String EVENT_STEP = "event";
+    static final String RESOLUTION_STEP = "resolution";
+    static final String EXPIRY_STEP = "expiry";
+
     private static final int CATEGORY_COUNT = 8;
 
     final Schedule schedule;
@@ -31,6 +36,7 @@ final class Measurements {
     final Timeline touchingTimeline;
     final LatencyDistribution readLatency = LatencyDistribution.createPrecise();
     final Map<String, Long> failuresByCode = new TreeMap<>();
+    final Map<String, LatencyDistribution> latencyByStep = new TreeMap<>();
     long committedCount;
     long rejectedCount;
     long fxRejectedCount;
@@ -96,6 +102,19 @@ final class Measurements {
         }
     }
 
+    synchronized void addStep(String step, long dueNanos, long nowNanos, boolean hasSucceeded) {
+        if (schedule.isMeasured(dueNanos) && hasSucceeded) {
+            getStepLatency(step).addLatency(Math.max(0, nowNanos - dueNanos));
+        } else if (schedule.isMeasured(dueNanos)) {
+            getStepLatency(step).addInfiniteLatency();
+        }
+    }
+
+    /** Counts a failure of a later step, also in the warm-up. */
+    synchronized void countFailure(String code) {
+        failuresByCode.merge(code, 1L, Long::sum);
+    }
+
     synchronized void addSendLag(long dueNanos, long nowNanos) {
         if (schedule.isMeasured(dueNanos)) {
             maxSendLagNanos = Math.max(maxSendLagNanos, nowNanos - dueNanos);
@@ -112,6 +131,7 @@ final class Measurements {
         touchingTimeline.addAll(other.touchingTimeline);
         readLatency.addAll(other.readLatency);
         other.failuresByCode.forEach((code, count) -> failuresByCode.merge(code, count, Long::sum));
+        other.latencyByStep.forEach((step, latencies) -> getStepLatency(step).addAll(latencies));
         committedCount += other.committedCount;
         rejectedCount += other.rejectedCount;
         fxRejectedCount += other.fxRejectedCount;
@@ -153,6 +173,10 @@ final class Measurements {
         return schedule.endNanos() == Schedule.UNTIL_EXHAUSTED
                 ? Math.max(lastArrivalNanos, schedule.warmUpNanos() + 1)
                 : schedule.endNanos();
+    }
+
+    private LatencyDistribution getStepLatency(String step) {
+        return latencyByStep.computeIfAbsent(step, _ -> LatencyDistribution.createPrecise());
     }
 
     private Timeline selectTimeline(int category) {

@@ -13,6 +13,9 @@ public final class Population {
     static final long MEAN_AMOUNT = 10_000;
 
     private static final long CUSTOMER_OPENING_BALANCE = 100 * MEAN_AMOUNT;
+    /** The busiest customers have thousands of open holds. */
+    private static final long HOLDING_CUSTOMER_OPENING_BALANCE = 100_000 * MEAN_AMOUNT;
+
     private static final long FUNDED_MAKER_OPENING_BALANCE = 1_000_000_000 * MEAN_AMOUNT;
     private static final long TIGHT_MAKER_OPENING_BALANCE = 5 * MEAN_AMOUNT;
     private static final long SETTLEMENT_OPENING_BALANCE = 15 * MEAN_AMOUNT;
@@ -75,7 +78,7 @@ public final class Population {
 
     /** Fills operation with an account's opening. Its values do not depend on the population's size. */
     public void fillOpening(int ledger, int accountIndex, Operation operation) {
-        long balance = CUSTOMER_OPENING_BALANCE;
+        long balance = workload == Workload.INSTANT ? HOLDING_CUSTOMER_OPENING_BALANCE : CUSTOMER_OPENING_BALANCE;
         if (accountIndex < workload.getMakerCount()) {
             balance = workload == Workload.TIGHT_MAKERS ? TIGHT_MAKER_OPENING_BALANCE : FUNDED_MAKER_OPENING_BALANCE;
         } else if (accountIndex < getFirstCustomerIndex(ledger)) {

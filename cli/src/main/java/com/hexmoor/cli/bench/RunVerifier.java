@@ -1,5 +1,6 @@
 package com.hexmoor.cli.bench;
 
+import com.hexmoor.cli.verify.Fingerprints;
 import com.hexmoor.cli.verify.LogRecord;
 import com.hexmoor.cli.verify.Mismatches;
 import com.hexmoor.cli.verify.OrderVerifier;
@@ -9,6 +10,7 @@ import com.hexmoor.cli.verify.ReplicaVerifier;
 import com.hexmoor.cli.verify.SerialExecutor;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -35,7 +37,11 @@ final class RunVerifier {
     private final ReceivedBalances balances = new ReceivedBalances();
     private final LongAdder unknownCount = new LongAdder();
     private final Mismatches mismatches = new Mismatches();
+    private final LongAdder holdEventCount = new LongAdder();
+    private final LongAdder holdEventSum = new LongAdder();
     private long unreportedCount;
+    private long publishedHoldCount;
+    private long publishedHoldSum;
 
     /** startPosition is the end of the log before the run, and idKey that of the run's generators. */
     RunVerifier(long startPosition, long idKey) {
@@ -46,6 +52,12 @@ final class RunVerifier {
     /** Returns true if this is the first result of a new transfer. */
     boolean addResult(long content, int outcome, long position, long timeMillis, boolean isRetry) {
         return results.addResult(content, outcome, position, timeMillis, isRetry);
+    }
+
+    /** Adds the event that a committed hold's resolver got. */
+    void addHoldEvent(Operation hold, long position) {
+        holdEventCount.increment();
+        holdEventSum.add(Fingerprints.appendValue(hold.idLow, position));
     }
 
     void addUnknownResult() {
@@ -118,16 +130,35 @@ final class RunVerifier {
 
     private void compareRecord(ReceivedResults.Comparison comparison, LogRecord record) {
         Operation operation = record.operation;
-        if (!comparison.compareRecord(record)
-                && !Outcome.isDuplicate(record.outcome)
-                && (TransferGenerator.isGeneratedId(idKey, operation.idHigh, operation.idLow)
-                        || OrderedIds.isGeneratedId(idKey, operation.idHigh, operation.idLow))) {
+        boolean isReported = comparison.compareRecord(record);
+        if (operation.type == OperationKind.HOLD && record.outcome == Outcome.COMMITTED && isGenerated(operation)) {
+            publishedHoldCount++;
+            publishedHoldSum += Fingerprints.appendValue(operation.idLow, record.position);
+        }
+        // A resolution that is late, or not the first, is answered with the hold's state and not with its own result.
+        boolean hasOwnResult = operation.resolvesHold()
+                ? record.outcome == Outcome.COMMITTED && !operation.isOverdue()
+                : !Outcome.isDuplicate(record.outcome);
+        if (!isReported && hasOwnResult && isGenerated(operation)) {
             unreportedCount++;
         }
     }
 
+    private boolean isGenerated(Operation operation) {
+        return TransferGenerator.isGeneratedId(idKey, operation.idHigh, operation.idLow)
+                || OrderedIds.isGeneratedId(idKey, operation.idHigh, operation.idLow);
+    }
+
     private void finishComparison(ReceivedResults.Comparison comparison) {
         comparison.finishComparison();
+        // A hold whose result was unknown may commit after its payee has stopped.
+        long missingCount = publishedHoldCount - holdEventCount.sum();
+        if (missingCount < 0
+                || missingCount > unknownCount.sum()
+                || (missingCount == 0 && publishedHoldSum != holdEventSum.sum())) {
+            mismatches.addMismatch("the payees' " + holdEventCount.sum() + " events differ from the "
+                    + publishedHoldCount + " committed holds of the published order");
+        }
         if (unreportedCount > unknownCount.sum()) {
             mismatches.addMismatch(
                     unreportedCount + " of this run's transfers are in the published order without a final"

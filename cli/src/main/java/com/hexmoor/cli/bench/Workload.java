@@ -7,7 +7,8 @@ public enum Workload {
     CLEARING("clearing", 100_000_000),
     TIGHT_MAKERS("tight-makers", 150_000_000),
     UNIFORM("uniform", 200_000_000),
-    DOMESTIC("domestic", 250_000_000);
+    DOMESTIC("domestic", 250_000_000),
+    INSTANT("instant", 50_000_000);
 
     private final String externalName;
     private final long firstAccount;
@@ -24,7 +25,7 @@ public enum Workload {
             }
         }
         throw new IllegalArgumentException(
-                "workload must be clearing, tight-makers, uniform or domestic, but is " + Texts.quote(name));
+                "workload must be clearing, tight-makers, uniform, domestic or instant, but is " + Texts.quote(name));
     }
 
     long getFirstAccount() {

@@ -22,8 +22,9 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "demo",
-        description = "Start a small cluster in a temporary directory, run FX transfers, kill a replica under load,"
-                + " verify, and stop.")
+        description =
+                "Start a small cluster in a temporary directory, run FX transfers and a held payment, kill a replica under load,"
+                        + " verify, and stop.")
 public final class DemoCommand implements Callable<Integer> {
     /** Generous, because a small machine runs all the nodes while their code is still being compiled. */
     static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -48,6 +49,7 @@ public final class DemoCommand implements Callable<Integer> {
             ClientConfig config = ClientConfig.load(directory.resolve("client.toml"));
             try (HexmoorClient client = HexmoorClient.connect(config, ClientOptions.DEFAULTS.withTimeout(TIMEOUT))) {
                 new FxDemo(client, out).runTransfers();
+                new HoldDemo(client, config, out).runPayment();
                 new FailureDemo(RootCommand.getRoot(command), cluster, directory, client, out).runFailure();
             }
         } catch (IOException | RuntimeException e) {

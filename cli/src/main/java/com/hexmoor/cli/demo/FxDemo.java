@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 final class FxDemo {
     static final List<String> LEDGERS = List.of("USD", "EUR", "GBP");
 
-    private static final long MAKER = 1;
+    static final long MAKER = 1;
     private static final int GBP_DEBIT_LEG = 4;
     /** The maker has GBP for one transfer and not for two. */
     private static final List<AccountOpening> OPENINGS = List.of(
@@ -91,7 +91,7 @@ final class FxDemo {
         return accounts.stream().map(Account::balance).toList();
     }
 
-    private static void require(boolean isExpected, String problem) {
+    static void require(boolean isExpected, String problem) {
         if (!isExpected) {
             throw new IllegalStateException(problem);
         }

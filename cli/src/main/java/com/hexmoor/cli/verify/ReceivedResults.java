@@ -2,6 +2,8 @@ package com.hexmoor.cli.verify;
 
 import static com.hexmoor.cli.verify.Fingerprints.appendValue;
 
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -46,6 +48,11 @@ public final class ReceivedResults {
             lowestRepeatedPosition = Math.min(lowestRepeatedPosition, position);
         }
         return false;
+    }
+
+    /** Returns the content of a resolution's result, which lacks the legs that the gateway copies from the hold. */
+    public static long hashResolution(OperationKind kind, long idHigh, long idLow, long holdPosition) {
+        return appendValue(appendValue(appendValue(Fingerprints.mixBits(kind.getTag()), idHigh), idLow), holdPosition);
     }
 
     /** Ends the adding of results. */
@@ -115,8 +122,11 @@ public final class ReceivedResults {
             if (!isFirstResult && repeat == RecordTable.NOT_FOUND) {
                 return false;
             }
-            long fingerprint = hashResult(
-                    Fingerprints.hashContent(record.operation), record.outcome, record.position, record.timeMillis);
+            Operation operation = record.operation;
+            long content = operation.resolvesHold()
+                    ? hashResolution(operation.type, operation.idHigh, operation.idLow, operation.holdPosition)
+                    : Fingerprints.hashContent(operation);
+            long fingerprint = hashResult(content, record.outcome, record.position, record.timeMillis);
             publishedSum += isFirstResult ? fingerprint : 0;
             if (repeat != RecordTable.NOT_FOUND) {
                 foundRepeatCount++;

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -67,7 +68,7 @@ final class CapacityScenarios {
     void compareSchedulingRules() throws IOException, InterruptedException {
         for (String rule : context.options.schedulingRules) {
             context.prepareCluster(new Profile(Map.of("scheduling", rule), ROUND_TRIP_MILLIS, false));
-            for (Workload workload : Workload.values()) {
+            for (Workload workload : EnumSet.complementOf(EnumSet.of(Workload.INSTANT))) {
                 LoadReport report = runLoad(workload, "max --window " + BATCH_SIZE, durationSeconds);
                 printLine("%s, %s; %s", rule, report.describeRun(), measureRounds(workload));
             }

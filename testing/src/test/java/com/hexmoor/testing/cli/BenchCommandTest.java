@@ -38,6 +38,20 @@ class BenchCommandTest {
         assertThat(countResults(report)).isBetween(400, 600);
     }
 
+    /** The verification compares the payees' events and the resolutions' results with the log. */
+    @Test
+    void instantRunVerifiesAndRevokesItsTokens() throws IOException {
+        JsonNode report =
+                runBench("--workload=instant", "--accounts=1000", "--members=4", "--rate=300", "--duration=1");
+
+        assertThat(report.path("verified").asBoolean()).isTrue();
+        assertThat(countResults(report)).isBetween(200, 400);
+        assertThat(report.path("failures").has("forbidden")).isFalse();
+        assertThat(report.path("connections").asInt()).isEqualTo(7);
+        assertThat(SharedCluster.getClient().listTokens().join())
+                .noneMatch(token -> token.principal().startsWith("bench-"));
+    }
+
     @Test
     void secondRunOpensNoAccountAndUsesNewIds() throws IOException {
         runCommand("bench", "--accounts=1000", "--open-only").assertSuccess();

@@ -10,7 +10,13 @@ class DemoCommandTest {
     @Test
     void demoRejectsTheOverdraftSurvivesAKillAndVerifies(@TempDir Path directory) {
         assertThat(CommandRun.runCommand(directory, "demo").assertSuccess().output())
-                .containsSubsequence("insufficient_funds, leg 4", "Killed", "verified: yes", "on 12 of 12 replicas");
+                .containsSubsequence(
+                        "insufficient_funds, leg 4",
+                        "available 85000",
+                        "credit from payer: EUR:1 -4600, EUR:2002 +4600",
+                        "Killed",
+                        "verified: yes",
+                        "on 12 of 12 replicas");
         assertThat(directory).isEmptyDirectory();
     }
 }
