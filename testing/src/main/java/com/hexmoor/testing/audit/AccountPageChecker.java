@@ -39,8 +39,7 @@ final class AccountPageChecker {
         for (AccountRecord actual : page.accounts()) {
             long number = numbers.hasNext() ? numbers.next() : -1;
             SerialLedger.Account expected = executor.getLedger(request.ledger()).findAccount(actual.number());
-            if (actual.number() != number
-                    || !SerialLedger.Account.fromRecord(actual).equals(expected)) {
+            if (actual.number() != number || !Observation.matchesAccount(expected, actual)) {
                 report.addViolation(
                         Promise.ACCOUNT_PAGES,
                         subject + " has " + actual + ", expected account " + number + " and " + expected);

@@ -3,6 +3,7 @@ package com.hexmoor.testing.audit;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.HexmoorException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -55,6 +56,7 @@ public final class Audit implements AutoCloseable {
     private final CompletableFuture<Void> loadEnd;
     private final ClientConfig config;
     private @Nullable ApprovalLoad approvals;
+    private @Nullable HoldLoad holds;
     private @Nullable EventFollowers events;
     private @Nullable DelegationLoad delegation;
 
@@ -96,6 +98,14 @@ public final class Audit implements AutoCloseable {
         delegation = new DelegationLoad(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()));
     }
 
+    /** Adds holds, their resolutions and reads of their accounts to the load. They need release 3.0.0. */
+    public void startHolds() {
+        holds = new HoldLoad(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()));
+        reader.setHoldAccounts(holds.listAccounts().stream()
+                .map(key -> new Request.AccountKey(client.getLedgers().getIndex(key.ledger()), key.account()))
+                .toList());
+    }
+
     public long getAcknowledgedCount() {
         return recording.getAcknowledgedCount();
     }
@@ -114,6 +124,9 @@ public final class Audit implements AutoCloseable {
                 .retryUntilFinal(FinalRetries.selectKeys(recording), report);
         submitter.close();
         reader.close();
+        if (holds != null) {
+            holds.checkCalls(report, options.recoveryTimeout());
+        }
         if (approvals != null) {
             checkApprovals(approvals, report);
         }
@@ -153,7 +166,9 @@ public final class Audit implements AutoCloseable {
         ApprovalLoad approvalLoad = approvals;
         EventFollowers eventFollowers = events;
         DelegationLoad delegationLoad = delegation;
+        HoldLoad holdLoad = holds;
         try (client;
+                holdLoad;
                 submitter;
                 reader;
                 approvalLoad;

@@ -83,6 +83,7 @@ public final class AuditCommand implements Callable<Integer> {
         try (var audit = new Audit(ClientConfig.load(directory.resolve("client.toml")), options, diagnostics)) {
             if (upgradeSecond == 0) {
                 audit.startApprovals();
+                audit.startHolds();
                 audit.startEvents();
                 audit.startDelegation();
             }

@@ -64,8 +64,10 @@ final class HttpGateways implements AutoCloseable {
 
     /** Returns the outcome of a final result or a log entry. */
     static int parseOutcome(JsonNode result) {
-        ResultCode code = parseResultCode(result);
-        int outcome = IntStream.rangeClosed(Outcome.COMMITTED, Outcome.BALANCE_NOT_ZERO)
+        ResultCode named = parseResultCode(result);
+        // A resolution's conflict is stored as that of an id.
+        ResultCode code = named == ResultCode.HOLD_RESOLVED ? ResultCode.ID_CONFLICT : named;
+        int outcome = IntStream.rangeClosed(Outcome.COMMITTED, Outcome.ACCOUNT_BLOCKED)
                 .filter(candidate -> ResultCode.fromOutcome(candidate) == code)
                 .findFirst()
                 .orElseThrow();

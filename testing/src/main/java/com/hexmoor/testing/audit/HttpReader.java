@@ -141,13 +141,23 @@ final class HttpReader {
         return accounts.valueStream()
                 .map(json -> json.has("code")
                         ? new AccountRecord(parseLong(json, "account"), 0, 0, AccountRecord.STATE_NOT_FOUND)
-                        : new AccountRecord(
-                                parseLong(json, "account"),
-                                parseLong(json, "balance"),
-                                parseLong(json, "overdraft_limit"),
-                                AccountState.parse(json.required("state").asText())
-                                        .getNumber()))
+                        : parseAccount(json))
                 .toList();
+    }
+
+    /** Releases before 3.0.0 have neither held nor available. */
+    private static AccountRecord parseAccount(JsonNode json) {
+        var account = new AccountRecord(
+                parseLong(json, "account"),
+                parseLong(json, json.has("held") ? "available" : "balance"),
+                parseLong(json, "overdraft_limit"),
+                AccountState.parse(json.required("state").asText()).getNumber(),
+                json.path("held").asLong(),
+                Observation.UNKNOWN_INCOMING);
+        if (account.balance() != parseLong(json, "balance")) {
+            throw new IllegalArgumentException("balance is not available plus held in account=" + json);
+        }
+        return account;
     }
 
     private static Reply.Entry parseEntry(JsonNode json) {

@@ -91,7 +91,7 @@ final class HttpSubmitter {
         });
     }
 
-    private static void fillJson(Transfer transfer, ObjectNode json) {
+    static void fillJson(Transfer transfer, ObjectNode json) {
         json.put("id", transfer.id().toString())
                 .put("reference", transfer.reference())
                 .put("data", transfer.data())

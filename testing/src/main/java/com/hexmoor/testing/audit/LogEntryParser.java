@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
@@ -14,6 +15,9 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.AccountState;
 import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.Condition;
+import com.hexmoor.protocol.model.Hold;
+import com.hexmoor.protocol.model.HoldMapper;
+import com.hexmoor.protocol.model.HoldResolution;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
@@ -48,13 +52,18 @@ final class LogEntryParser {
             }
             JsonNode content = isDuplicate ? entry.required("repeated") : entry;
             fillOperation(content, ledgers, operation);
+            long timeMillis = Instant.parse(entry.required("time").asText()).toEpochMilli();
+            if (operation.resolvesHold()
+                    && hasType(content, "expire_hold") != (timeMillis * 1000 >= operation.holdUntilMicros)) {
+                throw new IllegalArgumentException("type contradicts time and until in log entry " + entry);
+            }
             ByteWriter payload = new ByteWriter().writeVarint(0);
             OperationCodec.encode(operation, payload);
             int outcome = HttpGateways.parseOutcome(content);
             position = parseLong(entry, "position");
             page.addRecord(
                     position,
-                    Instant.parse(entry.required("time").asText()).toEpochMilli(),
+                    timeMillis,
                     isDuplicate ? Outcome.markDuplicate(outcome) : outcome,
                     isDuplicate ? parseLong(entry, "original_position") : 0,
                     payload.getArray(),
@@ -69,6 +78,10 @@ final class LogEntryParser {
     }
 
     private static void fillOperation(JsonNode json, LedgerCodes ledgers, Operation operation) {
+        if (json.required("type").asText().endsWith("_hold")) {
+            HoldMapper.fillResolution(parseResolution(json), ledgers, operation);
+            return;
+        }
         if (!hasType(json, "create_ledger")) {
             OperationMapper.fillOperation(parseOperation(json), ledgers, operation);
             return;
@@ -81,7 +94,8 @@ final class LogEntryParser {
 
     private static LedgerOperation parseOperation(JsonNode json) {
         return switch (json.required("type").asText()) {
-            case "transfer" -> parseTransfer(json);
+            case "transfer" -> parseTransfer(json, "legs");
+            case "hold" -> parseHold(json, json.required("hold"), List.of());
             case "open_account" ->
                 new AccountOpening(
                         json.required("ledger").asText(),
@@ -102,12 +116,48 @@ final class LogEntryParser {
         };
     }
 
-    private static Transfer parseTransfer(JsonNode json) {
-        List<Leg> legs = json.required("legs")
-                .valueStream()
+    static List<Leg> parseLegs(JsonNode legs) {
+        return legs.valueStream()
                 .map(leg ->
                         new Leg(leg.required("ledger").asText(), parseLong(leg, "account"), parseLong(leg, "amount")))
                 .toList();
+    }
+
+    private static HoldResolution parseResolution(JsonNode json) {
+        HoldState requestedState = switch (json.required(json.has("requested_type") ? "requested_type" : "type")
+                .asText()) {
+            case "post_hold" -> HoldState.POSTED;
+            case "void_hold" -> HoldState.VOIDED;
+            case "expire_hold" -> HoldState.EXPIRED;
+            default -> throw new IllegalArgumentException("unknown type in log entry " + json);
+        };
+        long amount = json.path("amount").asLong();
+        List<Leg> postedLegs = parseLegs(json.required("held_legs")).stream()
+                .map(leg ->
+                        amount == 0 ? leg : new Leg(leg.ledger(), leg.account(), Long.signum(leg.amount()) * amount))
+                .toList();
+        return new HoldResolution(
+                parseHold(json, json, hasType(json, "post_hold") ? postedLegs : List.of()),
+                parseLong(json, "hold"),
+                requestedState,
+                amount,
+                hasType(json, "expire_hold"));
+    }
+
+    /** A program that sums the committed legs of the log must get the balances, so legs must equal expectedLegs. */
+    private static Hold parseHold(JsonNode json, JsonNode terms, List<Leg> expectedLegs) {
+        if (!parseLegs(json.path("legs")).equals(expectedLegs)) {
+            throw new IllegalArgumentException(
+                    "legs differs from expectedLegs=" + expectedLegs + " in log entry " + json);
+        }
+        return parseTransfer(json, "held_legs")
+                .withHold(
+                        Instant.parse(terms.required("until").asText()),
+                        terms.path("resolver").textValue());
+    }
+
+    private static Transfer parseTransfer(JsonNode json, String legsField) {
+        List<Leg> legs = parseLegs(json.required(legsField));
         List<Condition> conditions = json.path("conditions")
                 .valueStream()
                 .map(condition -> new Condition(

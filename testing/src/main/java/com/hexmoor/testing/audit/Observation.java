@@ -1,7 +1,10 @@
 package com.hexmoor.testing.audit;
 
+import com.hexmoor.cli.verify.SerialLedger;
+import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One answered read.
@@ -10,6 +13,17 @@ import com.hexmoor.protocol.frame.Request;
  * @param isWitness whether the request names exactly the accounts of a witness group
  */
 record Observation(long seenPosition, Request request, Reply reply, boolean isWitness) {
+    /** The incoming amount of an account that was read over HTTP, which does not show it. */
+    static final long UNKNOWN_INCOMING = -1;
+
+    static boolean matchesAccount(SerialLedger.@Nullable Account expected, AccountRecord actual) {
+        return expected != null
+                && expected.equals(SerialLedger.Account.fromRecord(
+                        actual.incoming() == UNKNOWN_INCOMING
+                                ? actual.withHolds(actual.held(), expected.incoming())
+                                : actual));
+    }
+
     /** Returns the position that the reply reflects, or 0 for a failure. */
     long getPosition() {
         return switch (reply) {

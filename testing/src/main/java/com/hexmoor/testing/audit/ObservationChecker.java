@@ -143,7 +143,7 @@ final class ObservationChecker {
             SerialLedger.Account expected = executor.getLedger(key.ledger()).findAccount(key.account());
             boolean isEqual = expected == null
                     ? actual.state() == AccountRecord.STATE_NOT_FOUND
-                    : expected.equals(SerialLedger.Account.fromRecord(actual));
+                    : Observation.matchesAccount(expected, actual);
             if (!isEqual) {
                 report.addViolation(
                         Promise.PREFIX_READS,

@@ -22,6 +22,7 @@ public enum Promise {
     APPROVALS("each debit is within a scope or an approval, and a retry outlasts the approval", "transfers"),
     DELEGATION("a token acts only within its role, its scope and its expiry", "operations"),
     EVENTS("a cursor gives each event of its token once, in each ledger's order, and nothing else", "events"),
+    HOLDS("exactly one resolution of a hold takes effect, and every due hold expires", "holds"),
     RESTORED_PREFIX("a restored cluster has a prefix of the published order", "positions"),
     REPLICAS_AGREE("every replica's accounts equal serial execution", "replicas"),
     RECOVERY("after the faults, every retry is final and every replica answers", "retries");

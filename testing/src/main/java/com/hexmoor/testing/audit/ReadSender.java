@@ -45,6 +45,7 @@ final class ReadSender implements AutoCloseable {
     private final HttpReader http;
     private final AtomicInteger pendingCount = new AtomicInteger();
     private volatile boolean isClosing;
+    private volatile List<AccountKey> holdAccounts = List.of();
 
     /** The load began at startMillis, and the cluster may run release 1.0.0 for upgradeTime after that. */
     ReadSender(
@@ -65,6 +66,11 @@ final class ReadSender implements AutoCloseable {
         httpGateways = new HttpGateways(config, options.timeout());
         upgradeMillis = startMillis + upgradeTime.toMillis();
         http = new HttpReader(httpGateways, clients.getFirst().getLedgers(), this::isUpgraded);
+    }
+
+    /** Adds reads of accounts that have holds. Any thread may call it. */
+    void setHoldAccounts(List<AccountKey> accounts) {
+        holdAccounts = List.copyOf(accounts);
     }
 
     void sendRandomRead() {
@@ -89,7 +95,12 @@ final class ReadSender implements AutoCloseable {
         } else if (kind == 41
                 && Recording.getOutcome(result) == Outcome.COMMITTED
                 && operation.type == Operation.TRANSFER) {
-            sendStatementRead(seenPosition);
+            int leg = random.nextInt(operation.legCount);
+            sendStatementRead(seenPosition, new AccountKey(operation.legLedgers[leg], operation.legAccounts[leg]));
+        } else if (kind == 43 && !holdAccounts.isEmpty()) {
+            sendStatementRead(seenPosition, holdAccounts.get(random.nextInt(holdAccounts.size())));
+        } else if (kind > 43 && kind < 48 && !holdAccounts.isEmpty()) {
+            sendRequest(seenPosition, new Request.ReadBalances(minPosition, holdAccounts), false);
         } else if (kind == 42 && isUpgraded()) {
             sendRequest(seenPosition, new Request.FindPosition(sampleCutoffMillis()), false);
         } else {
@@ -102,7 +113,7 @@ final class ReadSender implements AutoCloseable {
         long seenPosition = recording.getSeenPosition();
         int ledger = random.nextInt(workload.getLedgerCount());
         sendRequest(seenPosition, new Request.ReadTotals(samplePosition(seenPosition), ledger, ""), false);
-        AccountKey key = sampleAccounts().getFirst();
+        AccountKey key = (holdAccounts.isEmpty() || random.nextBoolean() ? sampleAccounts() : holdAccounts).getFirst();
         long firstAccount = random.nextBoolean() ? 0 : key.account();
         var page = new Request.ListAccounts(samplePosition(seenPosition), key.ledger(), firstAccount, PAGE_LIMIT, "");
         sendRequest(seenPosition, page, false);
@@ -162,15 +173,14 @@ final class ReadSender implements AutoCloseable {
         return accounts;
     }
 
-    /** Reads the account of a leg of the current operation, from the start or from a random time of the load. */
-    private void sendStatementRead(long seenPosition) {
-        int leg = random.nextInt(operation.legCount);
+    /** Reads from the start or from a random time of the load. */
+    private void sendStatementRead(long seenPosition, AccountKey key) {
         long spanMillis = Math.max(1, System.currentTimeMillis() - startMillis);
         long timeMillis = startMillis + random.nextLong(spanMillis);
         var request = new Request.ReadStatement(
                 Request.LATEST,
-                operation.legLedgers[leg],
-                operation.legAccounts[leg],
+                key.ledger(),
+                key.account(),
                 random.nextInt(4) == 0 ? 0 : timeMillis,
                 random.nextBoolean() ? Long.MAX_VALUE : timeMillis + 1 + random.nextLong(spanMillis),
                 "",

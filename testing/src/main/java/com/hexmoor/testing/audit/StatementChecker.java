@@ -4,6 +4,7 @@ import com.hexmoor.cli.verify.LogRecord;
 import com.hexmoor.cli.verify.SerialExecutor;
 import com.hexmoor.cli.verify.SerialLedger;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.effect.Effects;
 import com.hexmoor.protocol.frame.Reply;
@@ -51,7 +52,9 @@ final class StatementChecker {
             startedByAccount.computeIfAbsent(key, _ -> new ArrayList<>()).add(statement);
         }
         Operation transfer = record.operation;
-        if (transfer.type != Operation.TRANSFER || record.outcome != Outcome.COMMITTED) {
+        boolean isPost =
+                transfer.type == OperationKind.POST_HOLD && record.timeMillis * 1000 < transfer.holdUntilMicros;
+        if ((transfer.type != Operation.TRANSFER && !isPost) || record.outcome != Outcome.COMMITTED) {
             return;
         }
         List<AccountKey> matchedKeys = new ArrayList<>();
@@ -105,7 +108,10 @@ final class StatementChecker {
                 payers.add(transfer.legAccounts[leg]);
             }
             if (transfer.legLedgers[leg] == key.ledger() && transfer.legAccounts[leg] == key.account()) {
-                amount += transfer.legAmounts[leg];
+                boolean isPartial = transfer.type == OperationKind.POST_HOLD && transfer.partialAmount != 0;
+                amount += isPartial
+                        ? Long.signum(transfer.legAmounts[leg]) * transfer.partialAmount
+                        : transfer.legAmounts[leg];
             }
         }
         SerialLedger.Account account = executor.getLedger(key.ledger()).findAccount(key.account());

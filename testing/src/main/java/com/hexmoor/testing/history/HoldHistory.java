@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +72,14 @@ public final class HoldHistory {
         pageReads.add(new PageRead(account, afterPosition, limit, page));
     }
 
-    /** Throws {@link PromiseViolation} for the first broken promise. log starts at position 1, and follows every recorded call. */
+    /** Keeps only the requests, for a log that continues a prefix of the last one. */
+    public synchronized void discardAnswers() {
+        answers.clear();
+        holdReads.clear();
+        pageReads.clear();
+    }
+
+    /** Throws {@link PromiseViolation} for the first broken promise. log has every entry of the recorded holds, and follows every recorded call. */
     public synchronized void checkLog(List<LogEntry> log) {
         holds.clear();
         resolutions.clear();
@@ -105,11 +113,11 @@ public final class HoldHistory {
                         || (state == HoldState.VOIDED && unscopedAdmins.contains(principal));
         require(isAuthorized, "only the resolver resolves a hold", entry::toString);
         boolean isRequested = state == HoldState.EXPIRED
-                || requests.stream()
-                        .anyMatch(request -> request.principal.equals(principal)
-                                && request.hold == resolution.holdPosition()
-                                && request.state == state
-                                && toPartialAmount(hold, request.amount) == resolution.partialAmount());
+                || Stream.of(
+                                resolution.partialAmount(),
+                                Math.abs(hold.transfer().legs().getFirst().amount()))
+                        .anyMatch(amount -> toPartialAmount(hold, amount) == resolution.partialAmount()
+                                && requests.contains(new Request(principal, resolution.holdPosition(), state, amount)));
         require(isRequested, "a resolution was requested", entry::toString);
     }
 

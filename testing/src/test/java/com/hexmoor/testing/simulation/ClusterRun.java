@@ -6,6 +6,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import com.hexmoor.protocol.model.HoldResolution;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.simulation.SimulatedArchive;
@@ -51,6 +52,7 @@ final class ClusterRun {
         var workload = new Workload(context, ids::createId);
         supervisor.restoreAll();
         workload.startSetup();
+        context.findHoldTraffic().ifPresent(holds -> holds.continueOnPrefix(context, workload));
         return new ClusterRun(context, supervisor, workload, new FaultInjector(context, supervisor, workload), ids);
     }
 
@@ -67,6 +69,7 @@ final class ClusterRun {
         context.discardObservations();
         workload = new Workload(context, ids::createId);
         workload.startSetup();
+        context.findHoldTraffic().ifPresent(holds -> holds.continueOnPrefix(context, workload));
     }
 
     void recordFault(String name) {
@@ -88,6 +91,7 @@ final class ClusterRun {
         faults = faults.createSuccessor(workload);
         archiveFaults = new ArchiveFaults(context, stores.getCurrentStore(), random);
         workload.scheduleTraffic((int) random.drawLogUniform(20, 400), durationNanos);
+        context.findHoldTraffic().ifPresent(holds -> holds.scheduleFurtherTraffic(durationNanos));
         faults.scheduleFaults(durationNanos);
         faults.scheduleDivergence(durationNanos, random.source().nextLong());
         if (!stores.isCurrentAbandoned()) {
@@ -119,6 +123,10 @@ final class ClusterRun {
         random.shuffleElements(log).stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))
                 .filter(entry -> !(entry.submittedOperation() instanceof HoldResolution))
+                // A restore to an earlier point lacks the ledgers that were added later.
+                .filter(entry -> context.getLedgers()
+                        .getCodes()
+                        .containsAll(OperationMapper.listLedgerCodes(entry.submittedOperation())))
                 .limit(random.drawLogUniform(20, 500))
                 .map(LogEntry::submittedOperation)
                 .gather(Gatherers.windowFixed(RETRY_BATCH_SIZE))
@@ -141,7 +149,10 @@ final class ClusterRun {
         try {
             requireFinished(progressPromise);
             resumeRestoreIfAsked();
-            return new FinalAudit(context, workload.getAdmin()).auditCluster();
+            context.findHoldTraffic().ifPresent(HoldTraffic::requireFinished);
+            List<LogEntry> log = new FinalAudit(context, workload.getAdmin()).auditCluster();
+            context.findHoldTraffic().ifPresent(holds -> holds.checkLog(log));
+            return log;
         } finally {
             stores.requireAbandonedUnchanged();
             supervisor.checkRebuilds();

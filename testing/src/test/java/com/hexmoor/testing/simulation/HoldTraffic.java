@@ -4,8 +4,8 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static com.hexmoor.testing.history.PromiseViolation.require;
 
-import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ResolutionAnswer;
@@ -15,39 +15,40 @@ import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.AccountState;
 import com.hexmoor.protocol.model.AccountUpdate;
-import com.hexmoor.protocol.model.Condition;
+import com.hexmoor.protocol.model.ApprovalMapper;
+import com.hexmoor.protocol.model.ApprovalTerms;
 import com.hexmoor.protocol.model.Hold;
 import com.hexmoor.protocol.model.HoldMapper;
 import com.hexmoor.protocol.model.LedgerOperation;
-import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.LogEntry;
-import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.Resolution;
 import com.hexmoor.protocol.model.ResolutionResult;
 import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
-import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedProcess;
 import com.hexmoor.testing.history.ClientHistory;
+import com.hexmoor.testing.history.HoldGenerator;
 import com.hexmoor.testing.history.HoldHistory;
 import com.hexmoor.testing.history.Submission;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A payer with a scoped token, whose holds it, a payee and the admin race to resolve before they expire. Transfers, conditions, updates and reads
- * compete for the same few accounts. Each call goes to a random gateway. Some holds stay open, for the procedures that end a run.
+ * compete for the same few accounts. Each call goes to a random gateway. Some holds need the payee's approval.
+ *
+ * <p>The traffic continues through {@link RecoveryProcedures}, where it also resolves and retries earlier holds, which a rollback or a restore may have lost.
  */
 final class HoldTraffic {
     /** The name of a setting override, true or false, that replaces the draw of whether a run has holds. */
@@ -56,32 +57,39 @@ final class HoldTraffic {
     private static final double PROBABILITY = 0.5;
     static final long FIRST_ACCOUNT = 4_000_000;
 
-    /** The payer has all accounts but the last. */
-    static final int ACCOUNT_COUNT = 4;
-
+    static final int ACCOUNT_COUNT = HoldGenerator.ACCOUNT_COUNT;
+    private static final String RESOLVER_PROMISE = "the resolver, and only the resolver, resolves a hold";
     private static final int TIMEOUT_MILLIS = 2000;
-    private static final Duration LONG_DURATION = Duration.ofDays(36_500);
     private static final String ADMIN = "admin";
-    static final String PAYER = "hold-payer";
-    static final String PAYEE = "hold-payee";
+    static final String PAYER = HoldGenerator.PAYER;
+    static final String PAYEE = HoldGenerator.PAYEE;
 
-    private final SimulationContext context;
-    private final Workload workload;
+    private static final int MAX_REVISITED_HOLDS = 20;
+
+    /** A hold with its result in some log. */
+    private record CommittedHold(Hold hold, Result result) {}
+
     private final RandomChoices random;
     private final List<String> ledgers;
+    private final HoldGenerator generator;
     private final HoldHistory history = new HoldHistory(Set.of(ADMIN));
     private final Map<String, String> secretsByPrincipal = new TreeMap<>(Map.of(ADMIN, ClusterGenerator.ADMIN_TOKEN));
     private final Map<String, Connection> connections = new LinkedHashMap<>();
     private final List<Runnable> finalCalls = new ArrayList<>();
+    private final List<CommittedHold> committedHolds = new ArrayList<>();
+    private SimulationContext context;
+    private Workload workload;
     private final boolean isEnabled;
     private int pendingCount;
+    private boolean needsTokens;
 
     /** It has its own random source, so that a run without holds is unchanged. */
     HoldTraffic(SimulationContext context, Workload workload, long seed, @Nullable String enabledOverride) {
         this.context = context;
         this.workload = workload;
         random = new RandomChoices(new SplittableRandom(~seed * 131).split());
-        ledgers = workload.getAccounts().getLedgers();
+        ledgers = List.copyOf(workload.getAccounts().getLedgers());
+        generator = new HoldGenerator(random.source(), ledgers, FIRST_ACCOUNT);
         boolean isDrawn = random.drawChance(PROBABILITY);
         isEnabled = enabledOverride == null ? isDrawn : Boolean.parseBoolean(enabledOverride);
     }
@@ -90,31 +98,68 @@ final class HoldTraffic {
         if (!isEnabled) {
             return;
         }
-        listAccounts(FIRST_ACCOUNT, ACCOUNT_COUNT)
+        generator
+                .listAccounts()
                 .forEach(key -> submitOperation(
                         ADMIN,
                         new AccountOpening(key.ledger(), key.account(), random.drawInt(0, 3) * 500L, 0),
                         _ -> {}));
-        createToken(PAYER, listAccounts(FIRST_ACCOUNT, ACCOUNT_COUNT - 1));
-        createToken(PAYEE, listAccounts(FIRST_ACCOUNT + ACCOUNT_COUNT - 1, 1));
-        for (long remaining = random.drawLogUniform(1, 25); remaining > 0; remaining--) {
-            long burstNanos = random.source().nextLong(durationNanos);
-            for (long size = random.drawLogUniform(1, 20); size > 0; size--) {
-                scheduleTask(burstNanos + random.drawLogUniform(1, 20 * MILLISECOND), this::sendNextCall);
-            }
+        createToken(PAYER);
+        createToken(PAYEE);
+        context.setHoldTraffic(this);
+        scheduleBursts(durationNanos, 25);
+    }
+
+    /** Adds traffic to a later part of a run that has had some. */
+    void scheduleFurtherTraffic(long durationNanos) {
+        if (needsTokens) {
+            needsTokens = false;
+            createToken(PAYER);
+            createToken(PAYEE);
         }
+        random.shuffleElements(committedHolds).stream()
+                .limit(MAX_REVISITED_HOLDS)
+                .forEach(earlier ->
+                        scheduleWithTokens(random.source().nextLong(durationNanos), () -> revisitHold(earlier)));
+        scheduleBursts(durationNanos, 4);
+    }
+
+    /** Moves to a log that continues a prefix of the last one. No call may be pending. */
+    void continueOnPrefix(SimulationContext newContext, Workload newWorkload) {
+        context = newContext;
+        workload = newWorkload;
+        history.discardAnswers();
+        secretsByPrincipal.keySet().retainAll(Set.of(ADMIN));
+        needsTokens = true;
     }
 
     /** On a healed cluster, waits for every call, repeats every resolution, and waits for the expiry of each short hold. */
     void requireFinished() {
         waitForCalls();
         List.copyOf(finalCalls).forEach(Runnable::run);
+        finalCalls.clear();
+        if (context.findHoldTraffic().isPresent()) {
+            // Deadlines are in batch time, which stands still while enough sequencers' clocks are behind it.
+            context.findMachines(node -> node.role() == Role.SEQUENCER)
+                    .forEach(machine -> machine.setClockOffsetMillis(Math.max(0, machine.getClockOffsetMillis())));
+            generator.listAccounts(PAYER).forEach(this::awaitExpiries);
+        }
         waitForCalls();
         connections.values().forEach(Connection::close);
+        connections.clear();
     }
 
     void checkLog(List<LogEntry> log) {
         history.checkLog(log);
+    }
+
+    private void scheduleBursts(long durationNanos, int maxBurstCount) {
+        for (long remaining = random.drawLogUniform(1, maxBurstCount); remaining > 0; remaining--) {
+            long burstNanos = random.source().nextLong(durationNanos);
+            for (long size = random.drawLogUniform(1, 20); size > 0; size--) {
+                scheduleWithTokens(burstNanos + random.drawLogUniform(1, 20 * MILLISECOND), this::sendNextCall);
+            }
+        }
     }
 
     private void waitForCalls() {
@@ -125,21 +170,27 @@ final class HoldTraffic {
                 () -> "pendingCount=" + pendingCount);
     }
 
+    private void scheduleWithTokens(long delayNanos, Runnable task) {
+        scheduleTask(delayNanos, () -> {
+            if (secretsByPrincipal.keySet().containsAll(List.of(PAYER, PAYEE))) {
+                task.run();
+            } else {
+                scheduleWithTokens(drawRetryDelay(), task);
+            }
+        });
+    }
+
     private void sendNextCall() {
-        if (!secretsByPrincipal.keySet().containsAll(List.of(PAYER, PAYEE))) {
-            scheduleTask(drawRetryDelay(), this::sendNextCall);
-            return;
-        }
         String ledger = random.pickElement(ledgers);
         switch (random.drawInt(0, 11)) {
-            case 0, 1 -> submitOperation(PAYER, createTransfer(), _ -> {});
+            case 0, 1 -> submitOperation(PAYER, generator.createTransfer(), _ -> {});
             case 2 ->
                 submitOperation(
                         ADMIN,
                         new AccountUpdate(
-                                createId(),
+                                generator.createId(),
                                 ledger,
-                                drawAccount(ACCOUNT_COUNT),
+                                drawAccount(),
                                 random.drawInt(0, 2) * 200L,
                                 random.pickElement(List.of(
                                         AccountState.OPEN,
@@ -147,75 +198,84 @@ final class HoldTraffic {
                                         AccountState.FROZEN,
                                         AccountState.CLOSED))),
                         _ -> {});
-            case 3 -> listHolds(new AccountKey(ledger, drawAccount(ACCOUNT_COUNT - 1)), 0);
+            case 3 -> listHolds(generator.drawPayerAccount(), 0);
             case 4, 5 -> readAccounts(ledger);
-            default -> submitHold();
+            default -> submitHold(generator.createHold(getNow()), _ -> {});
         }
     }
 
-    private Transfer createTransfer() {
-        var legs = new ArrayList<Leg>();
-        do {
-            String ledger = random.pickElement(ledgers);
-            long payer = drawAccount(ACCOUNT_COUNT - 1);
-            long amount = random.drawLogUniform(1, 600);
-            legs.add(new Leg(ledger, payer, -amount));
-            legs.add(new Leg(
-                    ledger,
-                    FIRST_ACCOUNT + (payer - FIRST_ACCOUNT + random.drawInt(1, ACCOUNT_COUNT - 1)) % ACCOUNT_COUNT,
-                    amount));
-        } while (legs.size() < 8 && random.drawChance(0.5));
-        List<Condition> conditions = random.drawChance(0.25)
-                ? List.of(new Condition(
-                        random.pickElement(ledgers),
-                        drawAccount(ACCOUNT_COUNT - 1),
-                        random.drawChance(0.5) ? Long.MIN_VALUE : random.drawInt(0, 500),
-                        random.drawInt(500, 1800)))
-                : List.of();
-        return new Transfer(createId(), legs, conditions, random.drawChance(0.3) ? "held" : null, null);
+    private void submitHold(Hold hold, Consumer<Result> onResult) {
+        Consumer<Result> onFinalResult = result -> {
+            onResult.accept(result);
+            followHold(hold, result);
+        };
+        if (generator.needsApproval(hold)) {
+            submitWithApproval(hold, onFinalResult);
+        } else {
+            submitOperation(PAYER, hold, onFinalResult);
+        }
     }
 
-    private void submitHold() {
-        boolean isLong = random.drawChance(0.3);
-        Instant now = Instant.ofEpochMilli(SimulatedProcess.getTrueEpochMillis(context.getScheduler()));
-        Hold hold = createTransfer()
-                .withHold(
-                        isLong ? now.plus(LONG_DURATION) : now.plusNanos(1000 * random.drawLogUniform(1000, 3_000_000)),
-                        random.drawChance(0.7) ? PAYEE : null);
-        submitOperation(PAYER, hold, result -> {
-            context.getStatistics().addCount("hold." + result.code(), 1);
-            if (!result.isCommitted()) {
-                return;
-            }
-            for (int remaining = random.drawInt(0, 3); remaining > 0; remaining--) {
-                scheduleResolution(hold, result.position());
-            }
-            scheduleTask(random.drawLogUniform(1, SECOND), () -> readHold(hold, result.position(), false));
-            finalCalls.add(() -> readHold(hold, result.position(), !isLong));
+    /** Renews the approval until the hold has a final result. Some approvals do not cover it, and a rotation of the key ends others. */
+    private void submitWithApproval(Hold hold, Consumer<Result> onResult) {
+        Transfer transfer = hold.transfer();
+        ApprovalTerms terms = generator.createTerms(hold);
+        sendRequest(
+                PAYEE, new Request.CreateApproval(ApprovalMapper.createTerms(terms, context.getLedgers())), reply -> {
+                    context.getHistory().getAuthorizations().recordApproval(hold.id(), PAYEE, PAYEE, terms);
+                    Hold approved = transfer.withApprovals(((Reply.Approval) reply).approval())
+                            .withHold(hold.until(), hold.resolver());
+                    submitOperation(PAYER, approved, result -> {
+                        context.getStatistics().addCount("hold.approved." + result.code(), 1);
+                        if (result.code() == ResultCode.FORBIDDEN) {
+                            scheduleTask(drawRetryDelay(), () -> submitWithApproval(hold, onResult));
+                        } else {
+                            onResult.accept(result);
+                        }
+                    });
+                });
+    }
+
+    private void followHold(Hold hold, Result result) {
+        context.getStatistics().addCount("hold." + result.code(), 1);
+        if (!result.isCommitted()) {
+            return;
+        }
+        committedHolds.add(new CommittedHold(hold, result));
+        generator.createAttempts(hold, result.position(), ADMIN).forEach(this::scheduleAttempt);
+        scheduleTask(random.drawLogUniform(1, SECOND), () -> readHold(hold, result.position()));
+        finalCalls.add(() -> readHold(hold, result.position()));
+    }
+
+    /** Resolves the hold at its earlier position, which the log may have reused, and then submits it again. */
+    private void revisitHold(CommittedHold earlier) {
+        Hold hold = earlier.hold;
+        Resolution resolution = generator.createResolution(hold, earlier.result.position());
+        resolveHold(HoldGenerator.getResolver(hold), resolution, failure -> {
+            context.getStatistics().addCount("hold.revisited." + (failure == null ? "resolved" : failure.code()), 1);
+            submitHold(
+                    hold,
+                    retry -> require(
+                            failure == null
+                                    || retry.position() != earlier.result.position()
+                                    || !Objects.equals(retry.time(), earlier.result.time()),
+                            RESOLVER_PROMISE,
+                            () -> resolution + " got " + failure + ", but the hold has " + retry));
         });
     }
 
-    private void scheduleResolution(Hold hold, long position) {
-        List<Leg> legs = hold.transfer().legs();
-        String resolver = hold.resolver() == null ? PAYER : PAYEE;
-        String principal = random.drawChance(0.7) ? resolver : random.pickElement(List.of(ADMIN, PAYER, PAYEE));
-        boolean isPost = random.drawChance(0.6);
-        long amount = isPost && legs.size() == 2 && random.drawChance(0.5)
-                ? random.source().nextLong(1, legs.getLast().amount() + 1)
-                : 0;
-        var resolution = new Resolution(
-                drawLedger(hold),
-                position,
-                hold.id(),
-                isPost ? Resolution.Action.POST : Resolution.Action.VOID,
-                amount);
-        boolean isAllowed = principal.equals(resolver) || (principal.equals(ADMIN) && !isPost);
-        Runnable send = () -> resolveHold(principal, resolution, isAllowed);
+    private void scheduleAttempt(HoldGenerator.Attempt attempt) {
+        Runnable send = () -> resolveHold(
+                attempt.principal(),
+                attempt.resolution(),
+                failure -> require(
+                        attempt.isAllowed() == (failure == null), RESOLVER_PROMISE, () -> attempt + " got " + failure));
         scheduleTask(random.drawLogUniform(1, 2 * SECOND), send);
         finalCalls.add(send);
     }
 
-    private void resolveHold(String principal, Resolution resolution, boolean isAllowed) {
+    /** onAnswer receives the refusal, or null after a final result. */
+    private void resolveHold(String principal, Resolution resolution, Consumer<Reply.@Nullable Failure> onAnswer) {
         history.recordRequest(principal, resolution);
         sendRequest(
                 principal,
@@ -223,34 +283,48 @@ final class HoldTraffic {
                 reply -> {
                     ResolutionAnswer answer =
                             ((Reply.Resolutions) reply).answers().getFirst();
-                    if (answer instanceof ResolutionAnswer.Failed(Reply.Failure failure)) {
-                        if (failure.code().isRetryable()) {
-                            scheduleTask(drawRetryDelay(), () -> resolveHold(principal, resolution, isAllowed));
-                            return;
-                        }
+                    if (!(answer instanceof ResolutionAnswer.Failed(Reply.Failure failure))) {
+                        ResolutionResult result = HoldMapper.createResult(resolution.transferId(), answer);
+                        context.getStatistics()
+                                .addCount("resolution." + result.result().code() + "." + result.holdState(), 1);
+                        history.recordResult(resolution, result);
+                        onAnswer.accept(null);
+                    } else if (failure.code().isRetryable()) {
+                        scheduleTask(drawRetryDelay(), () -> resolveHold(principal, resolution, onAnswer));
+                    } else {
                         require(
-                                !isAllowed
-                                        && Set.of(ErrorCode.FORBIDDEN, ErrorCode.NOT_FOUND)
-                                                .contains(failure.code()),
-                                "the resolver may resolve a hold",
+                                Set.of(ErrorCode.FORBIDDEN, ErrorCode.NOT_FOUND).contains(failure.code()),
+                                RESOLVER_PROMISE,
                                 () -> resolution + " got " + failure);
-                        return;
+                        onAnswer.accept(failure);
                     }
-                    ResolutionResult result = HoldMapper.createResult(resolution.transferId(), answer);
-                    require(isAllowed, "only the resolver resolves a hold", () -> principal + " got " + result);
-                    context.getStatistics()
-                            .addCount("resolution." + result.result().code() + "." + result.holdState(), 1);
-                    history.recordResult(resolution, result);
                 });
     }
 
-    private void readHold(Hold hold, long position, boolean awaitsResolution) {
-        sendRequest(PAYER, new Request.ReadHold(context.getLedgers().getIndex(drawLedger(hold)), position), reply -> {
-            history.recordHold(HoldMapper.createInfo(position, (Reply.Hold) reply, context.getLedgers()));
-            if (awaitsResolution && ((Reply.Hold) reply).details().state() == HoldState.HELD) {
-                scheduleTask(drawRetryDelay(), () -> readHold(hold, position, true));
-            }
-        });
+    private Instant getNow() {
+        return Instant.ofEpochMilli(SimulatedProcess.getTrueEpochMillis(context.getScheduler()));
+    }
+
+    private void readHold(Hold hold, long position) {
+        sendRequest(
+                PAYER,
+                new Request.ReadHold(context.getLedgers().getIndex(generator.drawLedger(hold)), position),
+                reply -> history.recordHold(HoldMapper.createInfo(position, (Reply.Hold) reply, context.getLedgers())));
+    }
+
+    /** Lists the holds of account until only long ones are open. */
+    private void awaitExpiries(AccountKey account) {
+        int limit = FrameLimits.MAX_ITEMS;
+        sendRequest(
+                ADMIN,
+                new Request.ListHolds(context.getLedgers().getIndex(account.ledger()), account.account(), 0, limit),
+                reply -> {
+                    var page = HoldMapper.createPage((Reply.Holds) reply);
+                    history.recordPage(account, 0, limit, page);
+                    if (page.holds().stream().anyMatch(hold -> HoldGenerator.isShort(hold.until(), getNow()))) {
+                        scheduleTask(drawRetryDelay(), () -> awaitExpiries(account));
+                    }
+                });
     }
 
     private void listHolds(AccountKey account, long afterPosition) {
@@ -277,13 +351,7 @@ final class HoldTraffic {
                         switch (random.drawInt(0, 3)) {
                             case 0 ->
                                 new Request.ReadStatement(
-                                        Request.LATEST,
-                                        ledgerIndex,
-                                        drawAccount(ACCOUNT_COUNT),
-                                        0,
-                                        Long.MAX_VALUE,
-                                        "",
-                                        1000);
+                                        Request.LATEST, ledgerIndex, drawAccount(), 0, Long.MAX_VALUE, "", 1000);
                             case 1 ->
                                 new Request.ListAccounts(
                                         seenPosition < 100 ? Request.LATEST : seenPosition - random.drawInt(0, 50),
@@ -294,7 +362,7 @@ final class HoldTraffic {
                             default ->
                                 new Request.ReadBalances(
                                         Request.LATEST,
-                                        listAccounts(FIRST_ACCOUNT, ACCOUNT_COUNT).stream()
+                                        generator.listAccounts().stream()
                                                 .map(key -> new Request.AccountKey(
                                                         context.getLedgers().getIndex(key.ledger()), key.account()))
                                                 .toList());
@@ -342,7 +410,8 @@ final class HoldTraffic {
         });
     }
 
-    private void createToken(String principal, List<AccountKey> accounts) {
+    private void createToken(String principal) {
+        List<AccountKey> accounts = generator.listAccounts(principal);
         context.getHistory().getAuthorizations().recordScope(principal, Set.copyOf(accounts));
         List<ScopeRange> scope = accounts.stream()
                 .map(key -> new ScopeRange(context.getLedgers().getIndex(key.ledger()), key.account(), key.account()))
@@ -353,24 +422,8 @@ final class HoldTraffic {
                         reply -> secretsByPrincipal.put(principal, ((Reply.CreatedToken) reply).secret()));
     }
 
-    private List<AccountKey> listAccounts(long firstAccount, int count) {
-        return ledgers.stream()
-                .flatMap(ledger -> LongStream.range(firstAccount, firstAccount + count)
-                        .mapToObj(account -> new AccountKey(ledger, account)))
-                .toList();
-    }
-
-    private long drawAccount(int count) {
-        return FIRST_ACCOUNT + random.drawInt(0, count - 1);
-    }
-
-    /** A hold can also be named on a ledger that has only its condition. */
-    private String drawLedger(Hold hold) {
-        return random.pickElement(OperationMapper.listLedgerCodes(hold));
-    }
-
-    private TransferId createId() {
-        return new TransferId(random.source().nextLong(), random.source().nextLong());
+    private long drawAccount() {
+        return FIRST_ACCOUNT + random.drawInt(0, ACCOUNT_COUNT - 1);
     }
 
     private void scheduleTask(long delayNanos, Runnable task) {

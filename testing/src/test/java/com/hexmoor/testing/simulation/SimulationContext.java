@@ -19,6 +19,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,6 +42,7 @@ final class SimulationContext {
             new EnumMap<>(Trigger.class);
     private final Map<String, List<StatementEntry>> entriesBeforeCursor = new HashMap<>();
     private long connectionCount;
+    private @Nullable HoldTraffic holdTraffic;
     private @Nullable String forcedDivergence;
 
     SimulationContext(SimulatedCluster cluster, Scenario scenario, RandomChoices random) {
@@ -64,6 +66,7 @@ final class SimulationContext {
         continuation.history = history.createContinuation();
         continuation.statistics = statistics;
         continuation.forcedDivergence = forcedDivergence;
+        continuation.holdTraffic = holdTraffic;
         return continuation;
     }
 
@@ -72,6 +75,15 @@ final class SimulationContext {
         history = history.createContinuation();
         entriesBeforeCursor.clear();
         triggeredActions.clear();
+    }
+
+    /** Returns the run's holds, if it has drawn any. */
+    Optional<HoldTraffic> findHoldTraffic() {
+        return Optional.ofNullable(holdTraffic);
+    }
+
+    void setHoldTraffic(HoldTraffic traffic) {
+        holdTraffic = traffic;
     }
 
     Scenario getScenario() {
