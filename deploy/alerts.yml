@@ -77,6 +77,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} gets late answers from a node, which hexmoor status names."
           runbook: docs/operations.md#a-slow-node
+      - alert: HexmoorRepairBlocked
+        expr: hexmoor_repair_blocked_nodes > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "No node can take the work of a failed or drained one, which hexmoor status names."
+          runbook: docs/operations.md#warnings
+      - alert: HexmoorRepairPaused
+        expr: hexmoor_repair_paused > 0
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: "Automatic repair has been paused for four hours."
+          runbook: docs/operations.md#warnings
       - alert: HexmoorTransfersRefused
         expr: sum by (code) (rate(hexmoor_gateway_operation_errors_total{code=~"ledger_unavailable|sequencer_unavailable|overloaded|timeout"}[1m])) > 0
         for: 2m
@@ -139,8 +153,8 @@ groups:
           summary: "The archive of ledger {{ $labels.ledger }} has a missing or damaged object."
           runbook: docs/operations.md#warnings
       - alert: HexmoorBackupIncomplete
-        # A sequencer warns only about the backup. The replicas' warnings have alerts of their own.
-        expr: hexmoor_node_warnings > 0 and on (instance) hexmoor_node_info{role="sequencer"} unless on (instance) hexmoor_node_warnings == on (instance) hexmoor_slow_nodes
+        # The other warnings of a sequencer concern the backup. The replicas' warnings have alerts of their own.
+        expr: hexmoor_node_warnings > 0 and on (instance) hexmoor_node_info{role="sequencer"} unless on (instance) hexmoor_node_warnings == on (instance) sum by (instance) ({__name__=~"hexmoor_slow_nodes|hexmoor_repair_blocked_nodes|hexmoor_repair_paused"})
         for: 5m
         labels: {severity: warning}
         annotations:

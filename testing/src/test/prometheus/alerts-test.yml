@@ -368,6 +368,32 @@ tests:
             exp_annotations:
               summary: "Nothing is archived, and the disk of a will be full within a week."
               runbook: docs/operations.md#warnings
+  - name: HexmoorRepairBlocked
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_repair_blocked_nodes{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: HexmoorRepairBlocked, eval_time: 9m}
+      - alertname: HexmoorRepairBlocked
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "No node can take the work of a failed or drained one, which hexmoor status names."
+              runbook: docs/operations.md#warnings
+  - name: HexmoorRepairPaused
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_repair_paused{instance="a"}', values: 1x300}
+    alert_rule_test:
+      - {alertname: HexmoorRepairPaused, eval_time: 200m}
+      - alertname: HexmoorRepairPaused
+        eval_time: 250m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "Automatic repair has been paused for four hours."
+              runbook: docs/operations.md#warnings
   - name: HexmoorHeapRunningOut
     interval: 1m
     input_series:

@@ -19,7 +19,7 @@ public final class NodeFactory {
             case RELAY -> new RelayNode(runtime);
             case LEDGER, STANDBY -> new LedgerNode(runtime);
             case GATEWAY -> new GatewayNode(runtime);
-            case SPARE -> new IdleNode();
+            case SPARE -> new IdleNode(runtime);
         };
     }
 }

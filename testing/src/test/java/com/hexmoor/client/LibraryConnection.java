@@ -15,7 +15,6 @@ import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -166,7 +165,7 @@ public final class LibraryConnection implements Connection {
     }
 
     private final class SimulatedTransport implements GatewayTransport {
-        private final List<NodeConfig> gateways = cluster.getConfig().findNodes(Role.GATEWAY);
+        private final List<NodeConfig> gateways = cluster.getConfig().findClientEndpoints();
 
         @Override
         public List<String> getGatewayNames() {

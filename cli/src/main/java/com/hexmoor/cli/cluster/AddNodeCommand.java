@@ -30,7 +30,7 @@ final class AddNodeCommand extends LayoutCommand {
             names = "--role",
             required = true,
             paramLabel = "ROLE",
-            description = "gateway, sequencer, relay, ledger or standby.")
+            description = "gateway, sequencer, relay, ledger, standby or spare.")
     Role role = Role.LEDGER;
 
     @Option(names = "--zone", required = true, paramLabel = "Z", description = "0, 1 or 2.")

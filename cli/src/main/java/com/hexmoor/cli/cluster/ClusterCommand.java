@@ -24,12 +24,14 @@ import picocli.CommandLine.Spec;
 /** Starts and stops a cluster on this machine, and changes the nodes of any cluster. */
 @Command(
         name = "cluster",
-        description = "Start or stop a cluster on this machine, and add or remove the nodes of any cluster.",
+        description = "Start or stop a cluster on this machine, and add, drain or remove the nodes of any cluster.",
         subcommands = {
             ClusterCommand.Start.class,
             ClusterCommand.Stop.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,
+            DrainCommand.class,
+            RepairCommand.class,
             RaiseVersionCommand.class
         })
 public final class ClusterCommand {
@@ -71,6 +73,13 @@ public final class ClusterCommand {
         @Nullable
         Integer leafRelayCount;
 
+        @Option(
+                names = "--spare-nodes",
+                paramLabel = "N",
+                description = "Idle nodes in each zone, for repair (default: 0).")
+        @Nullable
+        Integer spareNodeCount;
+
         @Option(names = "--node", paramLabel = "ID", description = "Start only this node, and return at once.")
         @Nullable
         String nodeId;
@@ -107,8 +116,9 @@ public final class ClusterCommand {
                     2);
             return LocalCluster.create(
                     directory.getPath(),
-                    topology.withSequencerCount(
-                            Objects.requireNonNullElse(options.sequencerCount, SequencerPlacement.SMALL_GROUP_SIZE)),
+                    topology.withSparesPerZone(Objects.requireNonNullElse(spareNodeCount, 0))
+                            .withSequencerCount(Objects.requireNonNullElse(
+                                    options.sequencerCount, SequencerPlacement.SMALL_GROUP_SIZE)),
                     options.createSettings());
         }
 
@@ -145,6 +155,10 @@ public final class ClusterCommand {
                     leafRelayCount,
                     Integer.MAX_VALUE,
                     config.findNodes(Role.RELAY).size() / ClusterConfig.ZONE_COUNT - 1);
+            long spareCount = config.nodes().stream()
+                    .filter(node -> node.id().startsWith("spare-"))
+                    .count();
+            checkCount("--spare-nodes", spareNodeCount, Integer.MAX_VALUE, (int) spareCount / ClusterConfig.ZONE_COUNT);
             ClusterConfig updated = config.withSettings(LocalCluster.addDefaultArchive(
                     files,
                     config.settings().withOverrides(options.createSettings().values())));

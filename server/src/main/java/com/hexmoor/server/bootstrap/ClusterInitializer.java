@@ -99,7 +99,7 @@ public final class ClusterInitializer {
     private static String formatEndpoints(ClusterConfig cluster) {
         List<NodeConfig> gateways = cluster.findNodes(Role.GATEWAY);
         List<String> urls = gateways.stream().map(NodeConfig::getHttpUrl).toList();
-        List<String> addresses = gateways.stream()
+        List<String> addresses = cluster.findClientEndpoints().stream()
                 .map(node -> node.formatAddress(node.clientPort()))
                 .toList();
         return "http_endpoints = " + ClusterToml.quoteAll(urls) + "\nendpoints = " + ClusterToml.quoteAll(addresses)

@@ -64,6 +64,17 @@ public record ClusterConfig(UUID clusterId, Layout layout, String adminTokenHash
         return layout.findNodes(role);
     }
 
+    /**
+     * Returns the nodes that a client should know: the gateways. It learns later ones from those, so a single gateway is followed
+     * by the nodes that may replace it.
+     */
+    public List<NodeConfig> findClientEndpoints() {
+        List<NodeConfig> gateways = findNodes(Role.GATEWAY);
+        Stream<NodeConfig> substitutes = findNodes(Role.SPARE).stream()
+                .filter(node -> gateways.size() == 1 && node.role().hasClientPort());
+        return Stream.concat(gateways.stream(), substitutes).toList();
+    }
+
     /** Returns the nodes that host ledger, including its standby and the target of a move, in index order. */
     public List<NodeConfig> findReplicas(int ledger) {
         return nodes().stream().filter(node -> node.ledgers().contains(ledger)).toList();

@@ -37,7 +37,7 @@ public final class SettingKeys {
             SettingType.ofLong(1000, 1L << 40),
             300_000L,
             OPERATOR,
-            "A node that is silent for this long is replaced, and a site that has been back for this long gets its"
+            "A node that is silent for this long is [replaced](repair.md), and a site that has been back for this long gets its"
                     + " work back. Keep it above the time of a reboot."));
 
     public static final Setting.WithDefault<Integer> REPAIR_CONCURRENT_MOVES = register(

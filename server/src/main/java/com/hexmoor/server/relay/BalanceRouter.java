@@ -1,5 +1,8 @@
 package com.hexmoor.server.relay;
 
+import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.BitSet;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.relay.gateways.Gateways;
@@ -64,6 +67,43 @@ final class BalanceRouter {
         return dispatchReads(head, true, nowNanos);
     }
 
+    /**
+     * Dispatches the reads whose minPosition this relay has not reached, each at a position that its ledgers' replicas report.
+     * It is for a relay without a sequencer, whose own position cannot advance.
+     */
+    void dispatchBeyondHead(LogCursor head) {
+        for (int remaining = waiting.size(); remaining > 0; remaining--) {
+            WaitingRead read = waiting.remove();
+            long position = read.minPosition > head.position() ? findExecutedPosition(read) : 0;
+            if (position == 0 || position < read.minPosition) {
+                waiting.add(read);
+                continue;
+            }
+            waitingBytes -= read.byteCount;
+            dispatchItems(read, reader -> reader.writeBalanceReads(position));
+            readers.forEach(reader -> reader.writeBalanceReads(position));
+            readers.clear();
+        }
+    }
+
+    /** Returns the highest position that a copy of each of read's ledgers has executed, or 0. */
+    private long findExecutedPosition(WaitingRead read) {
+        ByteReader items = new ByteReader().wrap(read.items.getArray(), read.items.getOffset(), read.items.getRemaining());
+        var ledgers = new BitSet();
+        while (items.hasRemaining()) {
+            items.readVarint();
+            ledgers.set(items.readVarintAsInt());
+            items.readVarint();
+        }
+        return ledgers.stream()
+                .mapToLong(ledger -> peers.findReaders(ledger).stream()
+                        .mapToLong(reader -> Objects.requireNonNull(reader.report).executedPosition())
+                        .max()
+                        .orElse(0))
+                .min()
+                .orElse(0);
+    }
+
     private long dispatchReads(LogCursor head, boolean isTick, long nowNanos) {
         long deadlineNanos = Long.MAX_VALUE;
         boolean isRoundDue = isTick && nowNanos >= nextRoundNanos;
@@ -74,7 +114,7 @@ final class BalanceRouter {
                     ? isRoundDue
                     : read.targetPosition <= head.position() || (isTick && nowNanos >= read.deadlineNanos);
             if (isDue && read.minPosition <= head.position()) {
-                itemCount += dispatchItems(read, head, nowNanos);
+                itemCount += dispatchItems(read, reader -> reader.writeSections(head, nowNanos));
             } else if (read.gateway.isOpen()) {
                 waiting.add(read);
                 long dueNanos = read.targetPosition == 0 ? nextRoundNanos : read.deadlineNanos;
@@ -91,8 +131,8 @@ final class BalanceRouter {
         return deadlineNanos;
     }
 
-    /** Returns the number of items. */
-    private int dispatchItems(WaitingRead read, LogCursor head, long nowNanos) {
+    /** Returns the number of items. writeReads is called for a reader whose pending reads fill half of a message. */
+    private int dispatchItems(WaitingRead read, Consumer<ReplicaPeer> writeReads) {
         int itemCount = 0;
         for (; read.items.hasRemaining(); itemCount++) {
             long gatewayItemId = read.items.readVarint();
@@ -106,7 +146,7 @@ final class BalanceRouter {
                 }
                 reader.balanceReads.writeVarint(itemId).writeVarint(account);
                 if (reader.balanceReads.getLength() > reader.node.output.getMaxPayloadBytes() / 2) {
-                    reader.writeSections(head, nowNanos);
+                    writeReads.accept(reader);
                 }
             }
         }

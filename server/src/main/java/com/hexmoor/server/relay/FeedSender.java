@@ -55,6 +55,9 @@ final class FeedSender {
         sentPosition = head.position();
         stages.onFeedTick(nowNanos);
         long deadlineNanos = balances.onTick(head, nowNanos);
+        if (!live) {
+ balances.dispatchBeyondHead(head);
+ }
         long heartbeatIntervalNanos = FeedProtocol.getHeartbeatIntervalNanos(runtime.getCluster());
         int messageCount = 0;
         for (LedgerPeer node : peers.getNodes()) {

@@ -1,5 +1,7 @@
 package com.hexmoor.server.sequencer;
 
+import com.hexmoor.server.sequencer.repair.RepairController;
+import com.hexmoor.server.schema.SilentNodes;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
@@ -63,6 +65,7 @@ public final class SequencerNode implements Node {
     private final SlowNodeMonitor slowNodes;
     private final SequencerChanges sequencerChanges;
     private final CatalogService catalog;
+    private final RepairController repair;
     private final AccountQuotaReports quotaReports = new AccountQuotaReports();
     private final long maxUnwrittenBytes;
     /** The send time of each unanswered FETCH_LOG_END. */
@@ -102,6 +105,7 @@ public final class SequencerNode implements Node {
         sequencerChanges = new SequencerChanges(runtime, raft, committedState);
         handover = new LeaderHandover(runtime);
         slowNodes = new SlowNodeMonitor(runtime);
+        repair = new RepairController(runtime);
 
         runtime.registerMetric("hexmoor_sequencer_position", "The committed position.", committedState::getPosition);
         runtime.registerMetric(
@@ -115,6 +119,7 @@ public final class SequencerNode implements Node {
         if (settingConflict != null) {
             return;
         }
+        repair.onMessage(link.getPeer());
         if (assembler.isWaiting(link)) {
             raft.onMessageQueued(link);
         }
@@ -137,7 +142,10 @@ public final class SequencerNode implements Node {
                 DurablePositions report = SchemaMessages.parseBody(DurablePositions.parser(), message);
                 retention.onDurablePositions(link, report);
                 quotaReports.addReport(link.getPeer(), report);
+                repair.onDurablePositions(link.getPeer(), report);
             }
+            case SILENT_NODES ->
+                repair.onSilentNodes(link.getPeer(), SchemaMessages.parseBody(SilentNodes.parser(), message));
             case FETCH_LOG_END ->
                 logEndRequests.put(
                         link,
@@ -186,6 +194,7 @@ public final class SequencerNode implements Node {
             retention.resetReportedZones();
         }
         catalog.sendStoreReport(nowNanos);
+        repair.watchNodes(raft, nowNanos);
         checkHandover(nowNanos);
         long deadlineNanos = proposer == null ? Long.MAX_VALUE : appendBatches(proposer, nowNanos);
         if (proposer != null && raft.hasCommittedInTerm() && !raft.isTransferring()) {
@@ -195,6 +204,7 @@ public final class SequencerNode implements Node {
                 proposer.applyAdminTokenHash();
                 retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
                 sequencerChanges.advanceChange(proposer, nowNanos);
+                repair.proposeRepairs(proposer.getState().getAccountQuotas(), nowNanos, proposer::changeLayout);
                 AccountQuotas quotas =
                         quotaReports.pollUpdate(proposer.getState().getAccountQuotas(), nowNanos);
                 if (quotas != null) {
@@ -259,7 +269,7 @@ public final class SequencerNode implements Node {
                 committedState.getPosition(),
                 List.of(),
                 problems,
-                Stream.concat(catalog.listWarnings().stream(), slowNodes.listWarnings().stream())
+                Stream.of(catalog.listWarnings(), slowNodes.listWarnings(), repair.listWarnings()).flatMap(List::stream)
                         .toList(),
                 null);
     }

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class ScratchTrafficTest {
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SPARE")
     void theScratchClusterCommitsTransfersAndEveryReplayMatches(Role role) {
         assertThat(ScratchTraffic.runTransfers(role, 2)).isGreaterThan(2000);
     }

@@ -42,6 +42,9 @@ final class ClusterGenerator {
     /** An override that only the simulator has: 3 or 5. */
     static final String SEQUENCER_COUNT = "sequencers";
 
+    /** Another such override. */
+    static final String SPARES_PER_ZONE = "spares_per_zone";
+
     private final RandomChoices gatewayLimitRandom;
     private final RandomChoices messageLimitRandom;
     private final RandomChoices recoveryRandom;
@@ -84,6 +87,7 @@ final class ClusterGenerator {
         }
         settings.putAll(overrides);
         int maxMessageBytes = drawMessageLimit();
+        topology = topology.withSparesPerZone(Integer.parseInt(Objects.requireNonNullElse(settings.remove(SPARES_PER_ZONE), "0")));
         int sequencerCount = Integer.parseInt(Objects.requireNonNullElse(settings.remove(SEQUENCER_COUNT), "3"));
         var cluster = new SimulatedCluster(
                 random.source().nextLong(),

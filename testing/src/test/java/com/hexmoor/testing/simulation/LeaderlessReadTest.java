@@ -25,7 +25,6 @@ class LeaderlessReadTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void restartedRelayServesAReadAfterItsSequencerHasRestarted() {
         requireReadAfterRelayRestart(sequencer -> {
             sequencer.crash();
@@ -34,7 +33,6 @@ class LeaderlessReadTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void restartedRelayServesAReadWithoutASequencer() {
         requireReadAfterRelayRestart(SimulatedMachine::crash);
     }

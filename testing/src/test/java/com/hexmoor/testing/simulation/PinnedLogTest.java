@@ -68,7 +68,6 @@ class PinnedLogTest {
     }
 
     @Test
-    @ExpectedFailure("USD is admitted")
     void ledgerWithTwoServingReplicasIsAdmittedDuringAStuckMove() {
         var cluster = new DamageCluster(Map.of("log_index_bytes", "8000"));
         cluster.started.getMachine("ledger-eur-0").crash();

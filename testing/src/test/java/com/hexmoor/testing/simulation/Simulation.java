@@ -38,6 +38,7 @@ final class Simulation {
     private final RandomChoices archiveRandom;
     private final ArchiveFaults archiveFaults;
     private final CongestionFaults congestion;
+    private final RepairFaults repairFaults;
 
     /** Null unless the scenario has random faults. */
     private @Nullable FileFaults fileFaults;
@@ -57,6 +58,7 @@ final class Simulation {
         String forcedControls = settings.remove(ControlOptions.ENABLED_OVERRIDE);
         String forcedEvents = settings.remove(EventTraffic.ENABLED_OVERRIDE);
         String forcedSequencerChanges = settings.remove(SequencerChangeFaults.ENABLED_OVERRIDE);
+        repairFaults = new RepairFaults(seed, scenario, settings);
         SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
         context = new SimulationContext(cluster, scenario, random);
         context.setForcedDivergence(forcedDivergence);
@@ -93,6 +95,7 @@ final class Simulation {
             FaultInjector faults = runScenario();
             context.getCluster().getNetwork().heal();
             supervisor.restoreAll();
+            repairFaults.requireSettled(context, reconfiguration);
             reconfiguration.requireFinished();
             sequencerChanges.requireFinished();
             requireFinished("a healed cluster finishes every operation");
@@ -135,7 +138,7 @@ final class Simulation {
     /** Returns the injector, which has the record of the damaged disks. */
     private FaultInjector runScenario() {
         long trafficNanos =
-                random.drawLogUniform(scenario == Scenario.RANDOM_FAULTS ? 1000 : 100, 12_000) * MILLISECOND;
+repairFaults.extendTraffic(random.drawLogUniform(scenario == Scenario.RANDOM_FAULTS ? 1000 : 100, 12_000) * MILLISECOND);
         var faults = new FaultInjector(context, supervisor, workload);
         for (SimulatedMachine machine : context.getCluster().getMachines()) {
             supervisor.scheduleStart(machine, random.drawLogUniform(1, 200 * MILLISECOND));
@@ -162,6 +165,7 @@ final class Simulation {
             faults.scheduleDivergence(trafficNanos, seed);
             fileFaults = faults.scheduleFileFaults(trafficNanos, seed);
             reconfiguration.scheduleChanges(trafficNanos);
+            repairFaults.scheduleFaults(context, supervisor, reconfiguration, trafficNanos);
             sequencerChanges.scheduleIfDrawn(trafficNanos);
             approvals.scheduleIfDrawn(trafficNanos);
             holds.scheduleIfDrawn(trafficNanos);

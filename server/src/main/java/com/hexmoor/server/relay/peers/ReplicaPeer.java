@@ -149,9 +149,14 @@ public final class ReplicaPeer {
                             .writeBytes(part));
             results.clear();
         }
+        writeBalanceReads(head.position());
+    }
+
+    /** Writes the pending reads, which the replica answers once it has executed position. */
+    public void writeBalanceReads(long position) {
         if (!balanceReads.isEmpty()) {
-            out.addSection(FeedProtocol.READ_BALANCES, ledger, balanceReads.getLength())
-                    .writeVarint(head.position())
+            node.output.addSection(FeedProtocol.READ_BALANCES, ledger, balanceReads.getLength())
+                    .writeVarint(position)
                     .writeBytes(balanceReads);
             balanceReads.clear();
         }

@@ -36,6 +36,8 @@ public final class RepairController {
                 "hexmoor_repair_blocked_nodes",
                 "On the leader, the failed or drained nodes for whose work there is no capacity.",
                 () -> blockedNodes.size());
+        runtime.registerMetric(
+                "hexmoor_repair_paused", "1 on the leader while repair is paused.", () -> isPausedLeader() ? 1 : 0);
     }
 
     /** Must be called for each message. */
@@ -96,11 +98,15 @@ public final class RepairController {
     /** Returns the leader's warnings. */
     public List<String> listWarnings() {
         var warnings = new ArrayList<String>();
-        if (isLeader && runtime.getCluster().layout().repair().isPaused()) {
+        if (isPausedLeader()) {
             warnings.add("Repair is paused; resume it with hexmoor cluster repair --resume.");
         }
         blockedNodes.forEach(node -> warnings.add(describeBlockedNode(node)));
         return warnings;
+    }
+
+    private boolean isPausedLeader() {
+        return isLeader && runtime.getCluster().layout().repair().isPaused();
     }
 
     public static String describeBlockedNode(NodeConfig node) {

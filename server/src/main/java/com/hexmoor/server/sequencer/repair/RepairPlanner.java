@@ -7,7 +7,6 @@ import com.hexmoor.server.cluster.RelayTree;
 import com.hexmoor.server.cluster.RepairChanges;
 import com.hexmoor.server.cluster.RepairState;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.cluster.SequencerChange;
 import com.hexmoor.server.sequencer.repair.NodeHealth.Liveness;
 import java.util.Comparator;
 import java.util.List;
@@ -131,10 +130,12 @@ final class RepairPlanner {
     }
 
     private Optional<Step> replaceWithUnusedNode(NodeConfig node, Predicate<NodeConfig> filter) {
-        return targets.findUnusedNode(node, filter)
-                .map(target -> new Step(
-                        "replace " + node.id() + " with " + target.id(),
-                        RepairChanges.replaceNode(layout, node, target)));
+        return targets.findUnusedNode(node, filter).map(target -> createReplacement(node, target));
+    }
+
+    private Step createReplacement(NodeConfig node, NodeConfig target) {
+        return new Step(
+                "replace " + node.id() + " with " + target.id(), RepairChanges.replaceNode(layout, node, target));
     }
 
     /** A failed leaf or gateway stays in service without a substitute, because it does no harm and may return. */
@@ -214,22 +215,22 @@ final class RepairPlanner {
     /** The target must have been live for a whole delay, so that a site that flaps gets nothing back. */
     private Optional<Step> returnDisplacedNode() {
         return findFirstStep(view.streamNodes()
-                .filter(node -> node.site() != node.zone() && !layout.repair().isPaused())
+                .filter(node -> (node.site() != node.zone() || node.role() == Role.GATEWAY)
+                        && !layout.repair().isPaused())
                 .filter(node -> view.hasWork(node)
                         && !view.isReplaced(node)
                         && view.getHealth(node).isLive())
                 .filter(node ->
                         mayInterrupt(node) && view.listEstablishedLedgers(node).equals(node.ledgers()))
                 .sorted(Comparator.comparingInt(this::getPriority))
-                .map(node -> replaceWithUnusedNode(
-                        node,
-                        isInHomeSite(node).and(target -> view.getHealth(target).isStable()))));
+                .map(node -> targets.findHomeNode(node).map(target -> createReplacement(node, target))));
     }
 
     /** Returns whether a running node may be replaced. A root or gateway stops before its substitute has started. */
     private boolean mayInterrupt(NodeConfig node) {
         return switch (node.role()) {
-            case SEQUENCER -> view.isDrained(node) || layout.sequencerChange().equals(SequencerChange.NONE);
+            case SEQUENCER ->
+                view.isDrained(node) || layout.sequencerChange().leaving().isEmpty();
             case RELAY ->
                 roots.stream()
                         .allMatch(root ->

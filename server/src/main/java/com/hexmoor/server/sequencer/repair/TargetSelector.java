@@ -13,16 +13,25 @@ import java.util.stream.Stream;
 record TargetSelector(ClusterView view) {
     /** Returns the best spare, or node of source's role and slot that has no work, among those that pass filter. */
     Optional<NodeConfig> findUnusedNode(NodeConfig source, Predicate<NodeConfig> filter) {
-        return streamCandidates(source)
-                .filter(node -> node.role() == Role.SPARE || (isPeer(node, source) && isUnused(node)))
+        return streamUnusedNodes(source)
                 .filter(filter)
-                .filter(node -> isIndependent(node, source, source.ledgers())
-                        && (isQuotaUnknown(node) || hasHeap(node, source.ledgers())))
                 .min(Comparator.comparing(
                                 (NodeConfig node) -> !view.getHealth(node).isStable())
                         .thenComparingLong(node -> countPeersInSite(source, node.site()))
-                        .thenComparing(node -> view.layout().repair().getSubstitute(node.index()) != source.index())
-                        .thenComparing(node -> node.role() == Role.SPARE));
+                        .thenComparing(preferPredecessor(source)));
+    }
+
+    /**
+     * Returns the node in the site of source's zone that should take its work, once that node has been live for a whole delay.
+     * If source is in that site itself, only an older gateway should, whose address clients and load balancers know.
+     */
+    Optional<NodeConfig> findHomeNode(NodeConfig source) {
+        return streamUnusedNodes(source)
+                .filter(node -> node.site() == source.zone())
+                .filter(node -> source.site() != source.zone()
+                        || (node.role() == Role.GATEWAY && node.index() < source.index()))
+                .min(preferPredecessor(source))
+                .filter(node -> view.getHealth(node).isStable());
     }
 
     /** Returns the least loaded node of source's slot that can host ledger too, among those that pass filter. */
@@ -55,6 +64,20 @@ record TargetSelector(ClusterView view) {
     /** A node reports its quota once it runs as a ledger or standby node. */
     boolean isQuotaUnknown(NodeConfig node) {
         return view.quotas().getQuota(node.index()) == 0;
+    }
+
+    private Stream<NodeConfig> streamUnusedNodes(NodeConfig source) {
+        return streamCandidates(source)
+                .filter(node -> node.role() == Role.SPARE || (isPeer(node, source) && isUnused(node)))
+                .filter(node -> isIndependent(node, source, source.ledgers())
+                        && (isQuotaUnknown(node) || hasHeap(node, source.ledgers())));
+    }
+
+    /** Puts the node that source has replaced first, and spares last, because only they can take any role. */
+    private Comparator<NodeConfig> preferPredecessor(NodeConfig source) {
+        return Comparator.comparing(
+                        (NodeConfig node) -> view.layout().repair().getSubstitute(node.index()) != source.index())
+                .thenComparing(node -> node.role() == Role.SPARE);
     }
 
     private Stream<NodeConfig> streamCandidates(NodeConfig source) {
