@@ -38,11 +38,7 @@ final class CachedSearch {
             for (int index = 0; index < runs.size(); index++) {
                 IdRun run = runs.get(index);
                 int blockCount = run.layout()
-                        .findKey(
-                                run.file().handle::tryReadCached,
-                                run.file().name,
-                                key.hash() >>> IdSource.KEY_SHIFT,
-                                entries);
+                        .findKey(run.file().cachedPages, run.file().name, key.hash() >>> IdSource.KEY_SHIFT, entries);
                 if (blockCount == IdLayout.REFUSED || entries.count > 0) {
                     return false;
                 }

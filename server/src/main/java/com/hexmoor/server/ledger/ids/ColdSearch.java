@@ -200,9 +200,9 @@ final class ColdSearch {
     /** Starts all reads that miss the page cache before it waits for the first, so that the disk has a deep queue. */
     private void searchFile(IdFile file, IdLayout layout, List<ColdCheck> checks) {
         List<ColdCheck> uncached = new ArrayList<>();
-        IdLayout.PageSource cache = file.handle::tryReadCached;
+
         for (ColdCheck check : checks) {
-            if (!trySearchPages(cache, file.name, layout, check)) {
+            if (!trySearchPages(file.cachedPages, file.name, layout, check)) {
                 file.handle.prefetch(getPage(layout, check) * IdLayout.PAGE_BYTES, IdLayout.PAGE_BYTES);
                 check.hasMissedCache = true;
                 hasMissedCache = true;

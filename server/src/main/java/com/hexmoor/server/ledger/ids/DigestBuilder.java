@@ -120,17 +120,18 @@ final class DigestBuilder {
         /** Returns the position that it has reached. */
         private long deriveDigests(IdRecords.Matcher matcher, IdIntervals orderedIds, Consumer<ClaimDigest> consumer) {
             SipHash hasher = directory.hasher;
+            var digest = new ClaimDigest();
             return matcher.visitClaims(afterPosition, endPosition, MAX_STEP_CLAIM_COUNT, claim -> {
                 long space = claim.getSpace();
                 long high = claim.getHigh();
                 long low = claim.getLow();
                 if (!orderedIds.contains(IdKey.getDomain(space, high, low), high, low)) {
-                    consumer.accept(new ClaimDigest(
-                            claim.getPosition(),
-                            claim.getTimeMillis(),
-                            claim.getOutcome(),
-                            ClaimDigest.hashId(hasher, space, high, low),
-                            claim.hashContent(hasher)));
+                    digest.position = claim.getPosition();
+                    digest.timeMillis = claim.getTimeMillis();
+                    digest.outcome = claim.getOutcome();
+                    digest.idHash = ClaimDigest.hashId(hasher, space, high, low);
+                    digest.contentHash = claim.hashContent(hasher);
+                    consumer.accept(digest);
                 }
             });
         }

@@ -107,10 +107,10 @@ record DigestFile(IdFile file, Layout layout) implements VerifiableFile {
             } else {
                 var cursor = new PageCursor(bytes, 0);
                 ClaimDigest digest = cursor.readDigest();
-                while (digest != null && digest.position() < position) {
+                while (digest != null && digest.position < position) {
                     digest = cursor.readDigest();
                 }
-                return digest != null && digest.position() == position ? digest : null;
+                return digest != null && digest.position == position ? digest : null;
             }
         }
         return null;
@@ -137,25 +137,27 @@ record DigestFile(IdFile file, Layout layout) implements VerifiableFile {
     private static final class PageCursor {
         private final ByteReader in;
         private int remainingCount;
-        private long position;
-        private long timeMillis;
+        private final ClaimDigest digest = new ClaimDigest();
 
         PageCursor(byte[] bytes, int start) {
             in = new ByteReader().wrap(bytes, start + ENTRIES_OFFSET, PAGE_BYTES - ENTRIES_OFFSET);
             remainingCount = Bytes.getUnsignedShort(bytes, start + COUNT_OFFSET);
-            position = Bytes.getLong(bytes, start + FIRST_POSITION_OFFSET);
+            digest.position = Bytes.getLong(bytes, start + FIRST_POSITION_OFFSET);
         }
 
-        /** Returns null after the last entry. */
+        /** Returns the same instance each time, and null after the last entry. */
         @Nullable
         ClaimDigest readDigest() {
             if (remainingCount == 0) {
                 return null;
             }
             remainingCount--;
-            position += in.readVarint();
-            timeMillis += in.readSignedVarint();
-            return new ClaimDigest(position, timeMillis, in.readVarintAsInt(), in.readLong(), in.readLong());
+            digest.position += in.readVarint();
+            digest.timeMillis += in.readSignedVarint();
+            digest.outcome = in.readVarintAsInt();
+            digest.idHash = in.readLong();
+            digest.contentHash = in.readLong();
+            return digest;
         }
     }
 

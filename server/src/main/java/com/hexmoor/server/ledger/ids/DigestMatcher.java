@@ -13,11 +13,10 @@ record DigestMatcher(ClaimDigests digests, SipHash hasher) {
             ClaimDigest digest = digests.findDigest(candidate);
             if (digest == null) {
                 check.lacksDigest = true;
-            } else if (digest.idHash() == idHash) {
+            } else if (digest.idHash == idHash) {
                 boolean hasSameContent =
-                        check.payload.length > 0 && matcher.hashContent(hasher, check.payload) == digest.contentHash();
-                check.finishMatch(
-                        new IdRecords.Original(candidate, digest.timeMillis(), digest.outcome(), hasSameContent));
+                        check.payload.length > 0 && matcher.hashContent(hasher, check.payload) == digest.contentHash;
+                check.finishMatch(new IdRecords.Original(candidate, digest.timeMillis, digest.outcome, hasSameContent));
                 return;
             }
         }

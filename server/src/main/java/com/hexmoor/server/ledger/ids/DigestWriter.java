@@ -46,15 +46,15 @@ final class DigestWriter {
     void addDigest(ClaimDigest digest) {
         if (pageEntryCount == 0) {
             pageStart = output.reserve(DigestFile.ENTRIES_OFFSET);
-            Bytes.putLong(output.getArray(), pageStart + DigestFile.FIRST_POSITION_OFFSET, digest.position());
-            firstPosition = isEmpty() ? digest.position() : firstPosition;
-            lastPosition = digest.position();
+            Bytes.putLong(output.getArray(), pageStart + DigestFile.FIRST_POSITION_OFFSET, digest.position);
+            firstPosition = isEmpty() ? digest.position : firstPosition;
+            lastPosition = digest.position;
             lastTimeMillis = 0;
         }
-        output.writeVarint(digest.position() - lastPosition).writeSignedVarint(digest.timeMillis() - lastTimeMillis);
-        output.writeVarint(digest.outcome()).writeLong(digest.idHash()).writeLong(digest.contentHash());
-        lastPosition = digest.position();
-        lastTimeMillis = digest.timeMillis();
+        output.writeVarint(digest.position - lastPosition).writeSignedVarint(digest.timeMillis - lastTimeMillis);
+        output.writeVarint(digest.outcome).writeLong(digest.idHash).writeLong(digest.contentHash);
+        lastPosition = digest.position;
+        lastTimeMillis = digest.timeMillis;
         pageEntryCount++;
         if (output.getLength() - pageStart > DigestFile.PAGE_BYTES - MAX_ENTRY_BYTES) {
             finishPage();

@@ -84,6 +84,7 @@ final class DomainHistogram {
     private final SipHash hasher;
 
     private @Nullable Bucket[] table = new Bucket[4];
+    private int lastSlot;
     private int bucketCount;
     private int shift;
     private long highMask;
@@ -129,14 +130,18 @@ final class DomainHistogram {
 
     /** Adds an id that was not added before, and returns the change in the bucket count. */
     int addId(long high, long low, long position) {
-        int slot = findSlot(high, low);
-        Bucket bucket = table[slot];
+        Bucket bucket = table[lastSlot];
+        // Neighboring claims mostly share a bucket, which spares the keyed hash.
+        if (bucket == null || !isInBucket(bucket, high, low)) {
+            lastSlot = findSlot(high, low);
+            bucket = table[lastSlot];
+        }
         if (bucket != null) {
             bucket.addId(high, low, position);
             return 0;
         }
         int previousCount = bucketCount++;
-        table[slot] = new Bucket(high, low, position);
+        table[lastSlot] = new Bucket(high, low, position);
         if (bucketCount >= compactionBucketCount) {
             int intervalCount =
                     IdIntervals.cover(listIntervals(), Integer.MAX_VALUE).getCount();
@@ -237,7 +242,7 @@ final class DomainHistogram {
     private int findSlot(long high, long low) {
         int slot = (int) hasher.hashLongs(domain, high & highMask, low & lowMask) & (table.length - 1);
         for (Bucket bucket = table[slot]; bucket != null; bucket = table[slot]) {
-            if ((((bucket.minHigh ^ high) & highMask) | ((bucket.minLow ^ low) & lowMask)) == 0) {
+            if (isInBucket(bucket, high, low)) {
                 break;
             }
             slot = (slot + 1) & (table.length - 1);
@@ -245,7 +250,12 @@ final class DomainHistogram {
         return slot;
     }
 
+    private boolean isInBucket(Bucket bucket, long high, long low) {
+        return (((bucket.minHigh ^ high) & highMask) | ((bucket.minLow ^ low) & lowMask)) == 0;
+    }
+
     private void fillTable(List<Bucket> buckets) {
+        lastSlot = 0;
         bucketCount = buckets.size();
         table = new Bucket[8 * Integer.highestOneBit(bucketCount)];
         buckets.forEach(bucket -> table[findSlot(bucket.minHigh, bucket.minLow)] = bucket);

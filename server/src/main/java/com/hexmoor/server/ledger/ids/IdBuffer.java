@@ -17,6 +17,7 @@ final class IdBuffer implements IdSource {
     static final int SHARD_ENTRY_COUNT = 1 << 15;
 
     private static final int CHUNK_ENTRY_COUNT = 1024;
+    private static final int HASH_BATCH_COUNT = 128;
 
     /** Few lookups pass the filter, so buckets are long, and their heads take little of the cache. */
     private static final int BUCKET_ENTRY_COUNT = 32;
@@ -221,18 +222,29 @@ final class IdBuffer implements IdSource {
         long actualClaimHash = 0;
         long entryHash = 0;
         long differingBits = 0;
+        long[] fields = new long[3 * HASH_BATCH_COUNT];
+        long[] hashes = new long[HASH_BATCH_COUNT];
         for (Shard shard : shards) {
             long[] claims = shard.claims;
-            for (int offset = 0; offset < CLAIM_LONGS * shard.count; offset += CLAIM_LONGS) {
-                long value = claims[offset];
-                long space = claims[offset + 1];
-                long high = claims[offset + 2];
-                long low = claims[offset + 3];
-                long key = hasher.hashLongs(space, high, low) >>> KEY_SHIFT;
-                differingBits |= (key ^ claims[offset + 4])
-                        | ((value & TAG_MASK) ^ IdKey.getTag(IdKey.getDomain(space, high, low)));
-                actualClaimHash += IdKey.hashClaim(space, high, low, value >>> TAG_BITS);
-                entryHash += IdEntries.hashEntry(key, value);
+            for (int start = 0; start < shard.count; start += HASH_BATCH_COUNT) {
+                int count = Math.min(HASH_BATCH_COUNT, shard.count - start);
+                for (int item = 0, offset = CLAIM_LONGS * start; item < count; item++, offset += CLAIM_LONGS) {
+                    fields[3 * item] = claims[offset + 1];
+                    fields[3 * item + 1] = claims[offset + 2];
+                    fields[3 * item + 2] = claims[offset + 3];
+                }
+                hasher.hashTriples(fields, hashes, count);
+                for (int item = 0, offset = CLAIM_LONGS * start; item < count; item++, offset += CLAIM_LONGS) {
+                    long value = claims[offset];
+                    long space = claims[offset + 1];
+                    long high = claims[offset + 2];
+                    long low = claims[offset + 3];
+                    long key = hashes[item] >>> KEY_SHIFT;
+                    differingBits |= (key ^ claims[offset + 4])
+                            | ((value & TAG_MASK) ^ IdKey.getTag(IdKey.getDomain(space, high, low)));
+                    actualClaimHash += IdKey.hashClaim(space, high, low, value >>> TAG_BITS);
+                    entryHash += IdEntries.hashEntry(key, value);
+                }
             }
         }
         if (differingBits != 0 || actualClaimHash != claimHash) {

@@ -12,11 +12,14 @@ final class IdFile implements IdLayout.PageReader {
     /** Rises with the recent searches that found their key here. Threads may lose each other's updates. */
     int matchScore;
 
+    final IdLayout.PageSource cachedPages;
+
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     IdFile(String name, DiskFile handle) {
         this.name = name;
         this.handle = handle;
+        cachedPages = handle::tryReadCached;
     }
 
     @Override

@@ -167,7 +167,7 @@ public final class IdIndex {
         scrubber = new IdFileScrubber(runtime, directory, sealedFiles, tiers, digests, partitions.getSealedPosition());
         records.setArchivedOutcomes(position -> {
             ClaimDigest digest = digests.findDigest(position);
-            return digest == null ? Outcome.UNDECIDED : digest.outcome();
+            return digest == null ? Outcome.UNDECIDED : digest.outcome;
         });
     }
 

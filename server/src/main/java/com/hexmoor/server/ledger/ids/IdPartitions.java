@@ -65,7 +65,7 @@ final class IdPartitions {
         this.tiers = tiers;
         this.onFileSealed = onFileSealed;
         partitionFileId = (int) directory.hasher.hashLong(ledger);
-        keyHasher = directory.hasher::hashLongs;
+        keyHasher = IdHasher.createBatched(directory.hasher);
         intervalLimit = limits.intervalCount();
         partitionPositions = limits.partitionPositions();
     }

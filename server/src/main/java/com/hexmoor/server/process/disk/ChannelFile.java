@@ -21,7 +21,7 @@ final class ChannelFile implements DiskFile {
     // After this many hits in the page cache, only one read in an interval is a system call, and the others use the
     // mapping.
     private static final int TRUSTED_HIT_COUNT = 256;
-    private static final int CHECKED_READ_INTERVAL = 16;
+    private static final int CHECKED_READ_INTERVAL = 64;
 
     private final Path path;
     private final FileChannel channel;
