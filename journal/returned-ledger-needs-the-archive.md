@@ -1,6 +1,6 @@
 # A ledger that returns during an archive outage waits for archived outcomes
 
-**Open.**
+**Fixed**, unless the other ledger's replicas restart too.
 
 **Found by** a model's independent test of the memory limits, on real processes.
 
@@ -17,6 +17,7 @@ The simulator confirms this with one FX transfer, and one EUR transfer that spen
 | USD keeps its local segments | Commits |
 | EUR syncs the outcome before the crash | Commits |
 
-**Fix.** None was tried. A replica could keep a segment until the other ledgers of its transfers have synced their outcomes. That needs a bound, or a lost ledger would fill the healthy ledgers' disks.
+**Fix.** When a replica deletes a segment that some ledger has not archived yet, it keeps the outcomes that it shares with each other ledger in memory: the last 10 s for each (`RetainedOutcomes`). A lost ledger's stay, because no later ones follow.
+Keeping the segment instead would pin every later one, since deletion removes a prefix. Digests for these transfers would cost ordered ids 20 B each for good.
 
-**Test.** `ReturnedLedgerTest.freshTransferCommitsDuringAnArchiveOutage` is an expected failure. The class's other tests are the three controls.
+**Test.** `ReturnedLedgerTest.freshTransferCommitsDuringAnArchiveOutage` failed before.  The class's other tests are the three controls.

@@ -10,7 +10,6 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,6 @@ class ReturnedLedgerTest {
     }
 
     @Test
-    @ExpectedFailure(OUTAGE_PROMISE)
     void freshTransferCommitsDuringAnArchiveOutage() {
         checkFreshTransfer(Control.NONE);
     }

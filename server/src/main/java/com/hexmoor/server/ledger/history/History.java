@@ -54,6 +54,7 @@ public final class History {
     /** Values of the archived prefix that end after retainedPosition, oldest first. */
     private final ArrayDeque<SegmentPrefix> retainedPrefixes = new ArrayDeque<>();
 
+    private final RetainedOutcomes retainedOutcomes;
     private long retainedPosition;
     private SegmentPrefix deletable;
     private DigestScan lastDigestScan = DigestScan.EMPTY;
@@ -93,6 +94,7 @@ public final class History {
         digestQueue = runtime.createBackgroundQueue("history-digest");
         outcomeQueue = runtime.createBackgroundQueue("history-outcomes");
         archiveQueue = runtime.createBackgroundQueue("history-archived");
+        retainedOutcomes = new RetainedOutcomes(memoryBytes);
         deletable = store.deleted;
         retainedPrefixes.add(store.archived);
     }
@@ -156,6 +158,10 @@ public final class History {
             deletable = deletable.selectLonger(retainedPrefixes.remove());
         }
         return deletable;
+    }
+
+    public RetainedOutcomes getRetainedOutcomes() {
+        return retainedOutcomes;
     }
 
     long getRetainedPosition() {

@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.server.runtime.BackgroundQueue;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -13,6 +14,9 @@ final class SegmentDeleter {
 
     /** The time between announcing a deletion and starting it, in which gateways learn which ids they must look up. */
     private static final long ANNOUNCEMENT_NANOS = 2_000_000_000;
+
+    /** deleted includes the next segment, and outcomes are those to retain of it. */
+    private record Deletion(SegmentPrefix deleted, Map<Integer, RetainedOutcomes.Part> outcomes) {}
 
     private final ArchiveContext context;
     private final SegmentStore store;
@@ -60,8 +64,12 @@ final class SegmentDeleter {
             } else if (isAboveLimit && (hasFailed || volume.hasMostDeletableBytes(this))) {
                 isBusy = true;
                 SegmentPrefix deleted = store.deleted;
+                long restorablePosition = history.getRetainedOutcomes().getRestorablePosition();
                 context.compute(
-                        queue, _ -> verifyNextSegment(deleted), this::commitDeletion, () -> finishAttempt(true));
+                        queue,
+                        scanner -> prepareDeletion(scanner, deleted, restorablePosition),
+                        this::commitDeletion,
+                        () -> finishAttempt(true));
             } else if (isAboveLimit) {
                 nextAttemptNanos = Math.min(nextAttemptNanos, nowNanos + TURN_POLL_NANOS);
             }
@@ -94,6 +102,14 @@ final class SegmentDeleter {
         return prefix;
     }
 
+    private Deletion prepareDeletion(HistoryScanner scanner, SegmentPrefix deleted, long restorablePosition) {
+        SegmentPrefix extended = verifyNextSegment(deleted);
+        return new Deletion(
+                extended,
+                RetainedOutcomes.readParts(
+                        scanner, Math.max(deleted.lastPosition(), restorablePosition), extended.lastPosition()));
+    }
+
     private SegmentPrefix verifyNextSegment(SegmentPrefix deleted) {
         long number = deleted.segmentCount();
         return store.readSegment(number, segment -> {
@@ -102,13 +118,15 @@ final class SegmentDeleter {
         });
     }
 
-    private void commitDeletion(SegmentPrefix deleted) {
+    private void commitDeletion(Deletion deletion) {
+        SegmentPrefix deleted = deletion.deleted;
         if (deleted.segmentCount() != store.deleted.segmentCount() + 1) {
             // A backfill has added older segments since the verification started.
             finishAttempt(false);
             return;
         }
         long freedBytes = deleted.byteCount() - store.deleted.byteCount();
+        context.history.getRetainedOutcomes().addParts(deletion.outcomes);
         store.deleted = deleted;
         Supplier<Long> removeFiles = () -> {
             store.removeFiles(deleted.segmentCount() - 1);

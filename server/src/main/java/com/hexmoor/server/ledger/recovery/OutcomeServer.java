@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.History;
@@ -70,7 +71,8 @@ public final class OutcomeServer {
                 if (reply.results.getByteCount() >= reply.splitBytes) {
                     reply.sendResults();
                 }
-            } else if (position <= engine.getCursor().position()) {
+            } else if (position <= engine.getCursor().position()
+                    && !(position <= localPosition && reply.tryAddRetainedOutcome(position))) {
                 (position <= localPosition ? archivedPositions : decidedPositions).addLong(position);
             }
         }
@@ -117,9 +119,7 @@ public final class OutcomeServer {
         /** A replica needs only to know that an operation is a repeat, but a gateway needs the original's outcome. */
         private void sendArchivedRepeats(long[] positions) {
             int count = Math.min(positions.length, MAX_ARCHIVED_REPEAT_COUNT - archivedRepeatCount);
-            if (count == 0
-                    || runtime.getCluster().findNodes(Role.GATEWAY).stream()
-                            .noneMatch(node -> node.index() == link.getPeer())) {
+            if (count == 0 || !isForGateway()) {
                 return;
             }
             archivedRepeatCount += count;
@@ -128,6 +128,24 @@ public final class OutcomeServer {
                 archivedRepeatCount -= count;
                 reply.sendResults();
             });
+        }
+
+        /** A gateway also needs the batch time, which is not retained. */
+        boolean tryAddRetainedOutcome(long position) {
+            int outcome = history.getRetainedOutcomes().findOutcome((int) replyLedger, position);
+            if (outcome == Outcome.UNDECIDED || isForGateway()) {
+                return false;
+            }
+            results.addOutcome(position, outcome, 0, 0);
+            if (results.getByteCount() >= splitBytes) {
+                sendResults();
+            }
+            return true;
+        }
+
+        private boolean isForGateway() {
+            return runtime.getCluster().findNodes(Role.GATEWAY).stream()
+                    .anyMatch(node -> node.index() == link.getPeer());
         }
 
         void sendResults() {
