@@ -3,7 +3,6 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +11,6 @@ class IdMemoryTest {
     private static final String PROMISE = "memory is level under a steady load";
 
     @Test
-    @ExpectedFailure(PROMISE)
     void defaultBudgetKeepsMemoryLevel() {
         checkGrowth(Map.of());
     }
