@@ -2,13 +2,17 @@ package com.hexmoor.server.rpc.handshake;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.messages.SchemaMessages;
+import com.hexmoor.server.runtime.SettingConflictException;
 import com.hexmoor.server.schema.Ping;
 import com.hexmoor.server.simulation.LogEvent;
 import com.hexmoor.server.simulation.ScriptedNode;
@@ -60,6 +64,20 @@ class MembershipTest {
                 .asString()
                 .contains("sequencer-1", "cluster.toml differs", "4 ledgers");
         assertThat(cluster.getLogEvents()).extracting(LogEvent::name).contains("link_refused");
+    }
+
+    @Test
+    void layoutOfANewerClusterVersionIsRefused() {
+        startNode(0);
+        Layout raised = LayoutChanges.raiseClusterVersion(CONFIG.layout(), ClusterVersion.NEWEST + 1);
+        Layout received = Layout.decode(new ByteReader(raised.toBytes()));
+
+        assertThatThrownBy(() -> getProcess(0).adoptLayout(received))
+                .isInstanceOf(SettingConflictException.class)
+                .hasMessageContaining("cluster_version is " + raised.clusterVersion());
+        assertThatThrownBy(() -> LayoutChanges.validateSuccessor(CONFIG.layout(), raised))
+                .hasMessageContaining("this release supports");
+        assertThat(CONFIG.layout().isExtensionOf(raised)).isFalse();
     }
 
     @Test
