@@ -39,6 +39,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -57,6 +58,8 @@ import org.jspecify.annotations.Nullable;
  * yet queued.
  */
 public final class HexmoorClient implements AutoCloseable {
+    private static final int TOKEN_PAGE_COUNT = 500;
+
     /** As a position: the sequencer's latest commit, which makes a read linearizable. */
     public static final long LATEST = Request.LATEST;
 
@@ -444,8 +447,19 @@ public final class HexmoorClient implements AutoCloseable {
                 .thenApply(reply -> ReplyMapper.createToken(reply.token(), reply.secret(), getLedgers()));
     }
 
+    /** Returns the valid tokens that this client's token may manage. It reads them in pages, which are no single snapshot. */
     public CompletableFuture<List<AccessToken>> listTokens() {
-        return sendTokenRequest(new Request.ListTokens());
+        return listRemainingTokens(new ArrayList<>());
+    }
+
+    /** Returns the first limit of those tokens whose ids exceed afterId, and that belong to principal unless it is null. */
+    public CompletableFuture<List<AccessToken>> listTokens(@Nullable String principal, long afterId, int limit) {
+        if (afterId < 0 || limit < 1) {
+            return CompletableFuture.failedFuture(new HexmoorException(
+                    ResultCode.INVALID_REQUEST,
+                    "afterId=" + afterId + " must not be negative, and limit=" + limit + " must be positive"));
+        }
+        return sendTokenRequest(new Request.ListTokens(principal == null ? "" : principal, afterId, limit));
     }
 
     /** Revokes a token and returns it, or fails with not_found. */
@@ -462,6 +476,18 @@ public final class HexmoorClient implements AutoCloseable {
     @Override
     public void close() {
         dispatcher.close();
+    }
+
+    private CompletableFuture<List<AccessToken>> listRemainingTokens(List<AccessToken> listed) {
+        long afterId = listed.isEmpty()
+                ? 0
+                : Long.parseLong(listed.get(listed.size() - 1).id());
+        return listTokens(null, afterId, TOKEN_PAGE_COUNT).thenCompose(page -> {
+            listed.addAll(page);
+            return page.size() < TOKEN_PAGE_COUNT
+                    ? CompletableFuture.completedFuture(List.copyOf(listed))
+                    : listRemainingTokens(listed);
+        });
     }
 
     private CompletableFuture<List<AccessToken>> sendTokenRequest(Request request) {

@@ -64,7 +64,10 @@ public sealed interface Request {
             case CreateToken.EXPIRING_KIND ->
                 new CreateToken(
                         in.readString(), TokenRole.decode(in), ScopeRange.decodeList(in), in.readSignedVarint());
-            case ListTokens.KIND -> new ListTokens();
+            case ListTokens.KIND ->
+                in.hasRemaining()
+                        ? new ListTokens(in.readString(), in.readVarint(), in.readVarintAsInt())
+                        : new ListTokens();
             case RevokeToken.KIND -> new RevokeToken(in.readString());
             case CreateApproval.KIND -> new CreateApproval(Terms.decode(in));
             case RotateApprovalKey.KIND -> new RotateApprovalKey();
@@ -285,13 +288,21 @@ public sealed interface Request {
         }
     }
 
-    /** Gets {@link Reply.Tokens} with every token that is not revoked. */
-    record ListTokens() implements Request {
+    /** Gets {@link Reply.Tokens} with the first limit valid tokens whose ids exceed afterId: those of principal, unless it is empty. */
+    record ListTokens(String principal, long afterId, int limit) implements Request {
         private static final int KIND = 10;
+
+        /** Requests every token. */
+        public ListTokens() {
+            this("", 0, Integer.MAX_VALUE);
+        }
 
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND);
+            if (!equals(new ListTokens())) {
+                out.writeString(principal).writeVarint(afterId).writeVarint(limit);
+            }
         }
     }
 

@@ -105,6 +105,19 @@ class MemberAdminTest {
     }
 
     @Test
+    void listIsPagedAndShowsAMemberNoOtherPrincipal() {
+        Reply.TokenInfo other = createAsAdmin(createRequest("other", TokenRole.READ, EXPIRY_MILLIS, OWN_RANGE));
+        Reply.TokenInfo own = createAsAdmin(createRequest("bank", TokenRole.READ, EXPIRY_MILLIS, OWN_RANGE));
+        long firstId = Long.parseLong(token.token().id());
+
+        assertThat(listTokens(fixture.admin, "", firstId, 1)).containsExactly(other);
+        assertThat(listTokens(fixture.admin, "bank", 0, 9)).containsExactly(token.token(), own);
+        assertThat(listTokens(fixture.admin, "unknown", 0, 9)).isEmpty();
+        assertThat(listTokens(member, "", firstId, 9)).containsExactly(own);
+        assertThat(listTokens(member, "other", 0, 9)).isEmpty();
+    }
+
+    @Test
     void oneMemberCannotFillTheTokenTable() {
         ScopeRange[] scope = LongStream.range(0, FrameLimits.MAX_SCOPE_RANGES)
                 .mapToObj(index -> new ScopeRange(USD, (1L << 62) + 2 * index, (1L << 62) + 2 * index))
@@ -131,5 +144,10 @@ class MemberAdminTest {
 
     private static Request createRequest(String principal, TokenRole role, long expiresAtMillis, ScopeRange... scope) {
         return new Request.CreateToken(principal, role, List.of(scope), expiresAtMillis);
+    }
+
+    private static List<Reply.TokenInfo> listTokens(FrameClient client, String principal, long afterId, int limit) {
+        return client.callGateway(new Request.ListTokens(principal, afterId, limit), Reply.Tokens.class)
+                .tokens();
     }
 }

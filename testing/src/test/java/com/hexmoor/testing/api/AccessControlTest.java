@@ -89,6 +89,19 @@ class AccessControlTest {
     }
 
     @Test
+    void pagesTheTokensOfAPrincipal() {
+        JsonNode second = ADMIN.send("POST", "/v1/tokens", "{'principal':'" + principal + "','role':'read'}");
+        String target = "/v1/tokens?limit=1&principal=" + principal + "&cursor=";
+
+        JsonNode page = ADMIN.get(target);
+        assertThat(page.findValues("id")).containsExactly(token.get("id"));
+        page = ADMIN.get(target + page.get("next_cursor").asText());
+        assertThat(page.findValues("id")).containsExactly(second.get("id"));
+        assertThat(ADMIN.get(target + page.get("next_cursor").asText()).has("next_cursor"))
+                .isFalse();
+    }
+
+    @Test
     void limitsMonitorToMetricsAndStatus() {
         JsonNode created = ADMIN.send("POST", "/v1/tokens", "{'principal':'admin','role':'monitor'}");
         var monitor = new CheckedApi(created.get("token").asText(), 0);

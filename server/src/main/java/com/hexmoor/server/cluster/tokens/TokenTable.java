@@ -69,6 +69,14 @@ public final class TokenTable {
                 .toList();
     }
 
+    /** Returns the valid tokens whose ids exceed afterId, in id order. */
+    public Stream<Token> streamValidTokens(long afterId) {
+        return index.byId()
+                .streamValues()
+                .filter(token -> !token.revoked() && token.id() > afterId)
+                .sorted(Comparator.comparingLong(Token::id));
+    }
+
     /** Returns the valid tokens of one principal, in id order. */
     public List<Token> getValidTokens(long principalNumber) {
         return index.getValidTokens(principalNumber);

@@ -92,7 +92,7 @@ final class ApiHandlers {
             new Route(POST, "/v1/tokens", request -> request.handleBody(body -> createToken(request, body))),
             new Route(POST, "/v1/approvals", request -> request.handleBody(body -> createApproval(request, body))),
             new Route(DELETE, "/v1/approvals/key", ApiHandlers::rotateApprovalKey),
-            new Route(GET, "/v1/tokens", ApiHandlers::listTokens),
+            new Route(GET, "/v1/tokens", ApiHandlers::listTokens, "principal", "limit", "cursor"),
             new Route(DELETE, "/v1/tokens/{id}", ApiHandlers::revokeToken),
             new Route(GET, "/openapi.json", _ -> readOpenApi()));
 
@@ -336,10 +336,19 @@ final class ApiHandlers {
     }
 
     private static CompletableFuture<FullHttpResponse> listTokens(ApiRequest request) {
+        int limit = (int) request.getLong("limit", 1, FrameLimits.MAX_ITEMS, Integer.MAX_VALUE);
+        long afterId = request.getLong("cursor", 0, Long.MAX_VALUE, 0);
         return request.respondWithElements(
                 FrameLimits.MAX_ITEMS,
-                request.reserveResult(request.client().listTokens(), ApiHandlers::estimateTokenBytes),
-                (json, tokens) -> json.writeArrayField("tokens", tokens, JsonOutput::writeToken));
+                request.reserveResult(
+                        request.client().listTokens(request.findString("principal"), afterId, limit),
+                        ApiHandlers::estimateTokenBytes),
+                (json, tokens) -> {
+                    json.writeArrayField("tokens", tokens, JsonOutput::writeToken);
+                    json.writeOptionalField(
+                            "next_cursor",
+                            tokens.size() < limit ? null : tokens.getLast().id());
+                });
     }
 
     private static long estimateTokenBytes(List<AccessToken> tokens) {

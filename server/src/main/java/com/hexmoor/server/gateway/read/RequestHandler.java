@@ -197,7 +197,7 @@ public final class RequestHandler {
             case Request.ChangeLayout change -> tokens.changeLayout(call, change.layout());
             case Request.CreateApproval create -> approvals.createApproval(call, create.terms());
             case Request.RotateApprovalKey _ -> approvals.rotateKey(call);
-            case Request.ListTokens _ -> tokens.listTokens(call);
+            case Request.ListTokens listing -> tokens.listTokens(call, listing);
             case Request.RevokeToken revoke -> tokens.revokeToken(call, revoke.tokenId());
         }
     }

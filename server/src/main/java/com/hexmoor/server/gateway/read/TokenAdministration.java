@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Changes the tokens and the layout for an authorized caller. */
 public final class TokenAdministration {
@@ -66,11 +67,14 @@ public final class TokenAdministration {
                 }));
     }
 
-    void listTokens(PendingCall call) {
+    void listTokens(PendingCall call, Request.ListTokens request) {
         runWithCurrentTable(
                 call,
-                table -> call.sendReply(describeTokens(listCandidates(call.getToken(), table).stream()
-                        .filter(token -> !token.revoked() && AccessPolicy.mayManage(call.getToken(), token))
+                table -> call.sendReply(describeTokens(streamCandidates(call.getToken(), table, request)
+                        .filter(token -> request.principal().isEmpty()
+                                || token.principal().equals(request.principal()))
+                        .filter(token -> AccessPolicy.mayManage(call.getToken(), token))
+                        .limit(request.limit())
                         .toList())));
     }
 
@@ -105,10 +109,12 @@ public final class TokenAdministration {
         }
     }
 
-    private static List<Token> listCandidates(Token caller, TokenTable table) {
-        return caller.role() == TokenRole.MEMBER_ADMIN
-                ? table.getValidTokens(caller.principalNumber())
-                : table.getTokens();
+    private static Stream<Token> streamCandidates(Token caller, TokenTable table, Request.ListTokens request) {
+        String principal = caller.role() == TokenRole.MEMBER_ADMIN ? caller.principal() : request.principal();
+        return principal.isEmpty()
+                ? table.streamValidTokens(request.afterId())
+                : table.getValidTokens(table.findPrincipalNumber(principal)).stream()
+                        .filter(token -> token.id() > request.afterId());
     }
 
     private Reply.Tokens describeTokens(List<Token> tokens) {
