@@ -25,6 +25,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 |---|---|
 | [consensus-choice](consensus-choice.md) | A Raft library or our own core |
 | [sequencer-restart-rule](sequencer-restart-rule.md) | Why a restarted sequencer distrusts its disk |
+| [five-sequencers](five-sequencers.md) | The restart rule for five, changes of the voters, and what five cost |
+| [leader-handover](leader-handover.md) | When a leader gives its role to another voter |
 | [sequencer-log-layout](sequencer-log-layout.md) | Snapshots as log entries, in a log with gaps |
 | [follower-commit](follower-commit.md) | Committing on followers before the leader |
 | [sequencing-latency](sequencing-latency.md) | The floor of the sequencing stage, and when a slow leader gives way |

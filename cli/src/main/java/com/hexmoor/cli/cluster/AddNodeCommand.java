@@ -62,7 +62,7 @@ final class AddNodeCommand extends LayoutCommand {
     String replacedId;
 
     @Override
-    protected void runCommand(HexmoorClient client) throws IOException {
+    protected void runCommand(HexmoorClient client) throws IOException, InterruptedException {
         ClusterFiles files = getFiles();
         boolean isLocal =
                 ClusterToml.read(files.getClusterFile()).nodes().stream().allMatch(NodeConfig::isLoopback);
@@ -76,10 +76,25 @@ final class AddNodeCommand extends LayoutCommand {
         getTextOutput().println(node.id() + " " + node.host());
         if (isLocal) {
             LocalCluster.open(files.directory()).startNodeAndWait(node.id(), getTimeout());
+            waitUntilReplaced(client, node);
         } else {
             getDiagnostics()
                     .println("give " + node.host() + " cluster.toml, ca.pem and keys/" + node.id()
                             + ".pem, and start the node there");
+        }
+    }
+
+    private void waitUntilReplaced(HexmoorClient client, NodeConfig replacement)
+            throws IOException, InterruptedException {
+        while (replacedId != null) {
+            Layout layout = fetchLayout(client);
+            if (layout.isRemoved(layout.findNode(replacedId).orElseThrow().index())) {
+                return;
+            }
+            if (layout.isRemoved(replacement.index())) {
+                throw new IllegalStateException("the replacement of " + replacedId + " was cancelled");
+            }
+            Thread.sleep(POLL_INTERVAL_MILLIS);
         }
     }
 

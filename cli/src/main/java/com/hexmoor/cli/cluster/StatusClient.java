@@ -5,6 +5,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.monitoring.ClusterStatus;
 import com.hexmoor.server.monitoring.StatusCollector;
 import java.io.IOException;
@@ -31,7 +32,8 @@ public final class StatusClient {
         try {
             if (Files.exists(files.getClusterFile())) {
                 ClusterConfig cluster = ClusterToml.read(files.getClusterFile());
-                NodeConfig first = cluster.nodes().getFirst();
+                // This node's key stays valid, whereas a sequencer may have been removed since the file was written.
+                NodeConfig first = cluster.findNodes(Role.RELAY).getFirst();
                 // A local cluster is asked directly, because that also works while its gateways are down or paused.
                 if (first.isLoopback() && Files.isReadable(files.getNodeKeyFile(first.id()))) {
                     return StatusCollector.collectDirectly(files, cluster, first);

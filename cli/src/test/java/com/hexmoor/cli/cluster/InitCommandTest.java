@@ -91,6 +91,30 @@ class InitCommandTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"5", "9", "30"})
+    void placesFiveSequencersOnFiveHosts(int hostCount) throws IOException {
+        runInitWithFiveSequencers(IntStream.range(0, hostCount)
+                        .mapToObj(index -> "h" + index + "\n")
+                        .collect(Collectors.joining()))
+                .assertSucceeded();
+
+        List<NodeConfig> voters = readCluster().layout().findVoters();
+        assertThat(voters).extracting(NodeConfig::zone).containsExactlyInAnyOrder(0, 0, 1, 1, 2);
+        assertThat(voters).extracting(NodeConfig::host).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void refusesFiveSequencersThatTheHostsCannotHave() throws IOException {
+        runInitWithFiveSequencers("a\nb\nc\nd\n").assertFailedWith("two different hosts in zone 1");
+        runInitWithFiveSequencers(HOSTS).assertFailedWith("--sequencers is 5 but the hosts file lists 3");
+    }
+
+    private CommandResult runInitWithFiveSequencers(String hosts) throws IOException {
+        Path file = Files.writeString(root.resolve("hosts"), hosts);
+        return runCommand(root, "init", "--hosts", file.toString(), "--ledger-count", "3", "--sequencers", "5");
+    }
+
+    @ParameterizedTest
     @CsvSource({"108, 24", "135, 30"})
     void givesSmallHostsOnlyTheQuietLedgers(int smallCount, int largeCount) throws IOException {
         runInit(

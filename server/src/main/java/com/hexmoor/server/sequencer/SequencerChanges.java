@@ -9,6 +9,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.batching.Proposer;
 import com.hexmoor.server.sequencer.raft.Raft;
 import com.hexmoor.server.sequencer.state.SequencerState;
+import java.util.List;
 import java.util.Optional;
 
 /** Completes the layout's {@link SequencerChange} on the leader, one voter in each layout version. */
@@ -24,6 +25,21 @@ final class SequencerChanges {
         this.runtime = runtime;
         this.raft = raft;
         this.committedState = committedState;
+    }
+
+    /** On the leader, adds one sentence for each learner that is to become a voter. */
+    void addProblems(List<String> problems) {
+        Layout layout = runtime.getCluster().layout();
+        if (!raft.isLeader() || SequencerPlacement.findSurplusSequencer(layout).isPresent()) {
+            return;
+        }
+        for (int index : layout.sequencerChange().learners()) {
+            NodeConfig learner = layout.nodes().get(index);
+            problems.add(learner.id()
+                    + (SequencerPlacement.findPromotableLearners(layout).contains(learner)
+                            ? " votes once it has caught up with the log."
+                            : " votes once a fifth sequencer has been added."));
+        }
     }
 
     /** Starts the next step if one is possible. The leader must have committed in its term. */

@@ -1,7 +1,5 @@
 package com.hexmoor.server.sequencer;
 
-import com.hexmoor.server.sequencer.repair.RepairController;
-import com.hexmoor.server.schema.SilentNodes;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
@@ -21,6 +19,7 @@ import com.hexmoor.server.schema.ClockReading;
 import com.hexmoor.server.schema.DurablePositions;
 import com.hexmoor.server.schema.FetchLogEnd;
 import com.hexmoor.server.schema.LogEnd;
+import com.hexmoor.server.schema.SilentNodes;
 import com.hexmoor.server.sequencer.archive.CatalogService;
 import com.hexmoor.server.sequencer.batching.Proposer;
 import com.hexmoor.server.sequencer.health.LeaderHandover;
@@ -29,6 +28,7 @@ import com.hexmoor.server.sequencer.log.DiskSpace;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.sequencer.raft.Raft;
+import com.hexmoor.server.sequencer.repair.RepairController;
 import com.hexmoor.server.sequencer.retention.LogRetention;
 import com.hexmoor.server.sequencer.state.BatchEntry;
 import com.hexmoor.server.sequencer.state.CommittedBatches;
@@ -249,6 +249,7 @@ public final class SequencerNode implements Node {
         }
         var problems = new ArrayList<String>();
         raft.addProblems(problems);
+        sequencerChanges.addProblems(problems);
         retention.addProblems(problems, runtime.getNanoTime());
         catalog.addProblems(problems, log.getLastIndex() == 0);
         if (isLogBehindReplica()) {
@@ -269,7 +270,8 @@ public final class SequencerNode implements Node {
                 committedState.getPosition(),
                 List.of(),
                 problems,
-                Stream.of(catalog.listWarnings(), slowNodes.listWarnings(), repair.listWarnings()).flatMap(List::stream)
+                Stream.of(catalog.listWarnings(), slowNodes.listWarnings(), repair.listWarnings())
+                        .flatMap(List::stream)
                         .toList(),
                 null);
     }

@@ -66,6 +66,8 @@ class SequencerReplacementTest {
         cluster.waitUntil(
                 "the learner is ready",
                 () -> learner.isActive() && learner.getStatus().ready());
+        assertThat(cluster.getLeader().getStatus().problems())
+                .contains("new votes once a fifth sequencer has been added.");
         long expectedPosition = learner.getStatus().position();
 
         cluster.listFollowers().forEach(SimulatedMachine::pause);

@@ -54,7 +54,7 @@ record ReplicaProblems(
         } else if (catchUpProblem != null) {
             problems.add(code + " cannot catch up: " + catchUpProblem);
         } else if (!host.knowsLogEnd()) {
-            problems.add(code + " waits for two sequencers to report the end of the log");
+            problems.add(code + " waits for a majority of the sequencers to report the end of the log");
         } else if (!host.isServing()) {
             problems.add(code + " is catching up, at position " + replica.getExecutedPosition());
         } else if (replica.maintenance.isBackfilling()) {

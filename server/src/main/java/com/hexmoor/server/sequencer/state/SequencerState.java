@@ -99,7 +99,7 @@ public final class SequencerState {
         return logId;
     }
 
-    /** Returns the last term whose leader was elected without two trusted votes, or 0 if that is unknown. */
+    /** Returns the last term whose leader was elected without a majority of trusted votes, or 0 if that is unknown. */
     public long getRestartTerm() {
         return restartTerm;
     }
