@@ -7,12 +7,13 @@ import java.net.ServerSocket;
 import org.junit.jupiter.api.Test;
 
 class AddressSelectorTest {
-    private final AddressSelector selector = new AddressSelector(
-            host -> new InetAddress[] {InetAddress.getByName("127.0.0.2"), InetAddress.getByName("127.0.0.1")});
+    private final AddressSelector selector = new AddressSelector(host -> new InetAddress[] {
+        InetAddress.getByAddress(new byte[] {127, 0, 0, 2}), InetAddress.getByAddress(new byte[] {127, 0, 0, 1})
+    });
 
     @Test
     void addressThatRefusesIsNeverSelected() throws Exception {
-        try (var server = new ServerSocket(0, 10, InetAddress.getByName("127.0.0.1"))) {
+        try (var server = new ServerSocket(0, 10, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
             for (int count = 0; count < 3; count++) {
                 assertThat(selector.selectAddress("gateway", server.getLocalPort()))
                         .isEqualTo(server.getLocalSocketAddress());

@@ -28,7 +28,7 @@ class ProcessEnvironmentTest {
     /** The shell creates the name, because this JVM may have no locale either. */
     private static final String SCRIPT = """
             directory=$'z\\xc3\\xbcrich'
-            "$0" --version && cp -r cluster "$directory" && ulimit -n 256 || exit
+            "$0" --version && cp -r cluster "$directory" && ulimit -n 512 || exit
             "$0" node -d "$directory" --id "$1" --data-directory "$directory/data" &
             echo $! >pid.partial && mv pid.partial pid
             wait $!
@@ -66,7 +66,7 @@ class ProcessEnvironmentTest {
                             .start()
                             .waitFor())
                     .isZero();
-            for (int count = 0; count < 300; count++) {
+            for (int count = 0; count < 600; count++) {
                 sockets.add(new Socket(node.host(), node.port()));
                 sockets.add(new Socket(node.host(), node.httpPort()));
                 if (count % 10 == 0) {
