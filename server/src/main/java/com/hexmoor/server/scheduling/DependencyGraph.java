@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -83,9 +82,11 @@ public final class DependencyGraph {
 
     /** Returns the positions of the undecided operations, in the order of their creation. */
     public long[] listUndecidedPositions() {
-        return IntStream.iterate(log.findOldest(), index -> index != NONE, log::findNewer)
-                .mapToLong(log::getPosition)
-                .toArray();
+        var positions = new long[getUndecidedCount()];
+        for (int index = log.findOldest(), count = 0; index != NONE; index = log.findNewer(index)) {
+            positions[count++] = log.getPosition(index);
+        }
+        return positions;
     }
 
     /** Returns the heap that the undecided operations take. */

@@ -4,6 +4,7 @@ import static com.hexmoor.server.scheduling.IdAllocator.NONE;
 
 import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
@@ -191,6 +192,24 @@ public final class PendingSums extends Padded {
                 streamTagsIgnoringReads(hasQueue).mapToLong(this::getAccount).toArray();
         Arrays.sort(numbers);
         return numbers;
+    }
+
+    /**
+     * Returns the sum of hashAmount(account, amount) over the accounts that have a tag, where amount is by how much the store's balance exceeds the
+     * decided one. It visits only the accounts that have a queue.
+     */
+    public long hashUndecidedAmounts(LongBinaryOperator hashAmount) {
+        long hash = 0;
+        for (int tag = NONE + 1; tag < getTagLimit(); tag++) {
+            if (records[tag * STRIDE + STATE] != 0) {
+                AccountQueue queue = findQueue(tag);
+                long amount = queue == null
+                        ? getUnorderedSum(tag)
+                        : store.getBalance(queue.account) - queue.sumCommittedAmounts();
+                hash += hashAmount.applyAsLong(getAccount(tag), amount);
+            }
+        }
+        return hash;
     }
 
     /** Returns the sorted numbers of the accounts that have a tag. */

@@ -37,8 +37,8 @@ class AccountScrubTest {
     void damageToAnUnchangedAccountIsFoundWhenAScanIsDue() {
         AccountTable table = DivergedReplicaTest.getAccountTable(replica);
         long slot = table.find(FIRST_ACCOUNT);
-        long[] records =
-                FieldSupport.extraction().fieldValue("segmentRecords", long[][].class, table)[(int) (slot >>> 32)];
+        long[] records = FieldSupport.extraction()
+                .fieldValue("directory.segmentRecords", long[][].class, table)[(int) (slot >>> 32)];
         // Two flips, 16 bits apart, leave the record's checksum valid.
         records[(int) slot + 1] ^= 0x1_0001;
 

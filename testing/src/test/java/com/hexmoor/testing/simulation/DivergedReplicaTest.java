@@ -359,7 +359,7 @@ class DivergedReplicaTest {
     private void flipBalanceBit() {
         AccountTable table = getAccountTable(diverged);
         long slot = table.find(ACCOUNT);
-        long[][] records = FieldSupport.extraction().fieldValue("segmentRecords", long[][].class, table);
+        long[][] records = FieldSupport.extraction().fieldValue("directory.segmentRecords", long[][].class, table);
         records[(int) (slot >>> 32)][(int) slot + 1] ^= ERROR_AMOUNT;
         assertThat(table.getBalance(slot)).isEqualTo(BALANCE + ERROR_AMOUNT);
     }

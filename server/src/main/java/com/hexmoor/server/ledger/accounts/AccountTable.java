@@ -1,9 +1,9 @@
 package com.hexmoor.server.ledger.accounts;
 
+import static com.hexmoor.server.ledger.accounts.AccountDirectory.MAX_DEPTH;
 import static com.hexmoor.server.ledger.accounts.AccountSegment.BALANCE;
 import static com.hexmoor.server.ledger.accounts.AccountSegment.KEY;
 import static com.hexmoor.server.ledger.accounts.AccountSegment.LIMIT;
-import static com.hexmoor.server.ledger.accounts.AccountSegment.LINE_LONGS;
 import static com.hexmoor.server.ledger.accounts.AccountSegment.METADATA;
 import static com.hexmoor.server.ledger.accounts.AccountSegment.RECORD_LONGS;
 import static com.hexmoor.server.ledger.accounts.AccountSegment.setField;
@@ -14,9 +14,7 @@ import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Padded;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -26,8 +24,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ledger's accounts, for one thread at a time. It is an extendible hash table: a directory maps the leading bits of
- * an account's hash to an {@link AccountSegment}, and segments grow and split one at a time.
+ * A ledger's accounts, for one thread at a time except where stated. An {@link AccountDirectory} places their records.
  *
  * <p>A slot's balance is the {@link AccountRecord#available} amount. The amounts of open holds are in a map beside the slots,
  * so other accounts take no memory for them.
@@ -43,9 +40,8 @@ public final class AccountTable extends Padded {
     private static final int STATE_MASK = AccountRecord.MAX_STATE;
     static final int MAX_EPOCH = (1 << (AccountSegment.CHECKSUM_SHIFT - EPOCH_SHIFT)) - 1;
 
-    private static final int MAX_DEPTH = AccountPlacement.PREFIX_BITS;
-    private static final int MIN_SLOT_COUNT = 8;
-    private static final double MIN_LOAD = 0.66;
+    private static final long EPOCH_AND_TAG_MASK = (long) MAX_EPOCH << EPOCH_SHIFT | TAG_MASK;
+
     private static final int SCAN_GROUP_LONGS = 8 * RECORD_LONGS;
 
     /** Once more than one in this many accounts has changed, a scan of all is cheaper than tracking further changes. */
@@ -55,23 +51,16 @@ public final class AccountTable extends Padded {
 
     private record Holds(long held, long incoming) {}
 
-    private final int maxSegmentAccounts;
-    private final int maxSegmentSlots;
+    private final AccountDirectory directory;
 
     private final List<Snapshot> activeSnapshots = new ArrayList<>();
+    private final AccountDirectory.MoveListener moveListener = (records, offset, oldPrefix) ->
+            activeSnapshots.forEach(snapshot -> snapshot.onRecordMoved(records, offset, oldPrefix));
     private final Long2ObjectHashMap<Holds> holdsByNumber = new Long2ObjectHashMap<>();
     private long stateHash;
     private long balanceSum;
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
-
-    // The directory, as parallel arrays so that a lookup need not load the segment object.
-    private AccountSegment[] segments = new AccountSegment[1];
-    private long[][] segmentRecords = new long[1][];
-    private long[][] segmentChangedSlots = new long[1][];
-    private long[] segmentLayouts = new long[1];
-    private final AccountPlacement placement;
-    private int directoryDepth;
 
     private int accountCount;
     private long epoch;
@@ -90,11 +79,7 @@ public final class AccountTable extends Padded {
 
     /** Creates a table whose segments split once they exceed maxSegmentAccounts. */
     AccountTable(SipHash hasher, int maxSegmentAccounts) {
-        placement = new AccountPlacement(hasher);
-        this.maxSegmentAccounts = maxSegmentAccounts;
-        maxSegmentSlots = (int) (maxSegmentAccounts / MIN_LOAD) + MIN_SLOT_COUNT;
-
-        installSegment(0, new AccountSegment(placement, 0, false, MIN_SLOT_COUNT));
+        directory = new AccountDirectory(hasher, maxSegmentAccounts);
     }
 
     /** Returns a well-mixed hash (the SplitMix64 finalizer). */
@@ -106,7 +91,7 @@ public final class AccountTable extends Padded {
 
     /** Returns the account's slot handle, or -1. */
     public long find(long number) {
-        return probeFrom(getHomeSlot(number), number);
+        return directory.find(number);
     }
 
     /**
@@ -114,29 +99,37 @@ public final class AccountTable extends Padded {
      * by a short loop of its own, in which the cache misses overlap.
      */
     public void findAll(long[] numbers, long[] slots, int start, int limit) {
-        prefetchSum = loadHomeSlots(numbers, slots, start, limit);
-        for (int item = start; item < limit; item++) {
-            slots[item] = probeFrom(slots[item], numbers[item]);
-        }
+        directory.findAll(numbers, slots, start, limit);
     }
 
-    private long loadHomeSlots(long[] numbers, long[] slots, int start, int limit) {
-        // Segments hold alike numbers, so any one is a sample of all.
-        boolean hasLongProbes = segments[segments.length / 2].hasLongProbes();
-        long[][] directory = segmentRecords;
-        for (int item = start; item < limit; item++) {
-            slots[item] = getHomeSlot(numbers[item]);
+    /**
+     * Like {@link #findAll} for the first count numbers, but reads only keys. Other threads may use the table meanwhile, except for
+     * {@link #insert}. {@link #verifySlots} must follow, and the caller must consume the result.
+     */
+    public long locateAll(long[] numbers, long[] slots, int count) {
+        return directory.locateAll(numbers, slots, count);
+    }
+
+    /** Loads the records that {@link #locateAll} has found, and makes the checks of {@link #findAll}. */
+    public void verifySlots(long[] numbers, long[] slots, int count) {
+        directory.verifySlots(numbers, slots, count);
+    }
+
+    /** Returns the array that has the record of slot, at the offset in the slot's low half. A short loop then indexes the directory once. */
+    public long[] getRecords(long slot) {
+        return directory.getRecords(slot);
+    }
+
+    int getMaxSegmentSlotCount() {
+        return directory.getMaxSegmentSlotCount();
+    }
+
+    /** Sizes an empty table's directory for expectedCount accounts. Segments start small, because chosen numbers can leave most empty. */
+    public void reserveCapacity(int expectedCount) {
+        if (accountCount != 0) {
+            throw new IllegalStateException("the table already has accountCount=" + accountCount);
         }
-        long sum = 0;
-        for (int item = start; item < limit; item++) {
-            long[] records = directory[(int) (slots[item] >>> 32)];
-            int offset = (int) slots[item];
-            sum += records[offset] + records[offset + LINE_LONGS - 1];
-            if (hasLongProbes) {
-                sum += records[offset + 2 * LINE_LONGS - 1] + records[offset + 3 * LINE_LONGS - 1];
-            }
-        }
-        return sum;
+        directory.reserveCapacity(expectedCount);
     }
 
     /** Adds an account that must not exist, and returns its slot handle. */
@@ -146,84 +139,13 @@ public final class AccountTable extends Padded {
         }
         long metadata = epoch << EPOCH_SHIFT | encodeState(state);
         long checksum = AccountSegment.computeChecksum(~number ^ balance ^ overdraftLimit ^ metadata);
-        rehashIfUnsplittable(placement.hashNumber(number));
-        long slot = addRecord(number, balance, overdraftLimit, checksum | metadata);
+        directory.rehashIfUnsplittable(number, moveListener);
+        long slot = directory.addRecord(number, balance, overdraftLimit, checksum | metadata);
         accountCount++;
         countChanges(1);
         balanceSum += balance;
         stateHash += getHash(slot);
         return slot;
-    }
-
-    private long addRecord(long number, long balance, long overdraftLimit, long metadata) {
-        long hash = placement.hashNumber(number);
-        AccountSegment segment = segments[getDirectoryIndex(hash)];
-        // A split that separates few accounts leaves an oversized segment, which the next insertion splits again.
-        if (segment.isFull() || (segment.getSlotCount() > maxSegmentSlots && segment.depth < MAX_DEPTH)) {
-            growSegment(hash, segment);
-        } else if (segment.isClustered()) {
-            installSegment(hash, segment.copyAccounts(0, 0, segment.depth, true, segment.getSlotCount()));
-        }
-        int index = getDirectoryIndex(hash);
-        int offset = segments[index].add(~number, balance, overdraftLimit, metadata);
-        AccountSegment.markChanged(segmentChangedSlots[index], offset);
-        return (long) index << 32 | offset;
-    }
-
-    /** If the segment of hash is too large and cannot split, spreads its accounts over the table with the keyed hash. */
-    private void rehashIfUnsplittable(long hash) {
-        AccountSegment segment = segments[getDirectoryIndex(hash)];
-        if (segment.depth < MAX_DEPTH
-                || segment.getAccountCount() <= maxSegmentAccounts
-                || placement.hasKeyedPrefix(hash)) {
-            return;
-        }
-        long[] records = segment.records;
-        placement.addKeyedPrefix(hash);
-        installSegment(hash, new AccountSegment(placement, MAX_DEPTH, false, MIN_SLOT_COUNT));
-        for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
-            verifyRecord(records, offset);
-            if (records[offset + KEY] != 0) {
-                for (Snapshot snapshot : activeSnapshots) {
-                    snapshot.onRecordMoved(records, offset, AccountPlacement.getPrefix(hash));
-                }
-                addRecord(
-                        ~records[offset + KEY],
-                        records[offset + BALANCE],
-                        records[offset + LIMIT],
-                        records[offset + METADATA]);
-            }
-        }
-    }
-
-    private ArrayDeque<long[]> listSegmentRecords() {
-        var arrays = new ArrayDeque<long[]>();
-        for (int index = 0; index < segments.length; index += 1 << (directoryDepth - segments[index].depth)) {
-            arrays.add(segmentRecords[index]);
-        }
-        return arrays;
-    }
-
-    /** Returns the slots of the largest segment, which bound the cost of a probe and of a rebuild. */
-    int getMaxSegmentSlotCount() {
-        return Arrays.stream(segments)
-                .mapToInt(AccountSegment::getSlotCount)
-                .max()
-                .orElseThrow();
-    }
-
-    /** Sizes an empty table's directory for expectedCount accounts. Segments start small, because chosen numbers can leave most empty. */
-    public void reserveCapacity(int expectedCount) {
-        if (accountCount != 0) {
-            throw new IllegalStateException("the table already has accountCount=" + accountCount);
-        }
-        while (expectedCount >>> directoryDepth > maxSegmentAccounts && directoryDepth < MAX_DEPTH) {
-            doubleDirectory();
-        }
-        for (long index = 0; index < 1 << directoryDepth; index++) {
-            long hash = index << 1 << (63 - directoryDepth);
-            installSegment(hash, new AccountSegment(placement, directoryDepth, false, MIN_SLOT_COUNT));
-        }
     }
 
     /** Inserts the account or overwrites it. This is the visitor for {@link CheckpointStore#load}. */
@@ -288,11 +210,34 @@ public final class AccountTable extends Padded {
      * {@link #hashAmounts} must follow.
      */
     public void addUnhashed(long slot, long amount, int tag) {
-        long[] records = getRecords(slot);
-        int offset = (int) slot;
-        setField(records, offset, BALANCE, records[offset + BALANCE] + amount);
-        long stateBits = records[offset + METADATA] & encodeState(STATE_MASK);
-        setField(records, offset, METADATA, epoch << EPOCH_SHIFT | stateBits | encodeTag(tag));
+        addUnhashed(getRecords(slot), (int) slot, amount, tag);
+    }
+
+    /** records is the result of {@link #getRecords}, and offset is the low half of its slot. */
+    public void addUnhashed(long[] records, int offset, long amount, int tag) {
+        long balance = records[offset + BALANCE];
+        long metadata = records[offset + METADATA];
+        long metadataChange = (metadata ^ (epoch << EPOCH_SHIFT | encodeTag(tag))) & EPOCH_AND_TAG_MASK;
+        records[offset + BALANCE] = balance + amount;
+        records[offset + METADATA] = metadata
+                ^ metadataChange
+                ^ AccountSegment.computeChecksum(metadataChange ^ balance ^ (balance + amount));
+    }
+
+    public static long getBalance(long[] records, int offset) {
+        return records[offset + BALANCE];
+    }
+
+    public static long getOverdraftLimit(long[] records, int offset) {
+        return records[offset + LIMIT];
+    }
+
+    public static int getState(long[] records, int offset) {
+        return decodeState(records[offset + METADATA]);
+    }
+
+    public static int getTag(long[] records, int offset) {
+        return (int) records[offset + METADATA] & TAG_MASK;
     }
 
     /** Adds to the table's hash and sum the amounts in [start, limit), which were added to the accounts in the same elements. */
@@ -396,7 +341,7 @@ public final class AccountTable extends Padded {
     public void markCheckpointed() {
         advanceEpoch();
         if (activeSnapshots.isEmpty()) {
-            Arrays.stream(segmentChangedSlots).forEach(changedSlots -> Arrays.fill(changedSlots, 0));
+            directory.clearChangedMarks();
         }
         startCheckpointEpoch();
     }
@@ -409,7 +354,7 @@ public final class AccountTable extends Padded {
     }
 
     private void markFirstChange(long slot) {
-        AccountSegment.markChanged(segmentChangedSlots[(int) (slot >>> 32)], (int) slot);
+        directory.markChanged(slot);
         unchangedHash -= getHash(slot);
         countChanges(1);
     }
@@ -424,7 +369,7 @@ public final class AccountTable extends Padded {
     private void advanceEpoch() {
         if (epoch == MAX_EPOCH) {
             activeSnapshots.forEach(snapshot -> snapshot.scanSegments(Long.MAX_VALUE));
-            for (long[] records : listSegmentRecords()) {
+            for (long[] records : directory.listSegmentRecords()) {
                 for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
                     storeEpoch(records, offset, decodeEpoch(records[offset + METADATA]) < checkpointEpoch ? 0 : 1);
                 }
@@ -531,7 +476,7 @@ public final class AccountTable extends Padded {
         /** Returns whether every segment has been scanned. */
         private boolean scanSegments(long slotBudget) {
             for (long remaining = slotBudget; remaining > 0 && nextPrefix < 1 << MAX_DEPTH; ) {
-                AccountSegment segment = segments[nextPrefix >>> (MAX_DEPTH - directoryDepth)];
+                AccountSegment segment = directory.getSegment(nextPrefix);
                 if (changedOffsets == null) {
                     scanRecords(segment.records);
                     remaining -= segment.getSlotCount();
@@ -581,7 +526,7 @@ public final class AccountTable extends Padded {
         /** Keeps a record that moves across the scan's progress from being missed or visited twice. */
         private void onRecordMoved(long[] records, int offset, int oldPrefix) {
             boolean wasScanned = oldPrefix < nextPrefix;
-            boolean isScanned = AccountPlacement.getPrefix(placement.hashNumber(~records[offset + KEY])) < nextPrefix;
+            boolean isScanned = directory.getPrefix(~records[offset + KEY]) < nextPrefix;
             if (isScanned && !wasScanned) {
                 visitRecord(records, offset);
             } else if (wasScanned && !isScanned) {
@@ -605,34 +550,6 @@ public final class AccountTable extends Padded {
         }
     }
 
-    private long getHomeSlot(long number) {
-        long hash = placement.hashNumber(number);
-        int index = getDirectoryIndex(hash);
-        return (long) index << 32 | AccountSegment.getHomeOffset(placement, segmentLayouts[index], number, hash);
-    }
-
-    private long probeFrom(long homeSlot, long number) {
-        long[] records = getRecords(homeSlot);
-        int offset = (int) homeSlot;
-        for (long key = records[offset]; key != 0; key = records[offset]) {
-            verifyRecord(records, offset);
-            if (key == ~number) {
-                return homeSlot >>> 32 << 32 | offset;
-            }
-            offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
-        }
-        verifyRecord(records, offset);
-        return -1;
-    }
-
-    private long[] getRecords(long slot) {
-        return segmentRecords[(int) (slot >>> 32)];
-    }
-
-    private int getDirectoryIndex(long hash) {
-        return (int) (hash >>> 1 >>> (63 - directoryDepth));
-    }
-
     private void prepareWrite(long slot) {
         long[] records = getRecords(slot);
         int offset = (int) slot;
@@ -646,69 +563,13 @@ public final class AccountTable extends Padded {
     }
 
     private void preserveRecord(long[] records, int offset) {
-        int prefix = AccountPlacement.getPrefix(placement.hashNumber(~records[offset + KEY]));
+        int prefix = directory.getPrefix(~records[offset + KEY]);
         for (int index = 0; index < activeSnapshots.size(); index++) {
             Snapshot snapshot = activeSnapshots.get(index);
             if (prefix >= snapshot.nextPrefix) {
                 snapshot.visitRecord(records, offset);
             }
         }
-    }
-
-    private void growSegment(long hash, AccountSegment segment) {
-        int count = segment.getAccountCount();
-        if (count <= maxSegmentAccounts || segment.depth == MAX_DEPTH) {
-            // Slack in a segment below the size that a split leaves costs little, and doubling saves rebuilds.
-            int slotCount = chooseSlotCount(hash, Math.max(count, Math.min(2 * count, maxSegmentAccounts / 2)));
-            installSegment(hash, segment.copyAccounts(0, 0, segment.depth, false, slotCount));
-            return;
-        }
-        if (segment.depth == directoryDepth) {
-            doubleDirectory();
-        }
-        long bit = Long.MIN_VALUE >>> segment.depth;
-        int upperCount = segment.countAccounts(bit, bit);
-        int depth = segment.depth + 1;
-        installSegment(hash | bit, segment.copyAccounts(bit, bit, depth, false, chooseSlotCount(hash + 1, upperCount)));
-        installSegment(
-                hash & ~bit, segment.copyAccounts(bit, 0, depth, false, chooseSlotCount(hash, count - upperCount)));
-    }
-
-    // Segments fill at the same rate, so the load after a rebuild varies to keep them from all growing at once.
-    private static int chooseSlotCount(long seed, int accountCount) {
-        double load = MIN_LOAD + (hashAccount(seed) & 0xFF) * (0.1 / 0xFF);
-        return (int) (accountCount / load) + MIN_SLOT_COUNT;
-    }
-
-    private void installSegment(long hash, AccountSegment segment) {
-        int span = 1 << (directoryDepth - segment.depth);
-        int first = getDirectoryIndex(hash) & -span;
-        for (int index = first; index < first + span; index++) {
-            setDirectoryEntry(index, segment);
-        }
-    }
-
-    private void doubleDirectory() {
-        AccountSegment[] previous = segments;
-        allocateDirectory(directoryDepth + 1);
-        for (int index = 0; index < segments.length; index++) {
-            setDirectoryEntry(index, previous[index / 2]);
-        }
-    }
-
-    private void allocateDirectory(int depth) {
-        directoryDepth = depth;
-        segments = new AccountSegment[1 << depth];
-        segmentRecords = new long[1 << depth][];
-        segmentChangedSlots = new long[1 << depth][];
-        segmentLayouts = new long[1 << depth];
-    }
-
-    private void setDirectoryEntry(int index, AccountSegment segment) {
-        segments[index] = segment;
-        segmentRecords[index] = segment.records;
-        segmentChangedSlots[index] = segment.changedSlots;
-        segmentLayouts[index] = segment.layout;
     }
 
     private static long encodeState(int state) {

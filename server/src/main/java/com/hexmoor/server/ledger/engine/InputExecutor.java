@@ -9,6 +9,7 @@ import com.hexmoor.server.ledger.engine.plan.PlanRunner;
 import com.hexmoor.server.ledger.engine.plan.ResultApplier;
 import com.hexmoor.server.ledger.engine.plan.SliceParser;
 import com.hexmoor.server.ledger.engine.plan.WorkerSelector;
+import com.hexmoor.server.ledger.engine.plan.Workspace;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.LogCursor;
@@ -29,9 +30,7 @@ final class InputExecutor {
     private final ResultApplier applier;
     private final PlanRunner runner;
     private final PlanPipeline pipeline;
-    private final PlanInput input = new PlanInput();
-    /** One for each slice of a call; the first is input. */
-    private final List<PlanInput> sliceInputs = new ArrayList<>(List.of(input));
+    private final long maxInputBytes;
 
     private final WorkerSelector selector = new WorkerSelector();
     private final boolean selectsWorkers;
@@ -53,6 +52,7 @@ final class InputExecutor {
         this.applier = applier;
         this.runner = runner;
         this.pipeline = pipeline;
+        maxInputBytes = runtime.getMemoryBytes() / 512;
         Settings settings = runtime.getCluster().settings();
         unhashed = new UnhashedInput(settings.get(SettingKeys.RESTORED_POSITION));
         parallelThreshold = LedgerEngine.getParallelThreshold(settings);
@@ -69,15 +69,6 @@ final class InputExecutor {
         return lastOperationPosition;
     }
 
-    /** Frees the arrays that large inputs left, as far as they exceed about maxSpareBytes. */
-    void trimSpare(long maxSpareBytes) {
-        long remainingBytes = maxSpareBytes;
-        for (PlanInput idle : sliceInputs) {
-            remainingBytes -= idle.trimArrays(remainingBytes);
-        }
-        pipeline.trimPlans(maxSpareBytes);
-    }
-
     void restoreCursor(LogCursor restored) {
         cursor = restored;
         markedPosition = cursor.position();
@@ -90,14 +81,12 @@ final class InputExecutor {
     }
 
     void executeSlices(List<SliceInput> slices, boolean mayUseWorkers) {
+        Workspace workspace = Workspace.getCurrent();
         var steps = new ArrayList<SliceStep>(slices.size());
         long startPosition = cursor.position();
         int byteCount = 0;
         for (SliceInput slice : slices) {
-            if (steps.size() == sliceInputs.size()) {
-                sliceInputs.add(new PlanInput());
-            }
-            steps.add(new SliceStep(slice, startPosition, sliceInputs.get(steps.size())));
+            steps.add(new SliceStep(slice, startPosition, workspace.getInput(steps.size())));
             startPosition = slice.end().position();
             byteCount += slice.items().getRemaining();
         }
@@ -108,6 +97,7 @@ final class InputExecutor {
             int remainingCount = step.slice.items().getRemaining() / LedgerEngine.TYPICAL_ITEM_BYTES;
             runSteps(steps, mayUseWorkers ? remainingCount : 0);
         }
+        workspace.trimInputs(steps.size(), maxInputBytes);
     }
 
     /** knownOutcomes gives the outcome with which a record is executed, which may be UNDECIDED. */
@@ -119,7 +109,8 @@ final class InputExecutor {
             long repairNanos,
             boolean mayUseWorkers,
             ToIntFunction<HistoryRecord> knownOutcomes) {
-        input.reset(bytes, inHistory, repairNanos);
+        Workspace workspace = Workspace.getCurrent();
+        PlanInput input = workspace.getInput(0).reset(bytes, inHistory, repairNanos);
         var record = new HistoryRecord();
         LogCursor end = cursor;
         for (int start = offset, next; start < offset + length; start = next) {
@@ -141,6 +132,7 @@ final class InputExecutor {
         }
         runSteps(List.of(new ParsedStep(input)), mayUseWorkers ? input.count : 0);
         finishInput(input, end);
+        workspace.trimInputs(1, maxInputBytes);
     }
 
     void applyResults(ByteReader results) {

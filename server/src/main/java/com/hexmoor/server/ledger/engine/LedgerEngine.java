@@ -8,8 +8,8 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.ledger.engine.plan.Decider;
+import com.hexmoor.server.ledger.engine.plan.LedgerIdentity;
 import com.hexmoor.server.ledger.engine.plan.OutcomeRecorder;
-import com.hexmoor.server.ledger.engine.plan.Plan;
 import com.hexmoor.server.ledger.engine.plan.PlanPipeline;
 import com.hexmoor.server.ledger.engine.plan.PlanRunner;
 import com.hexmoor.server.ledger.engine.plan.ResultApplier;
@@ -117,8 +117,9 @@ public final class LedgerEngine {
                 idIndex,
                 history,
                 runtime.getWorkers(),
-                () -> new Plan(ledger, ledgerCode, idKeys),
-                getParallelThreshold(settings));
+                new LedgerIdentity(ledger, ledgerCode, idKeys.hasher()),
+                getParallelThreshold(settings),
+                runtime.getMemoryBytes() / 128);
         inputs = new InputExecutor(runtime, history, graph, applier, runner, pipeline);
         inputs.boundaries.addListener(hashRangePositions - 1, hashRangePositions, this::hashAccounts);
     }
@@ -441,7 +442,6 @@ public final class LedgerEngine {
                     / 128
                     / Math.max(1, runtime.getSelf().ledgers().size());
             graph.trimSpare(maxSpareBytes);
-            inputs.trimSpare(maxSpareBytes);
         }
         return Math.min(deadline, captures.doWork(nowNanos));
     }

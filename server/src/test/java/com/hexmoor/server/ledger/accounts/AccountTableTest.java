@@ -266,7 +266,7 @@ class AccountTableTest {
         AccountTable table = createCheckpointedTable(1000);
         if (losesMark) {
             table.addToBalance(table.find(7), 1);
-            Arrays.stream(FieldSupport.extraction().fieldValue("segmentChangedSlots", long[][].class, table))
+            Arrays.stream(FieldSupport.extraction().fieldValue("directory.segmentChangedSlots", long[][].class, table))
                     .forEach(changedSlots -> Arrays.fill(changedSlots, 0));
         } else {
             table.preserveForSnapshots(new long[] {table.find(7)}, 1);
@@ -304,6 +304,10 @@ class AccountTableTest {
                 flipBit(table, table.insert(number, 100, 5, 1), bit);
                 assertThatThrownBy(() -> table.find(number)).isInstanceOf(CorruptDataException.class);
                 assertThatThrownBy(() -> table.findAll(new long[] {number}, new long[1], 0, 1))
+                        .isInstanceOf(CorruptDataException.class);
+                var slots = new long[1];
+                table.locateAll(new long[] {number}, slots, 1);
+                assertThatThrownBy(() -> table.verifySlots(new long[] {number}, slots, 1))
                         .isInstanceOf(CorruptDataException.class);
             }
         }
@@ -354,7 +358,7 @@ class AccountTableTest {
     }
 
     private static void flipBit(AccountTable table, long slot, int bit) {
-        long[][] records = FieldSupport.extraction().fieldValue("segmentRecords", long[][].class, table);
+        long[][] records = FieldSupport.extraction().fieldValue("directory.segmentRecords", long[][].class, table);
         records[(int) (slot >>> 32)][(int) slot + bit / Long.SIZE] ^= 1L << (bit % Long.SIZE);
     }
 

@@ -73,21 +73,19 @@ final class OrdinaryTransfers {
         PlanChecks checks = plan.checks;
         boolean awaitsOtherLedgers = participantCount > 1 && !plan.isRecord(operation);
         long accountFilter = 0;
-        int amountOffset = 0;
-        int sign = 0;
+        long legAmount = 0;
         for (int leg = 0; leg < legCount; leg++) {
             int header = bytes[offset] & 0xFF;
             int accountOffset = offset + 1;
             offset = Varints.findEnd(bytes, accountOffset);
-            sign = -sign;
+            legAmount = -legAmount;
             if ((header & TransferDefinition.NEGATES_PREVIOUS) == 0) {
-                sign = 1;
-                amountOffset = offset;
+                legAmount = Varints.decodeSigned(bytes, offset);
                 offset = Varints.findEnd(bytes, offset);
             }
             if ((header & ~TransferDefinition.NEGATES_PREVIOUS) == idRank) {
                 long account = Varints.decode(bytes, accountOffset);
-                long amount = sign * Varints.decodeSigned(bytes, amountOffset);
+                long amount = legAmount;
                 int earlier = (accountFilter >>> account & 1) == 0 ? -1 : checks.findAccount(account, firstLeg, check);
                 accountFilter |= 1L << account;
                 if (earlier < 0) {

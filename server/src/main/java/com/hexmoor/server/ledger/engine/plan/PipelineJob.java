@@ -23,7 +23,9 @@ final class PipelineJob {
     /** The operations of one plan start at firstIndex of input. */
     private record PlanRange(PlanInput input, int firstIndex) {}
 
+    static final boolean LOC = Boolean.getBoolean("loc");
     private final PlanPipeline pipeline;
+    private final Workspace workspace = Workspace.getCurrent();
     private final WorkerPool workers;
     private final List<? extends PlanPipeline.Step> steps;
     private final int planOperationCount;
@@ -34,6 +36,9 @@ final class PipelineJob {
 
     /** For each element of the ring, 1 plus the number of the last plan that was decoded into it. */
     private final AtomicIntegerArray decodedLimits;
+
+    /** Like decodedLimits, for the plans that have only transfers. It is set before their accounts are located. */
+    private final AtomicIntegerArray transferLimits;
 
     private final AtomicBoolean isParsingTaken = new AtomicBoolean();
     private final AtomicBoolean isClaiming = new AtomicBoolean();
@@ -59,6 +64,7 @@ final class PipelineJob {
         this.planOperationCount = planOperationCount;
         this.ringLength = ringLength;
         decodedLimits = new AtomicIntegerArray(ringLength);
+        transferLimits = new AtomicIntegerArray(ringLength);
     }
 
     void runTask(int task) {
@@ -88,9 +94,9 @@ final class PipelineJob {
                 if (!prepareThrough(planNumber)) {
                     return;
                 }
-                Plan plan = pipeline.getPlan(planNumber);
+                Plan plan = getPlan(planNumber);
                 plan.prefetchDecoded();
-                pipeline.runner.runPlan(plan);
+                pipeline.runner.runPlan(plan, workspace);
                 runCount = planNumber + 1;
             }
             step.afterPlans();
@@ -100,7 +106,7 @@ final class PipelineJob {
     /** Helps the workers until the plan's ids are claimed. Returns false if another task has failed. */
     private boolean prepareThrough(int planNumber) {
         while (claimedCount <= planNumber && !hasFailed) {
-            if (!claimPlansThrough(planNumber) && !decodeNextPlan()) {
+            if (!claimPlansThrough(planNumber) && !decodeNextPlan(false)) {
                 waitUntil(() -> claimedCount > planNumber || canClaim());
             }
         }
@@ -110,7 +116,7 @@ final class PipelineJob {
     /** A full ring shows that one worker is enough, so only the claiming one waits. */
     private void preparePlans(boolean claims) {
         while (claimedCount < ranges.size() && !hasFailed) {
-            if ((claims && claimPlansThrough(Integer.MAX_VALUE)) || decodeNextPlan()) {
+            if ((claims && claimPlansThrough(Integer.MAX_VALUE)) || decodeNextPlan(LOC)) {
                 continue;
             }
             if (!claims || !hasRunningStarted) {
@@ -136,21 +142,42 @@ final class PipelineJob {
         return !hasFailed;
     }
 
+    private Plan getPlan(int planNumber) {
+        return workspace.getPlan(planNumber % ringLength);
+    }
+
     private boolean canDecode(int planNumber) {
         return planNumber < ranges.size() && planNumber < runCount + ringLength;
     }
 
     /** Returns whether there was a plan to decode. */
-    private boolean decodeNextPlan() {
+    private boolean decodeNextPlan(boolean locatesAccounts) {
         for (int planNumber = takenCount.get(); canDecode(planNumber); planNumber = takenCount.get()) {
             if (takenCount.compareAndSet(planNumber, planNumber + 1)) {
                 PlanRange range = ranges.get(planNumber);
-                pipeline.decodePlan(planNumber, range.input, range.firstIndex, planOperationCount);
+                Plan plan = getPlan(planNumber);
+                pipeline.decodePlan(plan, range.input, range.firstIndex, planOperationCount);
+                if (plan.hasOnlyTransfers) {
+                    transferLimits.set(planNumber % ringLength, planNumber + 1);
+                }
+                if (locatesAccounts && awaitsOnlyTransfers(planNumber)) {
+                    plan.checks.locateAccounts(pipeline.runner.accounts.table, plan.getCheckStart(plan.operationCount));
+                }
                 decodedLimits.set(planNumber % ringLength, planNumber + 1);
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether it is known that no plan through lastNumber will yet open an account, which moves others. */
+    private boolean awaitsOnlyTransfers(int lastNumber) {
+        for (int planNumber = runCount; planNumber <= lastNumber; planNumber++) {
+            if (transferLimits.get(planNumber % ringLength) != planNumber + 1) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean isDecoded(int planNumber) {
@@ -167,7 +194,7 @@ final class PipelineJob {
             return false;
         }
         for (int planNumber = claimedCount; planNumber <= lastNumber && isDecoded(planNumber); planNumber++) {
-            Plan plan = pipeline.getPlan(planNumber);
+            Plan plan = getPlan(planNumber);
             plan.prefetchIds();
             pipeline.idChecker.claimIds(plan);
             claimedCount = planNumber + 1;

@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.engine.plan;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.files.SipHashBatch;
 import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.ledger.history.History;
@@ -17,7 +18,10 @@ import java.util.Arrays;
  * A run of consecutive operations, decoded into their checks on one ledger. One thread decodes each plan. An operation
  * is named by its index in the plan, which is its index in the input less firstIndex.
  */
-public final class Plan extends Padded {
+final class Plan extends Padded {
+    /** Small enough that a plan and the cache lines that it prefetches stay in the first-level cache or near it. */
+    static final int MAX_OPERATIONS = 128;
+
     // An operation's route. PlanRunner computes with DIRECT and REMOTE, which must differ by 1.
     /** It commits if its checks pass. */
     static final byte DIRECT = 0;
@@ -66,20 +70,17 @@ public final class Plan extends Padded {
     /** For the REMOTE route. */
     long[] packedParticipants = {};
 
-    final int ledger;
-    final PlanDecoder decoder;
-    private final SipHashBatch idHasher;
+    // Buffers of PlanRunner, which all plans of a Workspace share.
+    int[] outcomes = {};
+    int[] selectedOperations = {};
+
+    int ledger;
+    final PlanDecoder decoder = new PlanDecoder(this);
+    private final SipHashBatch idHasher = new SipHashBatch();
     private int[] descriptors = {};
 
     /** An operation's checks are those from its element of this array to the next. */
     private int[] checkStarts = {0};
-
-    public Plan(int ledger, String ledgerCode, IdKeys idKeys) {
-
-        this.ledger = ledger;
-        idHasher = new SipHashBatch(idKeys.hasher());
-        decoder = new PlanDecoder(this, ledgerCode);
-    }
 
     long getPosition(int operation) {
         return input.positions[firstIndex + operation];
@@ -178,12 +179,14 @@ public final class Plan extends Padded {
     }
 
     /** Prepares for {@link PlanDecoder}. */
-    void reset(PlanInput newInput, int newFirstIndex, int count) {
+    void reset(int newLedger, PlanInput newInput, int newFirstIndex, int count) {
+        ledger = newLedger;
         input = newInput;
         firstIndex = newFirstIndex;
         operationCount = count;
         hasOnlyTransfers = true;
         hasKnownOutcomes = false;
+        checks.isLocated = false;
         if (count > routes.length) {
             growOperations(count);
         }
@@ -202,8 +205,8 @@ public final class Plan extends Padded {
     }
 
     /** Sets idHashes to {@link IdKeys#hashKey} of the decoded ids. */
-    void hashIds() {
-        idHasher.hashTriples(idFields, idHashes, operationCount);
+    void hashIds(SipHash hasher) {
+        idHasher.hashTriples(hasher, idFields, idHashes, operationCount);
     }
 
     void setId(int operation, long space, long high, long low) {

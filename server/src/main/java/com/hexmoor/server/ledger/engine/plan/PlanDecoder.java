@@ -17,25 +17,23 @@ import java.util.Objects;
 /** Fills a plan with the ids and checks of its operations. {@link OrdinaryTransfers} takes nearly all of them. */
 final class PlanDecoder {
     private final Plan plan;
-    private final String ledgerCode;
     private final Operation decoded = new Operation();
 
-    PlanDecoder(Plan plan, String ledgerCode) {
+    PlanDecoder(Plan plan) {
         this.plan = plan;
-        this.ledgerCode = ledgerCode;
     }
 
-    void decodeOperations() {
+    void decodeOperations(LedgerIdentity ledger) {
         for (int operation = 0; operation < plan.operationCount; operation++) {
             if (!OrdinaryTransfers.tryDecode(plan, operation)) {
-                decodeOperation(operation);
+                decodeOperation(operation, ledger.code());
             }
         }
-        plan.hashIds();
+        plan.hashIds(ledger.idHasher());
     }
 
     /** Decodes an operation of any kind. */
-    void decodeOperation(int operation) {
+    void decodeOperation(int operation, String ledgerCode) {
         ByteReader reader = plan.wrapPayload(operation, new ByteReader(plan.input.bytes));
         long principal = RecordPayload.decodeOperation(reader, decoded);
         decoded.applyBatchTime(plan.getTimeMillis(operation));
@@ -54,7 +52,7 @@ final class PlanDecoder {
         } else if (decoded.updatesAccount()) {
             checkLimit = planAccountCheck(checkLimit, PlanChecks.UPDATE, 0);
         } else if (decoded.createsLedger()) {
-            checkLedgerCreation();
+            checkLedgerCreation(ledgerCode);
         }
         byte route = Plan.DIRECT;
         int idRank = 0;
@@ -124,7 +122,7 @@ final class PlanDecoder {
         return checkIndex + 1;
     }
 
-    private void checkLedgerCreation() {
+    private void checkLedgerCreation(String ledgerCode) {
         plan.hasOnlyTransfers = false;
         String createdCode = decoded.getText();
         if (!createdCode.equals(ledgerCode)) {

@@ -33,9 +33,6 @@ public final class PlanRunner extends Padded {
     private long checkCount;
 
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
-    private PlanChecks lastChecks = new PlanChecks(0);
-    private int[] selectedOperations = {};
-    private int[] outcomes = {};
 
     public PlanRunner(
             Accounts accounts,
@@ -65,15 +62,10 @@ public final class PlanRunner extends Padded {
         return checkCount;
     }
 
-    void runPlan(Plan plan) {
+    void runPlan(Plan plan, Workspace workspace) {
         checkCount += plan.getCheckStart(plan.operationCount);
-        plan.checks.startExecution(lastChecks);
-        lastChecks = plan.checks;
+        workspace.startExecution(plan);
         ordinaryChecks.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
-        if (outcomes.length < plan.operationCount) {
-            outcomes = new int[plan.routes.length];
-            selectedOperations = new int[plan.routes.length];
-        }
         firstUnrecorded = 0;
         for (int operation = 0, ordinaryLimit = 0; operation < plan.operationCount; operation++) {
             if (operation >= ordinaryLimit) {
@@ -100,6 +92,7 @@ public final class PlanRunner extends Padded {
                 releaseDebits(plan, predictor);
             }
         }
+        workspace.finishExecution(plan);
     }
 
     /** Ends the reservations of plan's debits, which the accounts' bounds now include. */
@@ -124,6 +117,7 @@ public final class PlanRunner extends Padded {
     private int runOrdinaryOperations(Plan plan, int start, int limit) {
         PlanChecks checks = plan.checks;
         int checkLimit = ordinaryChecks.addLegs(checks, plan.getCheckStart(start), plan.getCheckStart(limit));
+        int[] selectedOperations = plan.selectedOperations;
         int end = start;
         int remoteCount = 0;
         for (; end < limit && plan.getCheckLimit(end) <= checkLimit; end++) {
@@ -175,6 +169,7 @@ public final class PlanRunner extends Padded {
 
     /** Stores, counts and publishes the outcomes of the DIRECT operations in [start, limit). The others must be REMOTE. */
     private void recordCommits(Plan plan, int start, int limit) {
+        int[] outcomes = plan.outcomes;
         long hashSum = 0;
         int committedCount = 0;
         for (int operation = start; operation < limit; operation++) {

@@ -25,12 +25,9 @@ public final class DecidedAccounts {
     public DecidedAccounts(long position, Accounts accounts, DependencyGraph graph) {
         this.position = position;
         graph.resolveDecidedChecks();
-        long sum = accounts.getHash() + accounts.openHolds.getHash();
-        for (long account : accounts.sums.listAllAccounts()) {
-            sum += StateHashes.hashAmount(
-                    account, accounts.computeDecidedBalance(account) - accounts.getBalance(account));
-        }
-        hash = sum;
+        hash = accounts.getHash()
+                + accounts.openHolds.getHash()
+                - accounts.sums.hashUndecidedAmounts(StateHashes::hashAmount);
         undecidedPositions = graph.listUndecidedPositions();
     }
 

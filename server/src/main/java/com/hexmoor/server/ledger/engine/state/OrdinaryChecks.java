@@ -24,7 +24,12 @@ public final class OrdinaryChecks extends Padded {
 
     /** Sets the slots of the first count checks, loads their accounts, and prepares those for writes. */
     public void prepareChecks(PlanChecks checks, int count) {
-        table.findAll(checks.accounts, checks.slots, 0, count);
+        if (checks.isLocated) {
+            System.arraycopy(checks.locatedSlots, 0, checks.slots, 0, count);
+            table.verifySlots(checks.accounts, checks.slots, count);
+        } else {
+            table.findAll(checks.accounts, checks.slots, 0, count);
+        }
         table.preserveForSnapshots(checks.slots, count);
     }
 
@@ -40,9 +45,11 @@ public final class OrdinaryChecks extends Padded {
      * returns the index after them. {@link #completeLegs} must follow.
      */
     public int addLegs(PlanChecks checks, int start, int limit) {
-        int check = start;
-        while (check < limit && tryAddLeg(checks, check)) {
-            check++;
+        int check = addNonzeroLegs(checks, start, limit);
+        // A condition or a netted leg changes no account.
+        while (check < limit && checks.amounts[check] == 0 && accounts.evaluate(checks, check) >= 0) {
+            checks.handles[check] = PlanChecks.NO_HANDLE;
+            check = addNonzeroLegs(checks, check + 1, limit);
         }
         return check;
     }
@@ -57,30 +64,35 @@ public final class OrdinaryChecks extends Padded {
         }
     }
 
-    private boolean tryAddLeg(PlanChecks checks, int check) {
-        long amount = checks.amounts[check];
-        if (amount == 0) {
-            // A condition or a netted leg changes no account.
-            checks.handles[check] = PlanChecks.NO_HANDLE;
-            return accounts.evaluate(checks, check) >= 0;
+    /** Like {@link #addLegs}, but also stops at a check without an amount. The loop has no call, so its values stay in registers. */
+    private int addNonzeroLegs(PlanChecks checks, int start, int limit) {
+        long[] numbers = checks.accounts;
+        long[] amounts = checks.amounts;
+        long[] slots = checks.slots;
+        for (int check = start; check < limit; check++) {
+            long amount = amounts[check];
+            long slot = slots[check];
+            if (amount == 0 || slot < 0) {
+                return check;
+            }
+            long[] records = table.getRecords(slot);
+            int offset = (int) slot;
+            int tag = sums.resolveTag(AccountTable.getTag(records, offset), numbers[check]);
+            long lowestBalance = sums.getLowestBalance(tag, AccountTable.getBalance(records, offset));
+            long overdraftLimit = AccountTable.getOverdraftLimit(records, offset);
+            if (AccountTable.getState(records, offset) != Operation.STATE_OPEN
+                    || !sums.acceptsUnorderedLeg(tag)
+                    || !BalanceCheck.passesAtLowerBound(lowestBalance, overdraftLimit, amount)) {
+                return check;
+            }
+            if (checks.awaitsOtherLedgers(check)) {
+                checks.reads[check] = LegRead.encodePassingLeg(lowestBalance, overdraftLimit, amount);
+                tag = tag == 0 ? sums.createTag(numbers[check]) : tag;
+                checks.handles[check] = sums.addUnorderedLeg(tag, amount);
+            }
+            table.addUnhashed(records, offset, amount, tag);
         }
-        long slot = checks.slots[check];
-        if (slot < 0 || table.getState(slot) != Operation.STATE_OPEN) {
-            return false;
-        }
-        int tag = accounts.getTag(checks.accounts[check], slot);
-        long lowestBalance = sums.getLowestBalance(tag, table.getBalance(slot));
-        long overdraftLimit = table.getOverdraftLimit(slot);
-        if (!sums.acceptsUnorderedLeg(tag) || !BalanceCheck.passesAtLowerBound(lowestBalance, overdraftLimit, amount)) {
-            return false;
-        }
-        if (checks.awaitsOtherLedgers(check)) {
-            checks.reads[check] = LegRead.encodePassingLeg(lowestBalance, overdraftLimit, amount);
-            tag = tag == 0 ? sums.createTag(checks.accounts[check]) : tag;
-            checks.handles[check] = sums.addUnorderedLeg(tag, amount);
-        }
-        table.addUnhashed(slot, amount, tag);
-        return true;
+        return limit;
     }
 
     private void removeLeg(PlanChecks checks, int check) {

@@ -11,7 +11,6 @@ import com.hexmoor.server.ledger.engine.state.PlanChecks;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.PendingSums;
 import com.hexmoor.server.scheduling.rules.BalanceCheck;
-import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,7 +40,7 @@ class OrdinaryTransfersTest {
             if (OrdinaryTransfers.tryDecode(actual, 0)) {
                 ordinaryCount++;
                 Plan expected = createPlan(ledger, input);
-                expected.decoder.decodeOperation(0);
+                expected.decoder.decodeOperation(0, "USD");
                 assertThat(listFields(actual)).as("sample %d", sample).isEqualTo(listFields(expected));
             }
         }
@@ -67,13 +66,13 @@ class OrdinaryTransfersTest {
     }
 
     private static Plan createPlan(int ledger, PlanInput input) {
-        var plan = new Plan(ledger, "USD", new IdKeys(new SipHash(1, 2)));
-        plan.reset(input, 0, 1);
+        var plan = new Plan();
+        plan.reset(ledger, input, 0, 1);
         return plan;
     }
 
     private static List<Object> listFields(Plan plan) {
-        plan.hashIds();
+        plan.hashIds(new SipHash(1, 2));
         var fields = new ArrayList<Object>(List.of(
                 Arrays.toString(plan.idFields),
                 plan.idHashes[0],
