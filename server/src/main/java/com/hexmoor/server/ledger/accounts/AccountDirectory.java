@@ -61,32 +61,6 @@ final class AccountDirectory extends Padded {
         }
     }
 
-    long locateAll(long[] numbers, long[] slots, int count) {
-        long sum = loadHomeSlots(numbers, slots, 0, count);
-        for (int item = 0; item < count; item++) {
-            slots[item] = probeKeysFrom(slots[item], numbers[item]);
-        }
-        return sum;
-    }
-
-    void verifySlots(long[] numbers, long[] slots, int count) {
-        long sum = 0;
-        for (int item = 0; item < count; item++) {
-            long slot = Math.max(0, slots[item]);
-            long[] records = getRecords(slot);
-            sum += records[(int) slot + KEY] + records[(int) slot + METADATA];
-        }
-        prefetchSum = sum;
-        for (int item = 0; item < count; item++) {
-            if (slots[item] >= 0) {
-                verifyRecord(getRecords(slots[item]), (int) slots[item]);
-            } else {
-                // The account seems absent if its key is damaged.
-                slots[item] = find(numbers[item]);
-            }
-        }
-    }
-
     long[] getRecords(long slot) {
         return segmentRecords[(int) (slot >>> 32)];
     }
@@ -211,18 +185,6 @@ final class AccountDirectory extends Padded {
             offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
         }
         verifyRecord(records, offset);
-        return -1;
-    }
-
-    private long probeKeysFrom(long homeSlot, long number) {
-        long[] records = getRecords(homeSlot);
-        int offset = (int) homeSlot;
-        for (long key = records[offset]; key != 0; key = records[offset]) {
-            if (key == ~number) {
-                return homeSlot >>> 32 << 32 | offset;
-            }
-            offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
-        }
         return -1;
     }
 

@@ -24,7 +24,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ledger's accounts, for one thread at a time except where stated. An {@link AccountDirectory} places their records.
+ * A ledger's accounts, for one thread at a time. An {@link AccountDirectory} places their records.
  *
  * <p>A slot's balance is the {@link AccountRecord#available} amount. The amounts of open holds are in a map beside the slots,
  * so other accounts take no memory for them.
@@ -100,19 +100,6 @@ public final class AccountTable extends Padded {
      */
     public void findAll(long[] numbers, long[] slots, int start, int limit) {
         directory.findAll(numbers, slots, start, limit);
-    }
-
-    /**
-     * Like {@link #findAll} for the first count numbers, but reads only keys. Other threads may use the table meanwhile, except for
-     * {@link #insert}. {@link #verifySlots} must follow, and the caller must consume the result.
-     */
-    public long locateAll(long[] numbers, long[] slots, int count) {
-        return directory.locateAll(numbers, slots, count);
-    }
-
-    /** Loads the records that {@link #locateAll} has found, and makes the checks of {@link #findAll}. */
-    public void verifySlots(long[] numbers, long[] slots, int count) {
-        directory.verifySlots(numbers, slots, count);
     }
 
     /** Returns the array that has the record of slot, at the offset in the slot's low half. A short loop then indexes the directory once. */

@@ -305,10 +305,6 @@ class AccountTableTest {
                 assertThatThrownBy(() -> table.find(number)).isInstanceOf(CorruptDataException.class);
                 assertThatThrownBy(() -> table.findAll(new long[] {number}, new long[1], 0, 1))
                         .isInstanceOf(CorruptDataException.class);
-                var slots = new long[1];
-                table.locateAll(new long[] {number}, slots, 1);
-                assertThatThrownBy(() -> table.verifySlots(new long[] {number}, slots, 1))
-                        .isInstanceOf(CorruptDataException.class);
             }
         }
     }

@@ -23,7 +23,6 @@ final class PipelineJob {
     /** The operations of one plan start at firstIndex of input. */
     private record PlanRange(PlanInput input, int firstIndex) {}
 
-    static final boolean LOC = Boolean.getBoolean("loc");
     private final PlanPipeline pipeline;
     private final Workspace workspace = Workspace.getCurrent();
     private final WorkerPool workers;
@@ -36,9 +35,6 @@ final class PipelineJob {
 
     /** For each element of the ring, 1 plus the number of the last plan that was decoded into it. */
     private final AtomicIntegerArray decodedLimits;
-
-    /** Like decodedLimits, for the plans that have only transfers. It is set before their accounts are located. */
-    private final AtomicIntegerArray transferLimits;
 
     private final AtomicBoolean isParsingTaken = new AtomicBoolean();
     private final AtomicBoolean isClaiming = new AtomicBoolean();
@@ -64,7 +60,6 @@ final class PipelineJob {
         this.planOperationCount = planOperationCount;
         this.ringLength = ringLength;
         decodedLimits = new AtomicIntegerArray(ringLength);
-        transferLimits = new AtomicIntegerArray(ringLength);
     }
 
     void runTask(int task) {
@@ -106,7 +101,7 @@ final class PipelineJob {
     /** Helps the workers until the plan's ids are claimed. Returns false if another task has failed. */
     private boolean prepareThrough(int planNumber) {
         while (claimedCount <= planNumber && !hasFailed) {
-            if (!claimPlansThrough(planNumber) && !decodeNextPlan(false)) {
+            if (!claimPlansThrough(planNumber) && !decodeNextPlan()) {
                 waitUntil(() -> claimedCount > planNumber || canClaim());
             }
         }
@@ -116,7 +111,7 @@ final class PipelineJob {
     /** A full ring shows that one worker is enough, so only the claiming one waits. */
     private void preparePlans(boolean claims) {
         while (claimedCount < ranges.size() && !hasFailed) {
-            if ((claims && claimPlansThrough(Integer.MAX_VALUE)) || decodeNextPlan(LOC)) {
+            if ((claims && claimPlansThrough(Integer.MAX_VALUE)) || decodeNextPlan()) {
                 continue;
             }
             if (!claims || !hasRunningStarted) {
@@ -151,33 +146,16 @@ final class PipelineJob {
     }
 
     /** Returns whether there was a plan to decode. */
-    private boolean decodeNextPlan(boolean locatesAccounts) {
+    private boolean decodeNextPlan() {
         for (int planNumber = takenCount.get(); canDecode(planNumber); planNumber = takenCount.get()) {
             if (takenCount.compareAndSet(planNumber, planNumber + 1)) {
                 PlanRange range = ranges.get(planNumber);
-                Plan plan = getPlan(planNumber);
-                pipeline.decodePlan(plan, range.input, range.firstIndex, planOperationCount);
-                if (plan.hasOnlyTransfers) {
-                    transferLimits.set(planNumber % ringLength, planNumber + 1);
-                }
-                if (locatesAccounts && awaitsOnlyTransfers(planNumber)) {
-                    plan.checks.locateAccounts(pipeline.runner.accounts.table, plan.getCheckStart(plan.operationCount));
-                }
+                pipeline.decodePlan(getPlan(planNumber), range.input, range.firstIndex, planOperationCount);
                 decodedLimits.set(planNumber % ringLength, planNumber + 1);
                 return true;
             }
         }
         return false;
-    }
-
-    /** Returns whether it is known that no plan through lastNumber will yet open an account, which moves others. */
-    private boolean awaitsOnlyTransfers(int lastNumber) {
-        for (int planNumber = runCount; planNumber <= lastNumber; planNumber++) {
-            if (transferLimits.get(planNumber % ringLength) != planNumber + 1) {
-                return false;
-            }
-        }
-        return true;
     }
 
     private boolean isDecoded(int planNumber) {

@@ -186,7 +186,6 @@ final class Plan extends Padded {
         operationCount = count;
         hasOnlyTransfers = true;
         hasKnownOutcomes = false;
-        checks.isLocated = false;
         if (count > routes.length) {
             growOperations(count);
         }

@@ -17,7 +17,7 @@ public final class PlanPipeline {
     private static final int MIN_RING_PLANS = 4;
 
     /** Claiming and decoding each take less time than running, so further workers would only wait. */
-    private static final int MAX_PREPARING_WORKERS = Integer.getInteger("prep", 2);
+    private static final int MAX_PREPARING_WORKERS = 2;
 
     /** One input, with the work around it. */
     public interface Step {

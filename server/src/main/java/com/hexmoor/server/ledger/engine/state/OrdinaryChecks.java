@@ -24,12 +24,7 @@ public final class OrdinaryChecks extends Padded {
 
     /** Sets the slots of the first count checks, loads their accounts, and prepares those for writes. */
     public void prepareChecks(PlanChecks checks, int count) {
-        if (checks.isLocated) {
-            System.arraycopy(checks.locatedSlots, 0, checks.slots, 0, count);
-            table.verifySlots(checks.accounts, checks.slots, count);
-        } else {
-            table.findAll(checks.accounts, checks.slots, 0, count);
-        }
+        table.findAll(checks.accounts, checks.slots, 0, count);
         table.preserveForSnapshots(checks.slots, count);
     }
 

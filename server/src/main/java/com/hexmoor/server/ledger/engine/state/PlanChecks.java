@@ -1,6 +1,5 @@
 package com.hexmoor.server.ledger.engine.state;
 
-import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.scheduling.HoldChange;
 import java.util.Arrays;
@@ -31,14 +30,6 @@ public final class PlanChecks {
     /** What a leg adds to the available amount, or an opening balance; otherwise 0. */
     public final long[] amounts;
 
-    /** The slots that a worker has located after decoding; valid if isLocated. */
-    long[] locatedSlots = {};
-
-    public boolean isLocated;
-
-    /** Keeps the prefetching loads from being optimized away. */
-    long prefetchSum;
-
     // Written by execution. All plans of a ledger share these arrays, which therefore stay in the running thread's
     // cache.
     public long[] slots = {};
@@ -65,15 +56,6 @@ public final class PlanChecks {
         slots = isLargeEnough ? previous.slots : new long[accounts.length];
         reads = isLargeEnough ? previous.reads : new long[accounts.length];
         handles = isLargeEnough ? previous.handles : new int[accounts.length];
-    }
-
-    /** Looks up the accounts of the first count checks, on any thread. table must get no new account until the checks have run. */
-    public void locateAccounts(AccountTable table, int count) {
-        if (locatedSlots.length < count) {
-            locatedSlots = new long[accounts.length];
-        }
-        prefetchSum = table.locateAll(accounts, locatedSlots, count);
-        isLocated = true;
     }
 
     /** Returns a larger copy of what decoding has written. */
