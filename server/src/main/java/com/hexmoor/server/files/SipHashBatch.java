@@ -21,13 +21,18 @@ public final class SipHashBatch {
     private static final int V3 = 3 * LANE_COUNT;
     private static final int WORD = 4 * LANE_COUNT;
 
+    private final SipHash hasher;
     private long[] state = {};
 
+    public SipHashBatch(SipHash hasher) {
+        this.hasher = hasher;
+    }
+
     /** Sets the first count hashes to those of the consecutive triples in words. */
-    public void hashTriples(SipHash hasher, long[] words, long[] hashes, int count) {
+    public void hashTriples(long[] words, long[] hashes, int count) {
         int start = 0;
         for (; count - start >= MIN_VECTOR_COUNT; start += LANE_COUNT) {
-            hashLanes(hasher, words, hashes, start, Math.min(LANE_COUNT, count - start));
+            hashLanes(words, hashes, start, Math.min(LANE_COUNT, count - start));
         }
         for (int index = start; index < count; index++) {
             int offset = WORD_COUNT * index;
@@ -35,7 +40,7 @@ public final class SipHashBatch {
         }
     }
 
-    private void hashLanes(SipHash hasher, long[] words, long[] hashes, int start, int count) {
+    private void hashLanes(long[] words, long[] hashes, int start, int count) {
         if (state.length == 0) {
             state = new long[WORD + LANE_COUNT];
         }

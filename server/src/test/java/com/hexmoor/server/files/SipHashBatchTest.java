@@ -12,13 +12,13 @@ class SipHashBatchTest {
     void hashesEqualThoseOfSingleInputs() {
         var random = new Random(1);
         var hasher = new SipHash(random.nextLong(), random.nextLong());
-        var batch = new SipHashBatch();
+        var batch = new SipHashBatch(hasher);
         for (int sample = 0; sample < 10_000; sample++) {
             int count = sample % 300;
             long[] words = random.longs(3L * count).toArray();
             long[] hashes = new long[count];
 
-            batch.hashTriples(hasher, words, hashes, count);
+            batch.hashTriples(words, hashes, count);
 
             assertThat(hashes)
                     .isEqualTo(IntStream.range(0, count)

@@ -76,7 +76,8 @@ final class Plan extends Padded {
 
     int ledger;
     final PlanDecoder decoder = new PlanDecoder(this);
-    private final SipHashBatch idHasher = new SipHashBatch();
+    private SipHash idHasher = new SipHash(0, 0);
+    private SipHashBatch idBatch = new SipHashBatch(idHasher);
     private int[] descriptors = {};
 
     /** An operation's checks are those from its element of this array to the next. */
@@ -205,7 +206,11 @@ final class Plan extends Padded {
 
     /** Sets idHashes to {@link IdKeys#hashKey} of the decoded ids. */
     void hashIds(SipHash hasher) {
-        idHasher.hashTriples(hasher, idFields, idHashes, operationCount);
+        if (!hasher.equals(idHasher)) {
+            idHasher = hasher;
+            idBatch = new SipHashBatch(hasher);
+        }
+        idBatch.hashTriples(idFields, idHashes, operationCount);
     }
 
     void setId(int operation, long space, long high, long low) {

@@ -56,12 +56,12 @@ public final class PlanRunner extends Padded {
         graph.drain();
     }
 
-    /** plan must lie in one range of the outcome hash. */
     /** Returns the number of checks of this ledger in all plans so far. */
     public long getCheckCount() {
         return checkCount;
     }
 
+    /** plan must lie in one range of the outcome hash. */
     void runPlan(Plan plan, Workspace workspace) {
         checkCount += plan.getCheckStart(plan.operationCount);
         workspace.startExecution(plan);
