@@ -25,6 +25,7 @@ final class IntervalVerifier {
     /** By partition number. */
     private final TreeMap<Long, List<IdInterval>> openIntervals = new TreeMap<>();
 
+    private final List<IdInterval> sealedIntervals = new ArrayList<>();
     private final List<IdInterval> localIntervals = new ArrayList<>();
     private final BitSet coldTags = new BitSet();
     private List<IdSummary.Child> roots = List.of();
@@ -61,8 +62,7 @@ final class IntervalVerifier {
         List<IdSummary.Child> newRoots = manifest.openSummaryNames.stream()
                 .flatMap(name -> readChildren(name).stream())
                 .toList();
-        newRoots.forEach(
-                root -> requireCover(manifest.sealedIntervals, root.intervals().asList()));
+
         roots.forEach(root -> verifySubtree(newRoots, root));
         Map<Long, IdIntervals> stored = new TreeMap<>();
         manifest.decodeHistograms(Integer.MAX_VALUE)
@@ -75,6 +75,7 @@ final class IntervalVerifier {
                 verifySealedIds(newRoots, lastPosition, parts);
             }
         });
+        requireCover(manifest.sealedIntervals, sealedIntervals);
         requireCover(manifest.localIntervals, localIntervals);
         coldTags.andNot(manifest.coldTags);
         if (!coldTags.isEmpty()) {
@@ -84,6 +85,8 @@ final class IntervalVerifier {
         roots = newRoots;
         openIntervals.clear();
         stored.forEach((number, intervals) -> openIntervals.put(number, intervals.asList()));
+        sealedIntervals.clear();
+        sealedIntervals.addAll(manifest.sealedIntervals.asList());
         localIntervals.clear();
         addLocalIds(manifest.localIntervals);
         coldTags.or(manifest.coldTags);
@@ -109,6 +112,7 @@ final class IntervalVerifier {
         List<IdInterval> ordered = new ArrayList<>();
         parts.forEach(part -> (orderedDomains.contains(part.domain()) ? ordered : localIntervals).add(part));
         path.forEach(node -> requireCover(node.intervals(), ordered));
+        sealedIntervals.addAll(ordered);
     }
 
     /** Returns the nodes from one of children down to the one that has position and passes isTarget, or none. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -199,7 +200,8 @@ class IdIndexTest {
         List<IdKey> keys = Stream.generate(() -> IdPattern.RANDOM.createKey(0, fixture.random))
                 .limit(distance)
                 .toList();
-        fixture.submitAfterReadAhead(Stream.concat(keys.stream(), keys.stream()).toList(), Scheduler.SECOND / 200);
+        fixture.submitAfterReadAhead(
+                Collections.nCopies(2, keys).stream().flatMap(List::stream).toList(), Scheduler.SECOND / 200);
         fixture.checkLookups(50);
     }
 

@@ -55,6 +55,26 @@ class SealedIdsTest {
         fixture.checkLookups(37);
     }
 
+    /** The second summary closes a gap that the whole catalog keeps, because its first ids are denser. */
+    @Test
+    void summaryMayBeCoarserThanTheCatalog() {
+        var fixture = new IdIndexFixture(1, 1 << 20, Map.of("id_partition_positions", "200"));
+        long id = 0;
+        for (int partition = 0; partition < 18; partition++) {
+            id += partition == 12 ? 12_000_000 : 0;
+            for (int count = 0; count < 200; count++) {
+                id += partition < 8 ? 1 : 1000;
+                fixture.submit(IdPattern.createKey(1, 0, id));
+            }
+            fixture.completeCheckpoint();
+            fixture.harness.runFor(Scheduler.SECOND);
+        }
+        assertThat(fixture.listFiles(".summary")).hasSize(2);
+        assertThat(fixture.index.getStatistics().intervalCount()).isEqualTo(2);
+        fixture.restartAfterPowerLoss();
+        fixture.checkLookups(7);
+    }
+
     @Test
     void randomIdsStayLocalAndDoNotCoverTheOrderedOnes() {
         IdIndexFixture fixture = createArchivedFixture(IdPattern.MIXED, 150_000);
