@@ -25,6 +25,7 @@ public final class ReadyList {
     private final BitSet ledgersWithWork = new BitSet();
     private final long[] inputDeadlinesNanos = new long[LedgerLists.MAX_LEDGER_COUNT];
     private final long[] workDeadlinesNanos = new long[LedgerLists.MAX_LEDGER_COUNT];
+    private final long[] executedPositions = new long[LedgerLists.MAX_LEDGER_COUNT];
 
     private long nextSweepNanos;
     private long progress;
@@ -49,7 +50,7 @@ public final class ReadyList {
         nextSweepNanos = 0;
     }
 
-    /** Returns the sum of the replicas' executed positions after the last sweep. */
+    /** Returns a number that changes whenever a replica's executed position has. */
     public long getProgress() {
         return progress;
     }
@@ -84,10 +85,6 @@ public final class ReadyList {
                     Math.min(deadlineNanos, runHost(readyHosts.get(index), relays, nowNanos, diskLow, diskFull));
         }
         readyHosts.clear();
-        if (isSweep) {
-            progress =
-                    hosts.stream().mapToLong(ReplicaHost::getExecutedPosition).sum();
-        }
         return deadlineNanos;
     }
 
@@ -99,6 +96,8 @@ public final class ReadyList {
         } else {
             inputDeadlinesNanos[ledger] = host.doInputWork(nowNanos, diskFull);
         }
+        progress += host.getExecutedPosition() == executedPositions[ledger] ? 0 : 1;
+        executedPositions[ledger] = host.getExecutedPosition();
         ledgersWithWork.set(ledger, !host.isSteady());
         ledgersWithInput.set(ledger, host.hasWaitingInput());
         return getDeadlineNanos(ledger);
