@@ -156,7 +156,7 @@ final class HoldLoad implements AutoCloseable {
         while (!isStopping) {
             LockSupport.parkNanos(PAYMENT_INTERVAL.toNanos());
             if (paymentPermits.tryAcquire()) {
-                var unused = startTask(this::runPayment).whenComplete((_, _) -> paymentPermits.release());
+                var _ = startTask(this::runPayment).whenComplete((_, _) -> paymentPermits.release());
             }
         }
     }
