@@ -54,13 +54,35 @@ the operation's tokens, and the leader refuses any other branch's like a revoked
 
 ## Expiry
 
-Replicas report their earliest deadline. A gateway whose clock has passed it asks one replica for the due holds, reads their records from two, has the leader
-advance the log's time past them, and appends the expiries as `system`. The advance comes first, so no gateway's clock can make an expiry early. A ledger's gateways wait 0, 200, 400
+Replicas report their earliest deadline. A gateway asks one replica for the due holds, reads their records from two, has the leader
+advance the log's time past them, and appends the expiries as `system`. The advance comes first, so no clock can make an expiry early. A ledger's gateways wait 0, 200, 400
 and 600 ms, so one normally does the work. Nothing tracks the outcome: a hold that stays open is found again.
+
+| Whose clock says that a hold is due | Verdict |
+|---|---|
+| The gateway's | Built first. In seed 288 the only gateway's clock was behind, and nothing expired. A fast one named a deadline that the leader refused, which stopped its sweep. |
+| The replica's | The same faults, on another node |
+| **The sequencers', from the leader's heartbeat** | Chosen. It is the clock that decides the expiry, and costs 7 bytes every 100 ms. |
+
+The advance is exempt from the rate limit on time entries, because an operation follows it. With the limit, a cut-off read just before a deadline delayed the expiry by 1 s.
+If a page's keys may need the archive, one lookup must succeed first. A lookup for each hold would have been exact, but made a mass expiry 256 times as many queries.
+
+## Reading the hold for a resolution
+
+| Option | Verdict |
+|---|---|
+| Ask two replicas, once for each request and ledger | The fallback. A member's request has about one hold on each ledger, so this is two queries for each resolution. |
+| Cache the holds that the gateway has submitted | The payee is another member, usually on another gateway. |
+| Share queries among requests | One undecided or archived position would delay every principal in the batch. |
+| **Take the record from the ring of events** | Chosen. A payee learns of a hold from its events, so its gateway has the record, confirmed by two computations and discarded with the log's branch. |
 
 ## Where open holds are stored
 
 `OpenHolds` has one part for each account of each open hold. No outcome depends on it. It serves listings, expiry and the budget.
+
+It was two TreeMaps, at an estimated 320 bytes a part. It is now rows of 48 bytes in pages. Accounts are hashed to 8,192 treaps, so nothing is ever rehashed, and a maker with
+60,000 open holds is listed from any cursor in O(log n). Linked lists for each account would have let any member make a replica walk all of its holds. Deadlines have no index,
+only a lower bound for each page, so a resolution pays nothing for them. The two were not timed against each other.
 
 | Mechanism | How it covers holds |
 |---|---|
@@ -69,13 +91,17 @@ and 600 ms, so one normally does the work. Nothing tracks the outcome: a hold th
 | `UndecidedHash` | It has each undecided change, and a waiting check's bounds. |
 | Undo and past reads | A leg's changes to the three amounts are constants of the record. A listing adds the parts that were resolved after its position. |
 | Common checkpoints | They have only the account records. `verify --from` therefore trusts the legs of a resolution whose hold precedes its start. |
-| Budget | 2% of the heap, at an estimated 320 bytes a part. Reports name the principals at their share, and gateways refuse their holds. A part's principal is not hashed, since a resolution does not have it. |
+| Budget | 2% of the heap, at 128 bytes a part. Reports name the principals at their share. Gateways look such a principal's hold up before they refuse it, and between reports admit only a quarter of the free parts. A part's principal is not hashed, since a resolution does not have it. |
 
 ## What the tests found
 
 - `HoldExecutionTest` compares the engine with the serial executor while results arrive late and in any order. It found no wrong outcome or read. It did find that two
   replicas' `UndecidedHash` differed when one kept bounds of exactly 0 on a check behind an update; such bounds are now dropped.
-- With amounts in units of 2^58, 19 of 1,000 seeds, of which 167 have such amounts and a stall, still end with a debit settled on only one of two stalled replicas. The likely cause is that a rescan's bounds
-  wrap around 2^63 where the tail's did not. Without holds no seed showed it. Outcomes agree, but a checkpoint is not certified until the stall ends.
+- With amounts in units of 2^58, 51 of 3,000 seeds end with a debit settled on only one of two stalled replicas. A resolution adds to `available` without a check. Once it is folded into
+  a queue's delta, which is known only modulo 2^64, a rescan's upper bound can wrap around, and the lower bound is lost with it. Logs that resolve no undecided hold, as in a cluster, still
+  gave 3 of 1,500 under denser stalls. The cure is a delta with a carry, in every entry and checkpoint. Assuming that a small delta is really small is unsound: `WideBoundsTest` has two debits that sum to 2.
+- A statement that starts from the current balance subtracted a hold's legs as if they had moved money. That code and holds were written at the same time, and merged without a conflict.
+  No seed showed it; a search for every reader of `legAmounts` did.
+- Two seeds required an expiry while injected faults had left all three sequencers' clocks behind. Batch time then stands still, so the simulator now corrects those clocks before it waits.
 - The simulator found a hold that was resolved twice. One reader of claims built the key from the operation's `idHigh` instead of `IdKeys.getHigh`, so
   keys that were read back from a history were lost.

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.ResultStream;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,23 @@ class WideBoundsTest {
     @Test
     void fundedDebitPassesCreditsWhoseSumFits() {
         checkDebitBehindCredits(1L << 61);
+    }
+
+    /** A replica on which the void is still undecided at a rescan does settle the debit. */
+    @Test
+    @ExpectedFailure(PROMISE)
+    void fundedDebitPassesAVoidBehindCreditsWhoseSumOverflows() {
+        harness.executeSlice(List.of(
+                createOpening(1, 1L << 62), createOpening(2, 1L << 62), createOpening(3, 2), createOpening(4, 0)));
+        Operation hold = createPayment(9, 1).convertToHold(Long.MAX_VALUE - 1, "payee");
+        harness.executeSlice(List.of(hold));
+        long holdPosition = harness.engine.getCursor().position();
+        submitExchanges(1L << 62);
+
+        harness.executeSlice(List.of(hold.convertToResolution(HoldState.VOIDED, holdPosition, 0), createPayment(3, 1)));
+        runEngine(harness, 0, 100);
+
+        assertThat(harness.engine.getUndecidedCount()).as(PROMISE).isEqualTo(2);
     }
 
     @Test
@@ -147,6 +166,10 @@ class WideBoundsTest {
     private void submitCredits(long amount) {
         harness.executeSlice(
                 List.of(createOpening(1, amount), createOpening(2, amount), createOpening(3, 1), createOpening(4, 0)));
+        submitExchanges(amount);
+    }
+
+    private void submitExchanges(long amount) {
         for (long payer = 1; payer <= 2; payer++) {
             harness.executeSlice(List.of(new Operation()
                     .resetTransfer(0, payer)

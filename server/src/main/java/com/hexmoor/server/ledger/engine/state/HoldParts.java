@@ -4,6 +4,7 @@ import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.scheduling.HoldChange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -31,14 +32,13 @@ final class HoldParts {
     /** The principal of a resolution's change, which is neither listed nor due. */
     private static final long RESOLVED = Long.MIN_VALUE;
 
-    private static final class Page {
-        final long[] rows = new long[PAGE_ROWS * COLUMN_COUNT];
-        long minUntilMicros = Long.MAX_VALUE;
-        boolean isBoundExact = true;
-    }
-
     private int[] roots = {};
-    private Page[] pages = {};
+    private long[][] pages = {};
+
+    // By page: the lower bound of its open parts' deadlines, and whether that may be too low.
+    private long[] minUntilMicros = {};
+    private final BitSet looseBounds = new BitSet();
+
     private int endPart = 1;
     private int firstFreePart = NONE;
     private int partCount;
@@ -79,8 +79,8 @@ final class HoldParts {
         setCell(part, PRINCIPAL, change.opens() ? change.principal() : RESOLVED);
         setChildren(part, NONE, NONE);
         if (change.opens()) {
-            Page page = pages[part >>> PAGE_SHIFT];
-            page.minUntilMicros = Math.min(page.minUntilMicros, change.untilMicros());
+            int page = part >>> PAGE_SHIFT;
+            minUntilMicros[page] = Math.min(minUntilMicros[page], change.untilMicros());
         }
         int rootIndex = getRootIndex(account);
         roots[rootIndex] = insertPart(roots[rootIndex], part, account, change.holdPosition());
@@ -91,8 +91,9 @@ final class HoldParts {
         long account = getCell(part, ACCOUNT);
         int rootIndex = getRootIndex(account);
         roots[rootIndex] = unlinkPart(roots[rootIndex], account, getCell(part, POSITION));
-        Page page = pages[part >>> PAGE_SHIFT];
-        page.isBoundExact &= getCell(part, UNTIL) > page.minUntilMicros;
+        if (getCell(part, UNTIL) <= minUntilMicros[part >>> PAGE_SHIFT]) {
+            looseBounds.set(part >>> PAGE_SHIFT);
+        }
         setCell(part, POSITION, 0);
         setChildren(part, firstFreePart, NONE);
         firstFreePart = part;
@@ -109,17 +110,16 @@ final class HoldParts {
     /** Returns the earliest deadline of an open part, or Long.MAX_VALUE. */
     long findFirstDeadline() {
         long firstMicros = Long.MAX_VALUE;
-        for (int index = 0; index < pages.length && pages[index] != null; index++) {
-            Page page = pages[index];
-            if (page.minUntilMicros < firstMicros && !page.isBoundExact) {
-                page.minUntilMicros = Long.MAX_VALUE;
-                for (int part = index * PAGE_ROWS; part < (index + 1) * PAGE_ROWS; part++) {
-                    page.minUntilMicros =
-                            Math.min(page.minUntilMicros, isOpen(part) ? getCell(part, UNTIL) : Long.MAX_VALUE);
+        for (int page = 0; page < pages.length && pages[page] != null; page++) {
+            if (minUntilMicros[page] < firstMicros && looseBounds.get(page)) {
+                looseBounds.clear(page);
+                minUntilMicros[page] = Long.MAX_VALUE;
+                for (int part = page * PAGE_ROWS; part < (page + 1) * PAGE_ROWS; part++) {
+                    minUntilMicros[page] =
+                            Math.min(minUntilMicros[page], isOpen(part) ? getCell(part, UNTIL) : Long.MAX_VALUE);
                 }
-                page.isBoundExact = true;
             }
-            firstMicros = Math.min(firstMicros, page.minUntilMicros);
+            firstMicros = Math.min(firstMicros, minUntilMicros[page]);
         }
         return firstMicros;
     }
@@ -127,7 +127,7 @@ final class HoldParts {
     /** Returns the first open part after afterPart whose deadline is at or before timeMicros, or NONE. */
     int findDuePart(int afterPart, long timeMicros) {
         for (int part = afterPart + 1; part < endPart; part++) {
-            if (pages[part >>> PAGE_SHIFT].minUntilMicros > timeMicros) {
+            if (minUntilMicros[part >>> PAGE_SHIFT] > timeMicros) {
                 part |= PAGE_ROWS - 1;
             } else if (isOpen(part) && getCell(part, UNTIL) <= timeMicros) {
                 return part;
@@ -155,9 +155,11 @@ final class HoldParts {
         if (pageIndex == pages.length) {
             roots = pageIndex == 0 ? new int[ROOT_COUNT] : roots;
             pages = Arrays.copyOf(pages, 2 * pageIndex + 1);
+            minUntilMicros = Arrays.copyOf(minUntilMicros, pages.length);
         }
         if (pages[pageIndex] == null) {
-            pages[pageIndex] = new Page();
+            pages[pageIndex] = new long[PAGE_ROWS * COLUMN_COUNT];
+            minUntilMicros[pageIndex] = Long.MAX_VALUE;
         }
         return endPart++;
     }
@@ -252,10 +254,10 @@ final class HoldParts {
     }
 
     private long getCell(int part, int column) {
-        return pages[part >>> PAGE_SHIFT].rows[(part & (PAGE_ROWS - 1)) * COLUMN_COUNT + column];
+        return pages[part >>> PAGE_SHIFT][(part & (PAGE_ROWS - 1)) * COLUMN_COUNT + column];
     }
 
     private void setCell(int part, int column, long value) {
-        pages[part >>> PAGE_SHIFT].rows[(part & (PAGE_ROWS - 1)) * COLUMN_COUNT + column] = value;
+        pages[part >>> PAGE_SHIFT][(part & (PAGE_ROWS - 1)) * COLUMN_COUNT + column] = value;
     }
 }
