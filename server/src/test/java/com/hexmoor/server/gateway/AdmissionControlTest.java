@@ -10,6 +10,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.Role;
@@ -147,6 +148,17 @@ class AdmissionControlTest {
         client.waitUntil(() -> client.replies.size() == 400);
 
         assertThat(client.replies.values()).allMatch(reply -> ((Reply.Failure) reply).code() == ErrorCode.TIMEOUT);
+    }
+
+    @Test
+    void backlogLimitsStatusLookupsOfItsLedgerOnly() {
+        reportUsdDelays(100, 100);
+        IntStream.range(0, 50).forEach(id -> client.sendRequest(100, new Request.LookupTransfer(0, USD, 0, id, "")));
+        long lagging = client.sendRequest(100, new Request.LookupTransfer(0, USD, 0, 1, ""));
+        long healthy = client.sendRequest(100, new Request.LookupTransfer(0, EUR, 0, 1, ""));
+
+        assertThat(((Reply.Failure) client.waitForReply(lagging)).code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(((Reply.Failure) client.waitForReply(healthy)).code()).isNotEqualTo(ErrorCode.OVERLOADED);
     }
 
     @Test

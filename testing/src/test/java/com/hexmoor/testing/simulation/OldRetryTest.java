@@ -168,6 +168,26 @@ class OldRetryTest {
     }
 
     @Test
+    void statementOfTheLatestTransferNeedsNoArchive() {
+        fillArchive(false);
+        archive.setFailureProbability(1);
+        List<Call> latest = submitFresh(1);
+        requireResults(latest, SECOND);
+        long fromMillis = latest.getFirst().getLastResult().time().toEpochMilli();
+
+        Reply reply = audit.sendRequests(List.of(
+                        new Request.ReadStatement(Request.LATEST, 0, PAYEE, fromMillis, Long.MAX_VALUE, "", 10)))
+                .getFirst();
+
+        var balances = (Reply.Balances) audit.sendRequests(
+                        List.of(new Request.ReadBalances(Request.LATEST, List.of(new Request.AccountKey(0, PAYEE)))))
+                .getFirst();
+        assertThat(((Reply.Statement) reply).entries())
+                .extracting(Reply.Entry::balanceAfter)
+                .containsExactly(balances.accounts().getFirst().balance());
+    }
+
+    @Test
     void logPageWithASequencedRetryOfARandomIdNeedsNoArchive() {
         fillArchive(false);
         requireResults(submitFresh(1), SECOND);
