@@ -12,7 +12,6 @@ Bugs that a test shows are in the [known issues](../docs/known-issues.md).
 | Split relay routes | A replica that is alone on the root may have its hash compared by no relay. |
 | `restore --accept-data-loss` | It may rebuild no id partition after the first that it cannot recover. |
 | Relays | Seen on one cluster: with a ledger lost, a restart of all relays stalled healthy FX transfers for 9 to 13 s. |
-| `hexmoor_replica_archive_lag_seconds` | It omits the wait of a stalled segment, which `status` includes, so that warning may have no alert. |
 | Upgrade from format version 2 | Seen once: three snapshot uploads failed on missing objects. An earlier build's sibling may delete unfinished snapshots. |
 | `submit` | It omits the warning about an overtaken line if either line is a duplicate, or the earlier one is `unknown`. It would hang after an `OutOfMemoryError` in its reader thread. |
 | Migration from format version 1 | It logs `backup_failed` before the sequencers answer, so old history may lack common checkpoints, which would slow past reads. In the simulator, the fixture's 549 positions logged no such event, and got no checkpoint whether the sequencers started first or last; the cause is unknown. |

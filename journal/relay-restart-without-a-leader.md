@@ -12,7 +12,8 @@
 
 **Test.** `LeaderlessReadTest.restartedRelayServesAReadWithAMinimumPosition`.
 
-## Why it stays open
+## Without any sequencer
 
 A relay takes its position only from a sequencer. If none runs, it stays at 0, and if the only one has restarted too, that one does not know its last batch to be committed.
-The gateway could send the read to a replica that reports the position, whatever the relay's is. That has not been tried. The other two tests of `LeaderlessReadTest` are the expected failures.
+Such a relay now sends a read whose `min_position` it has not reached at the position that the replicas report. They execute only committed batches, and already answered reads at any position.
+The other two tests of `LeaderlessReadTest` failed before that.

@@ -90,6 +90,7 @@ public final class SequencerBenchmark {
                 case RELAY -> startInProcess(node, this::createRelay);
                 case GATEWAY -> startInProcess(node, runtime -> new LoadGenerator(runtime).createNode());
                 case LEDGER, STANDBY -> startInProcess(node, this::createReplica);
+                case SPARE -> {}
             }
         }
         Thread.sleep(HALF_DURATION.multipliedBy(3));

@@ -64,6 +64,7 @@ final class SequencerGroup {
                 case RELAY -> machine.start(runtime -> publishedLog.createRelay(runtime, node.zone()));
                 case GATEWAY -> machine.start(TestGateway::new);
                 case LEDGER, STANDBY -> machine.start(this::createLedgerNode);
+                case SPARE -> {}
             }
         }
         scheduler.runFor(SECOND / 10);

@@ -189,10 +189,12 @@ class RepairPlannerTest {
     private List<String> planSteps() {
         var descriptions = new ArrayList<String>();
         ClusterView view = createView();
-        for (Optional<RepairPlanner.Step> step; (step = new RepairPlanner(view).findNextStep()).isPresent(); ) {
+        Optional<RepairPlanner.Step> step = new RepairPlanner(view).findNextStep();
+        while (step.isPresent()) {
             descriptions.add(step.get().description());
             assertThat(descriptions).doesNotHaveDuplicates();
             view = view.withLayout(step.get().next());
+            step = new RepairPlanner(view).findNextStep();
         }
         layout = view.layout();
         return descriptions;
