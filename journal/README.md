@@ -510,6 +510,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [closed-leads](closed-leads.md) | Closed leads |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes cost in speed |
 | [cost-of-the-invariants](cost-of-the-invariants.md) | What the four invariants cost |
+| [cost-of-a-transfer](cost-of-a-transfer.md) | The cost of a transfer outside execution, and why cores stay idle |
 | [duplicates-in-the-audit](duplicates-in-the-audit.md) | The audit accepted a false duplicate on a first submission |
 | [duplicates-in-the-history-checker](duplicates-in-the-history-checker.md) | The history checker accepted false duplicates |
 | [final-retry-deadline](final-retry-deadline.md) | Retries from the archive can miss the audit's deadline (open) |

@@ -71,7 +71,15 @@ final class JvmOptions {
             options.add("-XX:+UseTransparentHugePages");
             options.add("-D" + HeapPrefaulter.PROPERTY + "=" + reservesHeap);
         }
-        if (selectCoreCount(node, share) == 1) {
+        if (node.isLoopback()) {
+            // The nodes of a local cluster all compile at once, with no warm-up. Code that runs once a turn waits, so
+            // that a cold start leaves their cores to the transfers; see journal/cost-of-a-transfer.md.
+            options.addAll(List.of(
+                    "-XX:Tier4InvocationThreshold=15000",
+                    "-XX:Tier4MinInvocationThreshold=2000",
+                    "-XX:Tier4CompileThreshold=40000"));
+        }
+        if (selectCoreCount(node, share) == 1 || node.isLoopback()) {
             // This saves as much again, but costs 3% of a replica's peak, so a node with a spare core does without.
             options.add("-XX:FreqInlineSize=100");
         }

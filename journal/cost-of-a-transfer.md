@@ -1,0 +1,61 @@
+# The cost of a transfer outside execution
+
+**Problem.** A closed loop on 32 cores ran at 0.82 of `905586be`, at 25 us of CPU a transfer, with a fifth of the machine idle. Execution and ids took 11 us of that, and all else 14.
+
+**Method.** Rates come from an otherwise idle 32-core AMD EPYC virtual machine, with the [same cluster](cost-of-the-invariants.md) on tmpfs. Its host withheld 0 to 12% of the CPU, and one build varied by
+30% with that. Single changes were therefore measured as shares of a profile of all nodes, on a busy machine at 450,000 to 520,000 transfers/s, once before and once after. Closed loops were not verified.
+
+## Why a fifth of the machine is idle
+
+| Share of wall time at 1,119,000/s, with 26% of the machine idle | Running | Waiting for a core | Stopped by the collector |
+|---|---|---|---|
+| The node threads of ledger nodes and standbys | 56 to 61% | 19 to 26% | 2 to 3% |
+| A root relay's, with an I/O thread | 39% | 21% | 1% |
+
+The waits are the kernel's run delays in `/proc`. At 200,000/s they are 5%. So the busiest threads are occupied for over 80% of the time, and sleep for much of the rest while their workers finish.
+Without workers, that thread ran for 86% of the time and the rate was the same. A window of 200,000 calls instead of 50,000 still left 15% idle.
+We infer that the kernel wakes threads on busy cores although others are idle. That is not traced. In effect the rate is 21 to 25 cores divided by the CPU of a transfer, on whichever thread.
+
+## Changes
+
+| Cause | Change | Per mille of all CPU, before and after |
+|---|---|---|
+| Other zones' balance reads waited behind the replica's backlog. Each then encoded all unwritten blocks on the node thread, and another thread decoded them again. | A read runs after the first slice that reaches it, and scans the blocks in memory. `PlainLegs` skips the transfers of other accounts. | 45; 10 |
+| Early syncs charged 128 bytes of heap for a byte of input, against each ledger's own part of the budget. Each sync journaled all undecided blocks. | They count operations and checks, against the node's budget. | 25; 13 |
+| Relays, gateways and sequencers handed each message to an I/O thread, although they had two shared cores. | The node thread serves the links between nodes. | With `io_threads=0` at 200,000/s, those roles took 16.7 us instead of 22.7, and p50 was 4.7 ms instead of 5.8. |
+| Summaries decoded every leg of every operation. | `PlainLegs` | 33; 29 |
+| Every tick sent reads to the other zones' nodes. | Rounds of reads are up to 4 ms apart. | Not measured by itself |
+| Sweeps | Every 50 ms instead of 20 | Not measured by itself |
+| Marks were a tree, blocks were copied once more, busy accounts had a summary row for each leg, and the digest scan checked each record's ledger. | A list, `WritableBlock`, merged rows, and no check | 5, 3, up to 5 and 3 before; not measured after |
+
+## Cold starts
+
+A restart of a local cluster spent 55% of its CPU in the compilers of 18 JVMs. Local nodes now have about three times the optimizing compiler's thresholds, and less inlining. Other nodes keep the defaults,
+because their scratch traffic is sized for those. Each row is one unverified run at 200,000/s with a million accounts, and the first had the busier host.
+
+| Options | A new cluster gets `domestic`: p99 of each second, ms | All nodes are killed: full rate; p99 below 50 ms |
+|---|---|---|
+| Default | 737, 586, 930, 700, 25, 25 | 19 s; 20 s |
+| Later and smaller compilations | 391, 52, 44, 35, 26, 13 | 12 s; 13 s, and one more second at 95 ms |
+
+## Tried and dropped
+
+| Option | Result |
+|---|---|
+| An index of the accounts of recent records, for reads | 50 to 30 per mille, all of it on the node thread, and no gain in rate. The ranges were long only because the reads waited in the inbox. |
+| A time slice of 0.3 ms for node threads and workers | 753,000, 862,000 and 636,000/s against 805,000, 732,000 and 826,000, alternating within one run |
+| Messages of 128 KiB instead of 512, to keep them out of the old generation | Kept, but ledger nodes still have a full collection of 100 to 250 ms about every 10 s. |
+
+**Failure.** The longer sweep delayed the replicas' reports, because only a sweep computed their progress. `LostLedgerBacklogTest` found it.
+
+## What remains
+
+No function has over 3% of the CPU, and most storage work is done five times.
+
+| Work | Per mille | What would remove it |
+|---|---|---|
+| The standbys, with their share of the rows below | 250 | One standby instead of two, which [misses](last-copy.md) the requirement for a lost ledger |
+| Sockets and TLS | 160 | Fewer batches, at the cost of latency |
+| The compilers, 40 s after the start | 80 | Time |
+| The archive | 80 | One hash for an object would save 7, but the names of released id files have the plain SHA-256. Summaries are built twice. |
+| Writing and digesting the history | 50 | An FX record has all legs on each of its ledgers, and such records are 70% of the bytes. Only the ledger's own legs would also shrink slices and tails, but ids compare whole operations. |
