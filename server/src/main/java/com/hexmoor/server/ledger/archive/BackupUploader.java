@@ -100,7 +100,7 @@ final class BackupUploader {
         if (!isHashing) {
             isHashing = true;
             BigInteger issued = engine.getIssued();
-            engine.captureAccountHash(hash -> {
+            engine.getReads().captureAccountHash(hash -> {
                 isHashing = false;
                 pending.addCheckpointMetadata(position, CommonCheckpoints.encodeMetadata(hash, issued));
             });
@@ -137,7 +137,8 @@ final class BackupUploader {
             store = new CheckpointStore(runtime, directory);
             writer = store.startCheckpoint(true);
             encoder = writer.createVisitor();
-            engine.captureAccounts(this, _ -> writer.commit(new byte[0], () -> step = Step.UPLOADING_CHECKPOINT));
+            engine.getReads()
+                    .captureAccounts(this, _ -> writer.commit(new byte[0], () -> step = Step.UPLOADING_CHECKPOINT));
         }
 
         @Override

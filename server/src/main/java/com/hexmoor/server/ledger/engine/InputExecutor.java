@@ -65,6 +65,10 @@ final class InputExecutor {
         return cursor;
     }
 
+    long getDecidedPosition() {
+        return graph.getUndecidedCount() == 0 ? cursor.position() : graph.getOldestPosition() - 1;
+    }
+
     long getLastOperationPosition() {
         return lastOperationPosition;
     }

@@ -108,7 +108,7 @@ public final class BalanceReader {
     }
 
     private long estimateQueueBytes() {
-        return (long) engine.getReadQueueCount() * QueuePool.QUEUE_BYTES;
+        return (long) engine.getReads().getReadQueueCount() * QueuePool.QUEUE_BYTES;
     }
 
     private void startReads(Request request) {
@@ -169,7 +169,7 @@ public final class BalanceReader {
 
     /** Returns whether a read of account may wait behind the present ones. */
     private boolean admitRead(long account, long nowNanos) {
-        int accountWaitingCount = engine.countWaitingObservers(account);
+        int accountWaitingCount = engine.getReads().countWaitingObservers(account);
         return accountWaitingCount == 0
                 || (waitingCount < MAX_WAITING_READS
                         && accountWaitingCount < MAX_WAITING_READS_PER_ACCOUNT
@@ -209,7 +209,7 @@ public final class BalanceReader {
         void startRead(long itemId, long account) {
             unansweredCount++;
             waitingCount++;
-            int handle = engine.observeAccount(account, this, itemId);
+            int handle = engine.getReads().observeAccount(account, this, itemId);
             if (handle != 0) {
                 handleCount++;
                 handles.addInt(handle);
@@ -218,7 +218,7 @@ public final class BalanceReader {
         }
 
         void cancelReads() {
-            engine.cancelObservations(handles.toIntArray(), this);
+            engine.getReads().cancelObservations(handles.toIntArray(), this);
         }
 
         void answerRead(Balance read) {

@@ -109,7 +109,7 @@ public final class InputRunner {
         inbox.setHistoryItemBytes((int) Math.min(maxItemBytes, (long) historyTurnBytes));
         inbox.setRestoredPosition(runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION));
         inbox.setCursor(engine.getCursor());
-        inbox.setBatchListener(engine::announceRecord);
+        inbox.setBatchListener(engine.getHashes()::announceRecord);
         idSearch = new SliceIdSearch(idIndex, history);
         inbox.setSliceListener(idSearch::addSlice);
         prefetcher = new HistoryPrefetcher(history, inbox, storedOutcomeCheck, memory.getMaxInboxBytes());
@@ -177,7 +177,7 @@ public final class InputRunner {
                 available,
                 saturated,
                 saturatedAccounts,
-                engine.collectHashes(),
+                engine.getHashes().collectHashes(),
                 (int) (idIndex.getLocalCheckDelayNanos() / 1_000_000),
                 idIndex.pollStatus(),
                 engine.getAccountCount(),

@@ -6,6 +6,7 @@ import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.checkpoint.Certifier;
 import com.hexmoor.server.ledger.checkpoint.CheckpointStore;
+import com.hexmoor.server.ledger.engine.EngineCheckpoints;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.History;
 import com.hexmoor.server.ledger.ids.IdIndex;
@@ -86,14 +87,14 @@ public final class Checkpointer {
         checkpointDecidedPosition = loaded == null ? 0 : loaded.decidedPosition();
         history.retainAfter(checkpointDecidedPosition);
         checkpointedOperationPosition = engine.getLastOperationPosition();
-        checkpointUnhashedSum = engine.getUnhashedSum();
+        checkpointUnhashedSum = engine.getHashes().getUnhashedSum();
         isCheckpointCertified = loaded == null || loaded.isCertified();
         scheduleNext();
     }
 
     /** Returns whether the replica has records that neither the input hash nor a certified checkpoint covers. */
     boolean hasUncertifiedInput() {
-        return !isCheckpointCertified || engine.getUnhashedSum() != checkpointUnhashedSum;
+        return !isCheckpointCertified || engine.getHashes().getUnhashedSum() != checkpointUnhashedSum;
     }
 
     long getCompletedCount() {
@@ -174,7 +175,7 @@ public final class Checkpointer {
         private final long startNanos = runtime.getNanoTime();
         private final long historyPosition;
         private final long historyDigest;
-        private final long unhashedSum = engine.getUnhashedSum();
+        private final long unhashedSum = engine.getHashes().getUnhashedSum();
         /** What the files have; null until they are read, and empty if they are not. */
         private @Nullable OptionalLong storedDigest;
 
@@ -192,17 +193,17 @@ public final class Checkpointer {
             engine.markCursor();
             historyPosition = history.getEndPosition();
             var encodedState = new ByteWriter();
-            engine.encodeState(encodedState);
+            engine.getCheckpoints().encodeState(encodedState);
             engineState = encodedState.toByteArray();
-            historyDigest = engine.getHistoryDigest();
+            historyDigest = engine.getHashes().getHistoryDigest();
             history.computeDigest(
                     decidedPosition,
-                    LedgerEngine.decodeUndecidedPositions(new ByteReader(engineState))::contains,
+                    EngineCheckpoints.decodeUndecidedPositions(new ByteReader(engineState))::contains,
                     digest -> storedDigest = digest);
             boolean full = store.needsFullCheckpoint();
             CheckpointStore.Writer started = store.startCheckpoint(full, engine.getAccountCount());
             writer = started;
-            scan = engine.startCheckpointScan(full, started.createVisitor());
+            scan = engine.getCheckpoints().startCheckpointScan(full, started.createVisitor());
             boolean isScrubDue = startNanos - lastScrubNanos >= engine.getAccountCount() * scrubNanosPerAccount;
             if (isScrubDue || !scan.trySkipUnchanged()) {
                 lastScrubNanos = startNanos;

@@ -147,7 +147,8 @@ public final class Replica implements ReplicaView {
         engine = new LedgerEngine(runtime, ledger, loaded.accounts(), history, idIndex);
         try {
             if (metadata != null) {
-                engine.restoreState(new ByteReader(metadata.engineState()), !directory.hasUnverifiedOutcomes());
+                engine.getCheckpoints()
+                        .restoreState(new ByteReader(metadata.engineState()), !directory.hasUnverifiedOutcomes());
             }
         } catch (CorruptDataException exception) {
             history.close();
@@ -173,7 +174,7 @@ public final class Replica implements ReplicaView {
                 ledger,
                 inbox,
                 outcomeCheck,
-                engine::getLastUnhashedPosition,
+                engine.getHashes()::getLastUnhashedPosition,
                 services.transferLinks(),
                 memory.getTotalBytes());
 
@@ -367,14 +368,16 @@ public final class Replica implements ReplicaView {
     @Override
     public void captureAccounts(AccountVisitor visitor, Consumer<CaptureExtent> onCaptured) {
         long position = getExecutedPosition();
-        engine.captureDecidedAccounts(visitor, undecided -> onCaptured.accept(new CaptureExtent(position, undecided)));
+        engine.getReads()
+                .captureDecidedAccounts(
+                        visitor, undecided -> onCaptured.accept(new CaptureExtent(position, undecided)));
     }
 
     @Override
     public CapturedBalance captureBalance(long account) {
         return new CapturedBalance(
-                engine.readDecidedBalance(account),
-                new CaptureExtent(getExecutedPosition(), engine.listUndecidedPositions()));
+                engine.getReads().readDecidedBalance(account),
+                new CaptureExtent(getExecutedPosition(), engine.getReads().listUndecidedPositions()));
     }
 
     @Override

@@ -348,7 +348,7 @@ public final class ReplicaHost {
         }
         LedgerEngine engine = getReplica().engine;
         return new NodeStatus.Replica(
-                code, engine.getDecidedPosition(), engine.getStateHash(), engine.getUndecidedCount());
+                code, engine.getDecidedPosition(), engine.getHashes().getStateHash(), engine.getUndecidedCount());
     }
 
     /** Returns null while no replica is open. */

@@ -82,7 +82,7 @@ public final class ReplicaWriter implements AutoCloseable {
                 objects);
         engine = new LedgerEngine(runtime, ledger, accounts, history, idIndex);
         if (metadata != null) {
-            engine.restoreState(new ByteReader(metadata.engineState()));
+            engine.getCheckpoints().restoreState(new ByteReader(metadata.engineState()));
         }
         checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints, metadata, Certifier.IMMEDIATE);
         while (getPosition() < history.getEndPosition()) {
@@ -153,8 +153,9 @@ public final class ReplicaWriter implements AutoCloseable {
                 CommonCheckpoints.getIntervalPositions(runtime.getCluster().settings()), position -> {
                     if (isSelected.test(position)) {
                         BigInteger issued = engine.getIssued();
-                        engine.captureAccountHash(
-                                hash -> listener.accept(position, CommonCheckpoints.encodeMetadata(hash, issued)));
+                        engine.getReads()
+                                .captureAccountHash(hash ->
+                                        listener.accept(position, CommonCheckpoints.encodeMetadata(hash, issued)));
                     }
                 });
     }

@@ -54,7 +54,7 @@ final class RetryServer {
             long principal = RecordPayload.decodeOperation(new ByteReader(payload), operation);
             var item = new Item(request, index);
             request.pendingCount++;
-            if (operation.opensAccount() && !engine.hasAccount(operation.account)) {
+            if (operation.opensAccount() && !engine.getReads().hasAccount(operation.account)) {
                 item.onResult(null);
             } else {
                 IdKey key = engine.createIdKey(

@@ -70,7 +70,7 @@ public final class CatchUp {
     private long mismatchPosition = -1;
     private @Nullable String problem;
 
-    /** memoryBytes is the replica's share of the heap. For lastUnhashedPosition, see LedgerEngine.getLastUnhashedPosition. */
+    /** memoryBytes is the replica's share of the heap. For lastUnhashedPosition, see EngineHashes.getLastUnhashedPosition. */
     public CatchUp(
             NodeRuntime runtime,
             int ledger,

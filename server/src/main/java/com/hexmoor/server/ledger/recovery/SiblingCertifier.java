@@ -80,11 +80,12 @@ public final class SiblingCertifier implements Certifier {
         this.onCertified = onCertified;
         startNanos = runtime.getNanoTime();
         nextPollNanos = startNanos;
-        state = new State(engine.captureAccounts(), engine.wrapStoredGraph(engineState));
+        state = new State(
+                engine.getHashes().captureAccounts(), engine.getCheckpoints().wrapStoredGraph(engineState));
         offers.clear();
-        undecidedHash = engine.hashUndecided(state.accounts().getPosition());
-        engine.getCommonHashes().setKeepsAccounts(true);
-        earlierCaptureCount = engine.getCommonHashes().getCaptureCount();
+        undecidedHash = engine.getHashes().hashUndecided(state.accounts().getPosition());
+        engine.getHashes().getCommonHashes().setKeepsAccounts(true);
+        earlierCaptureCount = engine.getHashes().getCommonHashes().getCaptureCount();
     }
 
     /** Returns for how long the present call of {@link #certifyState} has waited, or 0. */
@@ -103,12 +104,13 @@ public final class SiblingCertifier implements Certifier {
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos
                     + Math.clamp((nowNanos - startNanos) / 2, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
-            Verdicts verdicts = engine.captureVerdicts(state.accounts().getPosition());
+            Verdicts verdicts =
+                    engine.getHashes().captureVerdicts(state.accounts().getPosition());
             updateUndecidedHash(verdicts.getHash());
-            DecidedAccounts present = engine.captureAccounts();
-            long cursorHash = engine.computeHash(present);
+            DecidedAccounts present = engine.getHashes().captureAccounts();
+            long cursorHash = engine.getHashes().computeHash(present);
             Map<Long, DecidedAccounts> offeredAccounts =
-                    engine.getCommonHashes().collectAccountsSince(earlierCaptureCount);
+                    engine.getHashes().getCommonHashes().collectAccountsSince(earlierCaptureCount);
             var request = CompareState.newBuilder()
                     .setRequestId(startNanos)
                     .setPosition(state.accounts().getPosition())
@@ -131,13 +133,19 @@ public final class SiblingCertifier implements Certifier {
         CompareState request = SchemaMessages.parseBody(CompareState.parser(), message);
         boolean hasSameInput = request.getInputHash() == engine.getCursor().inputHash();
         long cursorHash = request.getCursorHash();
-        Set<Long> commonHashes =
-                engine.getCommonHashes().streamHashesSince(0).boxed().collect(Collectors.toSet());
+        Set<Long> commonHashes = engine.getHashes()
+                .getCommonHashes()
+                .streamHashesSince(0)
+                .boxed()
+                .collect(Collectors.toSet());
         Optional<Long> matchedHash = Stream.concat(request.getCommonHashesList().stream(), Stream.of(cursorHash))
                 .filter(commonHashes::contains)
                 .findFirst()
-                .or(() -> Optional.of(cursorHash).filter(hash -> hasSameInput && hash == engine.computeDecidedHash()));
-        if (matchedHash.isPresent() && request.getVerdictHash() == engine.hashUndecided(request.getPosition())) {
+                .or(() -> Optional.of(cursorHash)
+                        .filter(hash ->
+                                hasSameInput && hash == engine.getHashes().computeDecidedHash()));
+        if (matchedHash.isPresent()
+                && request.getVerdictHash() == engine.getHashes().hashUndecided(request.getPosition())) {
             link.send(SchemaMessages.encodeMessage(
                     ledger,
                     StateMatch.newBuilder()
@@ -199,7 +207,7 @@ public final class SiblingCertifier implements Certifier {
             state = checked;
         } else if (requestId == startNanos && callback != null) {
             onCertified = null;
-            engine.getCommonHashes().setKeepsAccounts(false);
+            engine.getHashes().getCommonHashes().setKeepsAccounts(false);
             callback.run();
         }
     }
@@ -208,8 +216,8 @@ public final class SiblingCertifier implements Certifier {
     private void updateUndecidedHash(long newHash) {
         if (newHash != undecidedHash) {
             undecidedHash = newHash;
-            earlierCaptureCount =
-                    Math.max(earlierCaptureCount, engine.getCommonHashes().countUnfollowedCaptures());
+            earlierCaptureCount = Math.max(
+                    earlierCaptureCount, engine.getHashes().getCommonHashes().countUnfollowedCaptures());
         }
     }
 }

@@ -2,7 +2,8 @@ package com.hexmoor.server.ledger.snapshot;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.ledger.engine.LedgerEngine;
+import com.hexmoor.server.ledger.engine.EngineCheckpoints;
+import com.hexmoor.server.ledger.engine.EngineHashes;
 import com.hexmoor.server.ledger.history.HistoryVerifier;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.LogCursor;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a checkpoint contains besides the accounts. It has no undecided operation through decidedPosition.
  *
- * @param historyDigest see {@link LedgerEngine#getHistoryDigest}
+ * @param historyDigest see {@link EngineHashes#getHistoryDigest}
  * @param isCertified false if a migration has written it
  */
 public record CheckpointMetadata(
@@ -61,6 +62,6 @@ public record CheckpointMetadata(
     }
 
     public LongHashSet decodeUndecidedPositions() {
-        return LedgerEngine.decodeUndecidedPositions(new ByteReader(engineState));
+        return EngineCheckpoints.decodeUndecidedPositions(new ByteReader(engineState));
     }
 }

@@ -28,7 +28,7 @@ class AccountHashTest {
         for (int start = 0; start < operations.size(); start += sliceLength) {
             harness.executeSlice(operations.subList(start, Math.min(start + sliceLength, operations.size())));
         }
-        assertThat(engine.collectHashes()).noneMatch(hash -> hash.scope() == ReplicaReport.Scope.ACCOUNTS);
+        assertThat(engine.getHashes().collectHashes()).noneMatch(hash -> hash.scope() == ReplicaReport.Scope.ACCOUNTS);
 
         harness.executeSlice(List.of(), 3);
 
@@ -38,6 +38,7 @@ class AccountHashTest {
                 + AccountTable.hashValues(new AccountRecord(1, openingBalance - 10, 0, Operation.STATE_OPEN))
                 + AccountTable.hashValues(new AccountRecord(2, 60, 0, Operation.STATE_OPEN));
         assertThat(engine.getUndecidedCount()).isEqualTo(1);
-        assertThat(engine.collectHashes()).contains(new ReplicaReport.Hash(4, ReplicaReport.Scope.ACCOUNTS, expected));
+        assertThat(engine.getHashes().collectHashes())
+                .contains(new ReplicaReport.Hash(4, ReplicaReport.Scope.ACCOUNTS, expected));
     }
 }

@@ -29,8 +29,10 @@ class DecidedCaptureTest {
         var balances = new HashMap<Long, Long>();
         var undecidedPositions = new ArrayList<long[]>();
 
-        harness.engine.captureDecidedAccounts(
-                account -> balances.put(account.number(), account.balance()), undecidedPositions::add);
+        harness.engine
+                .getReads()
+                .captureDecidedAccounts(
+                        account -> balances.put(account.number(), account.balance()), undecidedPositions::add);
         harness.executeSlice(List.of(createExchange(9, 50), createPayment(10, 1, 3, 4)), 4);
         harness.engine.doWork(0);
 

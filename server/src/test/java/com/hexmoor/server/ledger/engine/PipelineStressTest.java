@@ -72,10 +72,12 @@ class PipelineStressTest {
                     startPosition,
                     workload.createOperations(),
                     committedPositions,
-                    () -> engine.observeAccount(
-                            2,
-                            (_, account) -> observations.put("balance after " + startPosition, account.balance()),
-                            0));
+                    () -> engine.getReads()
+                            .observeAccount(
+                                    2,
+                                    (_, account) ->
+                                            observations.put("balance after " + startPosition, account.balance()),
+                                    0));
             boolean comesAlone = engine.crossesBoundary(slice.end());
             if (comesAlone) {
                 executeAndClear(engine, joined);
@@ -88,7 +90,7 @@ class PipelineStressTest {
         executeAndClear(engine, joined);
         harness.executeSlice(List.of(), workload.takeExchangePositions());
         assertThat(engine.getUndecidedCount()).isZero();
-        observations.put("state hash", engine.getStateHash());
+        observations.put("state hash", engine.getHashes().getStateHash());
         return observations;
     }
 

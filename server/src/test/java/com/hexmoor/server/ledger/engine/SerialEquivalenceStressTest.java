@@ -87,10 +87,11 @@ class SerialEquivalenceStressTest {
 
     private Capture startCapture(LedgerEngine engine) {
         var capture = new Capture(Map.copyOf(balances), new HashMap<>());
-        engine.captureAccounts(
-                account -> assertThat(capture.actual.put(account.number(), account.balance()))
-                        .isNull(),
-                _ -> {});
+        engine.getReads()
+                .captureAccounts(
+                        account -> assertThat(capture.actual.put(account.number(), account.balance()))
+                                .isNull(),
+                        _ -> {});
         return capture;
     }
 

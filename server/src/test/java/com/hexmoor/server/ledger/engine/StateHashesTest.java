@@ -40,19 +40,19 @@ class StateHashesTest {
         busy.executeSlice(List.of(createExchange(7, 1)), 3, 5, 7);
         idle.executeSlice(List.of(), 3, 5);
 
-        assertThat(getCommonHash(busy)).isEqualTo(idle.engine.computeDecidedHash());
+        assertThat(getCommonHash(busy)).isEqualTo(idle.engine.getHashes().computeDecidedHash());
     }
 
     @Test
     void checkpointWithAnAlteredAccountIsRefused() {
         EngineHarness source = executeExchanges(3);
         var state = new ByteWriter();
-        source.engine.encodeState(state);
+        source.engine.getCheckpoints().encodeState(state);
         var loader = new EngineHarness(Map.of());
         loader.accounts.restoreAccount(new AccountRecord(1, source.accounts.getBalance(1), 0, Operation.STATE_OPEN));
         loader.accounts.restoreAccount(new AccountRecord(2, source.accounts.getBalance(2), 1000, Operation.STATE_OPEN));
 
-        assertThatThrownBy(() -> loader.engine.restoreState(new ByteReader(state.toByteArray())))
+        assertThatThrownBy(() -> loader.engine.getCheckpoints().restoreState(new ByteReader(state.toByteArray())))
                 .isInstanceOf(CorruptDataException.class)
                 .hasMessageContaining("certified state hash");
     }
@@ -63,19 +63,20 @@ class StateHashesTest {
         EngineHarness late = executeExchanges();
         late.executeSlice(List.of(createExchange(7, 1)), 3);
 
-        assertThat(late.engine.hashUndecided(6)).isEqualTo(early.engine.hashUndecided(6));
+        assertThat(late.engine.getHashes().hashUndecided(6))
+                .isEqualTo(early.engine.getHashes().hashUndecided(6));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"minimum", "maximum", "amount"})
     void undecidedHashCoversAWaitingCheck(String fieldName) throws ReflectiveOperationException {
         LedgerEngine engine = executeExchanges().engine;
-        long initialHash = engine.hashUndecided(6);
+        long initialHash = engine.getHashes().hashUndecided(6);
 
         alterField(
                 FieldSupport.extraction().fieldValue("firstEntry", Object.class, engine.findUndecided(6)), fieldName);
 
-        assertThat(engine.hashUndecided(6)).isNotEqualTo(initialHash);
+        assertThat(engine.getHashes().hashUndecided(6)).isNotEqualTo(initialHash);
     }
 
     @Test
@@ -88,14 +89,14 @@ class StateHashesTest {
         update.overdraftLimit = 5;
         update.state = Operation.STATE_CLOSED;
         harness.executeSlice(List.of(update));
-        long initialHash = harness.engine.hashUndecided(7);
+        long initialHash = harness.engine.getHashes().hashUndecided(7);
 
         alterField(
                 FieldSupport.extraction()
                         .fieldValue("firstEntry.detail", Object.class, harness.engine.findUndecided(7)),
                 "overdraftLimit");
 
-        assertThat(harness.engine.hashUndecided(7)).isNotEqualTo(initialHash);
+        assertThat(harness.engine.getHashes().hashUndecided(7)).isNotEqualTo(initialHash);
     }
 
     private static void alterField(Object owner, String fieldName) throws ReflectiveOperationException {
@@ -109,12 +110,17 @@ class StateHashesTest {
         harness.executeSlice(List.of(createOpening(1, 100), createOpening(2, 0)));
         harness.executeSlice(
                 List.of(createExchange(3, 10), createExchange(4, 50), createExchange(5, 20)), committedPositions);
-        harness.engine.announceRecord(7, 1000);
+        harness.engine.getHashes().announceRecord(7, 1000);
         harness.executeSlice(List.of(createExchange(6, 40)));
         return harness;
     }
 
     private static long getCommonHash(EngineHarness harness) {
-        return harness.engine.getCommonHashes().streamHashesSince(0).findFirst().orElseThrow();
+        return harness.engine
+                .getHashes()
+                .getCommonHashes()
+                .streamHashesSince(0)
+                .findFirst()
+                .orElseThrow();
     }
 }

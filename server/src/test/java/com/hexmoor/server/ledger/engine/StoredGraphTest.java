@@ -74,8 +74,8 @@ class StoredGraphTest {
 
     private StoredGraph encodeGraph() {
         var state = new ByteWriter();
-        harness.engine.encodeState(state);
-        return harness.engine.wrapStoredGraph(state.toByteArray());
+        harness.engine.getCheckpoints().encodeState(state);
+        return harness.engine.getCheckpoints().wrapStoredGraph(state.toByteArray());
     }
 
     private Result verifyAfterCommits(StoredGraph stored, String committedPositions) {
@@ -84,7 +84,7 @@ class StoredGraphTest {
                 .forEach(position -> harness.executeSlice(List.of(), Long.parseLong(position)));
         var record = new HistoryRecord();
         return stored.verifyAgainst(
-                harness.engine.captureVerdicts(7),
+                harness.engine.getHashes().captureVerdicts(7),
                 (position, operation) -> {
                     harness.history.read(position, record);
                     record.decodeOperation(operation);

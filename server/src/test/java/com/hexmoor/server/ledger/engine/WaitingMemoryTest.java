@@ -47,7 +47,7 @@ class WaitingMemoryTest {
     @Test
     void checkpointAndItsRestorationKeepTheSize() {
         var state = new ByteWriter();
-        engine.encodeState(state);
+        engine.getCheckpoints().encodeState(state);
 
         assertThat(engine.estimateUndecidedBytes()).isEqualTo(waitingBytes);
 
@@ -73,8 +73,8 @@ class WaitingMemoryTest {
     void capturesKeepTheSizeAndExcludeRejectedAndLaterLegs() {
         var balances = new HashMap<Long, Long>();
         var hashes = new ArrayList<Long>();
-        engine.captureAccounts(account -> balances.put(account.number(), account.balance()), _ -> {});
-        engine.captureAccountHash(hashes::add);
+        engine.getReads().captureAccounts(account -> balances.put(account.number(), account.balance()), _ -> {});
+        engine.getReads().captureAccountHash(hashes::add);
 
         assertThat(engine.estimateUndecidedBytes()).isEqualTo(waitingBytes);
 
@@ -102,8 +102,8 @@ class WaitingMemoryTest {
                 .toList());
         long admittedBytes = engine.estimateUndecidedBytes();
 
-        engine.captureAccounts(_ -> {}, _ -> {});
-        engine.captureAccountHash(_ -> {});
+        engine.getReads().captureAccounts(_ -> {}, _ -> {});
+        engine.getReads().captureAccountHash(_ -> {});
 
         assertThat(engine.estimateUndecidedBytes()).isEqualTo(admittedBytes);
         harness.executeSlice(

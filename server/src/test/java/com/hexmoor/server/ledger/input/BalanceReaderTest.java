@@ -151,8 +151,8 @@ class BalanceReaderTest {
     void capturesKeepNoQueueOfACancelledRead() {
         long expectedBytes = estimateOperationBytes();
         readAccounts(POSITION, 1, 10_000);
-        harness.engine.captureAccountHash(_ -> {});
-        harness.engine.captureAccounts(_ -> {}, _ -> {});
+        harness.engine.getReads().captureAccountHash(_ -> {});
+        harness.engine.getReads().captureAccounts(_ -> {}, _ -> {});
         readAccounts(POSITION, 10_001, 10_000);
 
         assertThat(estimateOperationBytes()).isEqualTo(expectedBytes);
@@ -168,13 +168,15 @@ class BalanceReaderTest {
                 .addLeg(0, 2, 7)));
         var hashes = new ArrayList<Long>();
         var balances = new long[PAYEE_COUNT + 1];
-        harness.engine.captureAccountHash(hashes::add);
-        harness.engine.captureAccounts(account -> balances[(int) account.number()] = account.balance(), _ -> {});
+        harness.engine.getReads().captureAccountHash(hashes::add);
+        harness.engine
+                .getReads()
+                .captureAccounts(account -> balances[(int) account.number()] = account.balance(), _ -> {});
         commitTransfers();
         for (long nowNanos = 0; nowNanos < 1_000_000_000; nowNanos += 10_000_000) {
             harness.engine.doWork(nowNanos);
         }
-        harness.engine.captureAccountHash(hashes::add);
+        harness.engine.getReads().captureAccountHash(hashes::add);
         harness.engine.doWork(1_000_000_000);
 
         assertThat(balances).startsWith(0, PAYEE_COUNT - 6, PAYEE_COUNT + 8, PAYEE_COUNT + 1);

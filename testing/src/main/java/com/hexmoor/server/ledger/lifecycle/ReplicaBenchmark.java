@@ -123,7 +123,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         benchmark.openAccounts(population);
         benchmark.runTransfers(population, Long.parseLong(arguments[6]) * 1_000_000, mergedCount, conditionCount);
         benchmark.replica.close();
-        return benchmark.replica.engine.getStateHash();
+        return benchmark.replica.engine.getHashes().getStateHash();
     }
 
     @Override
@@ -220,7 +220,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         System.out.printf(
                 "%.0f transfers/s; state hash %016x; history %.1f B per operation%n",
                 transferCount * 1e9 / totalNanos,
-                replica.engine.getStateHash(),
+                replica.engine.getHashes().getStateHash(),
                 replica.getHistory().getByteCount() / (double) position);
     }
 

@@ -68,18 +68,20 @@ class HoldExecutionTest {
 
         // Both have got the same results, at other times. Bounds that wrap around 2^63 can settle a check on only one.
         if (log.unit == 1) {
-            assertThat(first.engine.computeDecidedHash()).isEqualTo(second.engine.computeDecidedHash());
-            assertThat(first.engine.hashUndecided(Long.MAX_VALUE))
-                    .isEqualTo(second.engine.hashUndecided(Long.MAX_VALUE));
+            assertThat(first.engine.getHashes().computeDecidedHash())
+                    .isEqualTo(second.engine.getHashes().computeDecidedHash());
+            assertThat(first.engine.getHashes().hashUndecided(Long.MAX_VALUE))
+                    .isEqualTo(second.engine.getHashes().hashUndecided(Long.MAX_VALUE));
         }
         // A common hash does not follow an undecided update.
         if (second.listUndecidedOperations().noneMatch(Operation::updatesAccount)) {
-            second.engine.announceRecord(log.steps.size() + 1, Long.MAX_VALUE / 2000);
+            second.engine.getHashes().announceRecord(log.steps.size() + 1, Long.MAX_VALUE / 2000);
         }
         first.decideAll();
         second.decideAll();
 
-        assertThat(first.engine.getStateHash()).isEqualTo(second.engine.getStateHash());
+        assertThat(first.engine.getHashes().getStateHash())
+                .isEqualTo(second.engine.getHashes().getStateHash());
         first.checkFinalState();
         second.checkFinalState();
     }
@@ -329,9 +331,11 @@ class HoldExecutionTest {
             assertThat(engine.estimateUndecidedBytes()).isZero();
             readAccounts(log.steps.size());
             assertThat(waitingReadCount).isZero();
-            engine.getCommonHashes()
+            engine.getHashes()
+                    .getCommonHashes()
                     .streamHashesSince(0)
-                    .forEach(hash -> assertThat(hash).isEqualTo(engine.computeDecidedHash()));
+                    .forEach(hash ->
+                            assertThat(hash).isEqualTo(engine.getHashes().computeDecidedHash()));
             var record = new HistoryRecord();
             LongStream.rangeClosed(1, log.steps.size())
                     .filter(Log::isOnLedgerZero)
@@ -423,15 +427,16 @@ class HoldExecutionTest {
             for (int number = 0; number < ACCOUNT_COUNT; number++) {
                 SerialLedger.Account expected = getStep(position).accounts.get(number);
                 waitingReadCount++;
-                engine.observeAccount(
-                        number,
-                        (_, account) -> {
-                            waitingReadCount--;
-                            assertThat(SerialLedger.Account.fromRecord(account))
-                                    .as("position %d", position)
-                                    .isEqualTo(expected);
-                        },
-                        0);
+                engine.getReads()
+                        .observeAccount(
+                                number,
+                                (_, account) -> {
+                                    waitingReadCount--;
+                                    assertThat(SerialLedger.Account.fromRecord(account))
+                                            .as("position %d", position)
+                                            .isEqualTo(expected);
+                                },
+                                0);
             }
             advanceTime();
         }
@@ -443,7 +448,7 @@ class HoldExecutionTest {
             }
             var record = new HistoryRecord();
             StoredGraphCheck.Result result = storedGraph.verifyAgainst(
-                    engine.captureVerdicts(storedPosition),
+                    engine.getHashes().captureVerdicts(storedPosition),
                     (position, operation) -> {
                         harness.history.read(position, record);
                         record.decodeOperation(operation);
@@ -454,18 +459,20 @@ class HoldExecutionTest {
         }
 
         private void restartFromCheckpoint() {
-            long undecidedHash = engine.hashUndecided(Long.MAX_VALUE);
+            long undecidedHash = engine.getHashes().hashUndecided(Long.MAX_VALUE);
             var state = new ByteWriter();
-            engine.encodeState(state);
+            engine.getCheckpoints().encodeState(state);
             verifyStoredGraph();
-            storedGraph = engine.wrapStoredGraph(state.toByteArray());
+            storedGraph = engine.getCheckpoints().wrapStoredGraph(state.toByteArray());
             storedPosition = engine.getCursor().position();
             var restored = new Accounts(runtime);
-            engine.startCheckpointScan(true, restored::restoreAccount).advance(Integer.MAX_VALUE);
+            engine.getCheckpoints()
+                    .startCheckpointScan(true, restored::restoreAccount)
+                    .advance(Integer.MAX_VALUE);
             accounts = restored;
             engine = new LedgerEngine(runtime, 0, accounts, harness.history, harness.idIndex);
-            engine.restoreState(new ByteReader(state.toByteArray()));
-            assertThat(engine.hashUndecided(Long.MAX_VALUE)).isEqualTo(undecidedHash);
+            engine.getCheckpoints().restoreState(new ByteReader(state.toByteArray()));
+            assertThat(engine.getHashes().hashUndecided(Long.MAX_VALUE)).isEqualTo(undecidedHash);
             // A checkpoint omits the other ledgers' passed checks, so a replica fetches them again.
             for (long position = 1; position <= engine.getCursor().position(); position++) {
                 if (engine.findUndecided(position) != null
