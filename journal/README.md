@@ -80,6 +80,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [many-connections](many-connections.md) | Thousands of connections and unbatched reads |
 | [http-api](http-api.md) | HTTP as an adapter over the Java client |
 | [token-lease](token-lease.md) | Revocation on an isolated gateway |
+| [token-table-size](token-table-size.md) | A token table for 15,000 members |
 | [client-failover](client-failover.md) | Retries that keep their order |
 | [gateway-selection](gateway-selection.md) | Leaving a slow gateway |
 | [python-client](python-client.md) | The Python client's protocol and retry rule |
@@ -92,6 +93,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [transport](transport.md) | The event loop, writes and TLS |
 | [jvm-settings](jvm-settings.md) | Heap, collector and compiler options |
 | [node-restarts](node-restarts.md) | Restarts and cold starts under load |
+| [proxies](proxies.md) | Restarting gateways behind nginx and HAProxy |
+| [key-rotation](key-rotation.md) | Rotating keys, and upgrading, without a stop |
 | [host-layout](host-layout.md) | Choosing a layout from a list of machines |
 | [cluster-latency](cluster-latency.md) | Throughput and latency on real machines |
 | [shared-disk](shared-disk.md) | Latency on one machine |

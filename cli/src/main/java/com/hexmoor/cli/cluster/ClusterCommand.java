@@ -167,7 +167,8 @@ public final class ClusterCommand {
                 Archives.prepareChangedStore(config, updated, files.directory());
                 ClusterToml.write(files.getClusterFile(), updated);
                 if (!updated.settings().getExtraNames().equals(config.settings().getExtraNames())) {
-                    updated.findNodes(Role.GATEWAY)
+                    updated.findActiveNodes().stream()
+                            .filter(node -> node.role().hasClientPort())
                             .forEach(node -> ClusterInitializer.issueNodeKey(files, updated, node));
                 }
                 command.commandLine()

@@ -5,7 +5,6 @@ import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.NodeIdentity;
 import com.hexmoor.server.cluster.Pem;
-import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Topology;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -148,8 +147,9 @@ public final class CertificateAuthority {
         Stream<String> hosts = node.isLoopback()
                 ? Stream.of(node.host(), "localhost", Topology.LOOPBACK_HOST)
                 : Stream.of(node.host());
+        // A spare keeps its key when it becomes a gateway.
         List<String> extraNames =
-                node.role() == Role.GATEWAY ? cluster.settings().getExtraNames() : List.of();
+                node.role().hasClientPort() ? cluster.settings().getExtraNames() : List.of();
         return new GeneralNames(Stream.concat(hosts, extraNames.stream())
                 .distinct()
                 .map(host ->

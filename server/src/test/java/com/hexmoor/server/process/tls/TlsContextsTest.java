@@ -6,6 +6,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Pem;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.process.EventLog;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TlsContextsTest {
     @Test
@@ -58,5 +61,24 @@ class TlsContextsTest {
         reloader.reloadKeys();
         assertThat(reloader.getContexts().keys().certificate().getIssuerX500Principal())
                 .isEqualTo(second.getCertificate().getSubjectX500Principal());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GATEWAY,true", "SPARE,true", "RELAY,false"})
+    void onlyNodesThatMayServeClientsHaveTheExtraNames(Role role, boolean hasNames, @TempDir Path directory)
+            throws Exception {
+        var settings = new Settings(Map.of("tls_extra_names", "payments.example.net, 192.0.2.7"));
+        ClusterConfig cluster = new Topology(List.of("USD"), 1, 1, 0).createCluster(new UUID(0, 1), "", settings);
+        var node = new NodeConfig(0, "node", role, 0, "a1.example.net", 1, 2, 3, List.of());
+        var files = new ClusterFiles(directory);
+
+        CertificateAuthority.create(files, cluster.clusterId()).issueNodeKey(files, cluster, node);
+
+        assertThat(Pem.readCertificate(files.getNodeKeyFile("node")).getSubjectAlternativeNames().stream()
+                        .map(name -> name.get(1).toString()))
+                .isEqualTo(
+                        hasNames
+                                ? List.of("a1.example.net", "payments.example.net", "192.0.2.7")
+                                : List.of("a1.example.net"));
     }
 }
