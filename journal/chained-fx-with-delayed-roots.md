@@ -39,7 +39,7 @@ Its interval doubled to 500 ms, and returned to 10 ms only when the oldest opera
 
 | Fix | Maximum latency of the 84 runs | Runs over 1 s |
 |---|---|---|
-| None | 6,849 ms | 70 |
+| None | 6,849 ms | 69 |
 | One more request after each reply that decides an operation | 2,807 ms | 4 |
 | **After such a reply, requests at a doubling interval from 10 ms (chosen)** | 349 ms | 0 |
 
