@@ -74,6 +74,9 @@ final class AddNodeCommand extends LayoutCommand {
             node = addNode(client, ClusterToml.read(files.getClusterFile()), isLocal);
         }
         getTextOutput().println(node.id() + " " + node.host());
+        if (role == Role.SEQUENCER && fetchLayout(client).findSequencers().size() == 4 && replacedId == null) {
+            getDiagnostics().println(node.id() + " votes once a fifth sequencer has been added");
+        }
         if (isLocal) {
             LocalCluster.open(files.directory()).startNodeAndWait(node.id(), getTimeout());
             waitUntilReplaced(client, node);

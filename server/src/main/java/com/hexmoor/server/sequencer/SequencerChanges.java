@@ -29,16 +29,9 @@ final class SequencerChanges {
 
     /** On the leader, adds one sentence for each learner that is to become a voter. */
     void addProblems(List<String> problems) {
-        Layout layout = runtime.getCluster().layout();
-        if (!raft.isLeader() || SequencerPlacement.findSurplusSequencer(layout).isPresent()) {
-            return;
-        }
-        for (int index : layout.sequencerChange().learners()) {
-            NodeConfig learner = layout.nodes().get(index);
-            problems.add(learner.id()
-                    + (SequencerPlacement.findPromotableLearners(layout).contains(learner)
-                            ? " votes once it has caught up with the log."
-                            : " votes once a fifth sequencer has been added."));
+        if (raft.isLeader()) {
+            SequencerPlacement.findPromotableLearners(runtime.getCluster().layout())
+                    .forEach(learner -> problems.add(learner.id() + " votes once it has caught up with the log."));
         }
     }
 

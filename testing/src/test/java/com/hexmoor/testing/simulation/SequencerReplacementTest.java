@@ -66,8 +66,6 @@ class SequencerReplacementTest {
         cluster.waitUntil(
                 "the learner is ready",
                 () -> learner.isActive() && learner.getStatus().ready());
-        assertThat(cluster.getLeader().getStatus().problems())
-                .contains("new votes once a fifth sequencer has been added.");
         long expectedPosition = learner.getStatus().position();
 
         cluster.listFollowers().forEach(SimulatedMachine::pause);
@@ -76,6 +74,16 @@ class SequencerReplacementTest {
 
         assertThat(learner.getStatus().position()).isEqualTo(expectedPosition);
         assertThat(learner.getStatus().leader()).isFalse();
+    }
+
+    @Test
+    void statusNamesALearnerThatIsBehind() {
+        changeLayout(layout -> LayoutChanges.replaceSequencer(layout, "sequencer-0", "new", "new", 7400));
+        cluster.network.isolate(cluster.getLayout().getNode("new").index());
+        cluster.scheduler.runFor(5 * SECOND);
+
+        assertThat(cluster.getLeader().getStatus().problems())
+                .contains("new votes once it has caught up with the log.");
     }
 
     @Test
