@@ -274,6 +274,9 @@ class ApprovalTest {
         retrying.waitUntil(() -> retrying.welcome != null);
         fixture.findMachines(Role.GATEWAY).get(0).setClockOffsetMillis(clockOffsetMillis);
         payer.waitUntil(() -> payer.welcome != null);
+        // An idle log advances its time once a second. After this read, the revocation cannot overtake the original.
+        fixture.runForMillis(500);
+        payer.callGateway(new Request.FindPosition(expiresAtMillis - 600), Reply.Position.class);
         fixture.runForMillis(
                 Math.max(20, expiresAtMillis - 20 - fixture.getGateway(0).getEpochMillis()));
         int gateway = fixture.getGateway(1).getSelf().index();
