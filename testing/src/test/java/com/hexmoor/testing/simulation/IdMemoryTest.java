@@ -3,6 +3,7 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -11,6 +12,7 @@ class IdMemoryTest {
     private static final String PROMISE = "memory is level under a steady load";
 
     @Test
+    @ExpectedFailure(PROMISE)
     void defaultBudgetKeepsMemoryLevel() {
         checkGrowth(Map.of());
     }

@@ -6,8 +6,7 @@ import java.util.List;
 
 /**
  * One blocked Bloom filter over the hot keys, so a fresh id costs one cache line however many runs exist. It has a page
- * for each key prefix. It opens with the size that its keys need, so that a large budget delays no start. It then grows to that budget, and later drops
- * the keys that are no longer hot, by rebuilding one page at a time.
+ * for each key prefix. It grows, and drops the keys that are no longer hot, by rebuilding one page at a time.
  */
 final class IdFilter {
     private static final int BACKLOG_BITS_PER_KEY = 8;
@@ -23,7 +22,7 @@ final class IdFilter {
 
     private final long[][] pages;
     private final int pageBits;
-
+    private final boolean isPreallocated;
     private final int rangeEntryCount;
     /** For each page, the number of keys that had left the hot set when it was built. */
     private final long[] removedCounts;
@@ -31,15 +30,16 @@ final class IdFilter {
     private final IdEntries bufferedEntries = new IdEntries();
     private long[] sparePage = {};
     private int nextPageIndex;
-
+    private int minPageBlocks;
     private int maxPageBlocks;
 
-    IdFilter(long memoryBytes) {
+    /** If isPreallocated, {@link #load} allocates all of memoryBytes, and the filter never grows. */
+    IdFilter(long memoryBytes, boolean isPreallocated) {
         int pageCount = Math.clamp(Long.highestOneBit(memoryBytes >>> 23), MIN_PAGE_COUNT, MAX_PAGE_COUNT);
         pages = new long[pageCount][];
         removedCounts = new long[pageCount];
         pageBits = Integer.numberOfTrailingZeros(pageCount);
-
+        this.isPreallocated = isPreallocated;
         rangeEntryCount = Math.clamp(memoryBytes / 1024, 512, 16_384);
         setMemoryBytes(memoryBytes);
     }
@@ -47,6 +47,7 @@ final class IdFilter {
     /** Changes the budget. Pages above it shrink when they are rebuilt. */
     void setMemoryBytes(long memoryBytes) {
         maxPageBlocks = Math.clamp(memoryBytes / (pages.length + 1) / BloomBlock.BYTES, 1, 1 << 27);
+        minPageBlocks = isPreallocated ? maxPageBlocks : Math.min(MIN_PAGE_BLOCKS, maxPageBlocks);
     }
 
     /** Returns whether a page exceeds the budget. */
@@ -107,16 +108,15 @@ final class IdFilter {
     }
 
     /**
-     * Returns whether the next page is below its budget, or is crowded and would lose a quarter of its keys in a rebuild.
+     * Returns whether the next page is crowded, and rebuilding it would enlarge it or drop a quarter of its keys.
      *
      * @param removedCount the keys that have left the hot set since {@link #load}
      */
     boolean needsRebuild(long hotCount, long removedCount) {
         int length = pages[nextPageIndex].length;
         long keyCount = hotCount + removedCount - removedCounts[nextPageIndex];
-        return length < getPageLength(maxPageBlocks)
-                || ((long) pages.length * (length - PAGE_START) * Long.SIZE < keyCount * REBUILD_BITS_PER_KEY
-                        && 4 * hotCount <= 3 * keyCount);
+        return (long) pages.length * (length - PAGE_START) * Long.SIZE < keyCount * REBUILD_BITS_PER_KEY
+                && (getTargetLength(hotCount) > length || 4 * hotCount <= 3 * keyCount);
     }
 
     /** Returns whether the next page could grow, and is so crowded that many fresh ids would need cold checks. */
@@ -129,7 +129,7 @@ final class IdFilter {
     /** Replaces the next page. One may be in progress at a time. */
     final class Rebuild {
         private final int index = nextPageIndex;
-        private final int length = getPageLength(maxPageBlocks);
+        private final int length;
         private final long hotCount;
         private final long removedCount;
         private long[] page = sparePage;
@@ -137,6 +137,10 @@ final class IdFilter {
         Rebuild(long hotCount, long removedCount) {
             this.hotCount = hotCount;
             this.removedCount = removedCount;
+            int targetLength = getTargetLength(hotCount);
+            // A steady size lets pages be reused.
+            boolean grows = targetLength >= 2L * pages[index].length || targetLength == getPageLength(maxPageBlocks);
+            length = grows ? targetLength : Math.min(pages[index].length, getPageLength(maxPageBlocks));
         }
 
         /** Runs on the background thread. */
@@ -165,7 +169,7 @@ final class IdFilter {
 
     private int getTargetLength(long keyCount) {
         long blockCount = keyCount * TARGET_BITS_PER_KEY / Byte.SIZE / BloomBlock.BYTES / pages.length;
-        return getPageLength(Math.clamp(blockCount, Math.min(MIN_PAGE_BLOCKS, maxPageBlocks), maxPageBlocks));
+        return getPageLength(Math.clamp(blockCount, minPageBlocks, maxPageBlocks));
     }
 
     private int getPageIndex(long hash) {

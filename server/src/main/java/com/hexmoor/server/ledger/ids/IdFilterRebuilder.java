@@ -34,7 +34,7 @@ final class IdFilterRebuilder {
             return nextStartNanos;
         }
         isRunning = true;
-        // Pages with few keys are quick to rebuild.
+        // Small pages are quick to rebuild, and soon outgrown.
         nextStartNanos = nowNanos + Math.min(IdRunJobs.STEP_INTERVAL_NANOS, hotCount);
         IdFilter.Rebuild rebuild = filter.new Rebuild(hotCount, tiers.getRemovedCount());
         List<IdRun> runs = tiers.getFilteredRuns();

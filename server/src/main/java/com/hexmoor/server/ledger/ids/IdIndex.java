@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.ids;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.files.SnapshotFile;
 import com.hexmoor.server.messages.IdStatus;
@@ -130,7 +131,9 @@ public final class IdIndex {
         SipHash clusterHasher = SipHash.create(runtime.getCluster());
         IdManifest stored = manifest == null ? null : new IdManifest(manifest);
         directory = new IdDirectory(runtime, path, stored == null ? clusterHasher : stored.hasher);
-        filter = new IdFilter(limits.filterBytes());
+        // The default budget can be gigabytes, which are allocated in the background so that they delay no start.
+        boolean isPreallocated = runtime.getCluster().settings().isSet(SettingKeys.ID_MEMORY_PERCENT);
+        filter = new IdFilter(limits.filterBytes(), isPreallocated);
         jobs = new IdRunJobs(directory, limits);
         var verifier = new IntervalVerifier(directory);
         tiers = new IdTiers(
