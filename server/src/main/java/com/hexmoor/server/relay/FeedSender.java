@@ -56,8 +56,8 @@ final class FeedSender {
         stages.onFeedTick(nowNanos);
         long deadlineNanos = balances.onTick(head, nowNanos);
         if (!live) {
- balances.dispatchBeyondHead(head);
- }
+            balances.dispatchBeyondHead(head);
+        }
         long heartbeatIntervalNanos = FeedProtocol.getHeartbeatIntervalNanos(runtime.getCluster());
         int messageCount = 0;
         for (LedgerPeer node : peers.getNodes()) {
