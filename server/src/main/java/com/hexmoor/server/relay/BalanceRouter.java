@@ -1,8 +1,5 @@
 package com.hexmoor.server.relay;
 
-import java.util.function.Consumer;
-import java.util.Objects;
-import java.util.BitSet;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.relay.gateways.Gateways;
@@ -11,7 +8,10 @@ import com.hexmoor.server.relay.peers.ReplicaPeer;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Routes balance reads to replicas. All items of a request get the relay's position at one
@@ -88,7 +88,8 @@ final class BalanceRouter {
 
     /** Returns the highest position that a copy of each of read's ledgers has executed, or 0. */
     private long findExecutedPosition(WaitingRead read) {
-        ByteReader items = new ByteReader().wrap(read.items.getArray(), read.items.getOffset(), read.items.getRemaining());
+        ByteReader items =
+                new ByteReader().wrap(read.items.getArray(), read.items.getOffset(), read.items.getRemaining());
         var ledgers = new BitSet();
         while (items.hasRemaining()) {
             items.readVarint();
@@ -97,7 +98,8 @@ final class BalanceRouter {
         }
         return ledgers.stream()
                 .mapToLong(ledger -> peers.findReaders(ledger).stream()
-                        .mapToLong(reader -> Objects.requireNonNull(reader.report).executedPosition())
+                        .mapToLong(
+                                reader -> Objects.requireNonNull(reader.report).executedPosition())
                         .max()
                         .orElse(0))
                 .min()

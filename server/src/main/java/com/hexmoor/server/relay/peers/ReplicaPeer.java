@@ -155,7 +155,8 @@ public final class ReplicaPeer {
     /** Writes the pending reads, which the replica answers once it has executed position. */
     public void writeBalanceReads(long position) {
         if (!balanceReads.isEmpty()) {
-            node.output.addSection(FeedProtocol.READ_BALANCES, ledger, balanceReads.getLength())
+            node.output
+                    .addSection(FeedProtocol.READ_BALANCES, ledger, balanceReads.getLength())
                     .writeVarint(position)
                     .writeBytes(balanceReads);
             balanceReads.clear();
