@@ -47,6 +47,20 @@ While a replacement runs, the group has four or six voters. With the old one dea
 
 None has an error. Two restarts of any of five nodes did not finish. The model does not cover a replacement among five, commits on followers among five, or the consent after the loss of a majority; the simulator runs those.
 
+## What five cost
+
+`clearing` at 200,000/s with 300,000 accounts, 40 ledgers, on one 32-core machine and one disk, for 7 s after 14 s. The runs alternated, and were not verified. There are only two of each.
+
+| Sequencers | p50, ms | p99, ms | Sequencers' CPU, µs a transfer | All nodes' CPU | Busiest sequencer thread | Steal |
+|---|---|---|---|---|---|---|
+| 3 | 8.3 | 22.0 | 7.6 | 56.2 | 48% | 6% |
+| 5 | 7.4 | 25.7 | 12.0 | 64.8 | 54% | 2% |
+| 3 | 5.8 | 22.9 | 6.3 | 53.4 | 38% | 0% |
+| 5 | 5.8 | 21.6 | 9.4 | 51.6 | 43% | 0% |
+
+Five take about half as much sequencer CPU again, which is 6-8% of the cluster's. No difference in latency shows. Capacity, and the cost between regions, were not measured.
+`init` therefore plans five once each zone has four hosts, where the second sequencer need not share a ledger node's host. A local cluster keeps three, since one machine gains nothing from five.
+
 ## Early commit
 
 A follower of three commits with its own copy and the leader's. Sending every acknowledgement to every voter would keep that half round trip for five, at 12 more messages a batch; it was not built.

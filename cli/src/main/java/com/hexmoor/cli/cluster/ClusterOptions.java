@@ -33,7 +33,7 @@ final class ClusterOptions {
     @Option(
             names = "--sequencers",
             paramLabel = "3|5",
-            description = "Sequencers (default: 3). Five survive two failures at once.")
+            description = "Five survive two failures at once (default: 3, or 5 if init has four hosts in each zone).")
     @Nullable
     Integer sequencerCount;
 

@@ -24,10 +24,19 @@ final class HostPlanner {
     private static final List<Role> ROLE_ORDER =
             List.of(Role.SEQUENCER, Role.RELAY, Role.GATEWAY, Role.LEDGER, Role.STANDBY);
 
+    /** A smaller zone may have to put its second sequencer beside a ledger node; see journal/five-sequencers.md. */
+    private static final int MIN_ZONE_HOSTS_FOR_FIVE_SEQUENCERS = 4;
+
     private HostPlanner() {}
 
     static List<NodeConfig> planNodes(List<HostsFile.Entry> entries, List<String> ledgers, int basePort) {
-        return planNodes(entries, ledgers, basePort, SequencerPlacement.SMALL_GROUP_SIZE);
+        boolean isLarge = IntStream.range(0, ZONE_COUNT)
+                .allMatch(zone -> listZoneHosts(entries, zone).size() >= MIN_ZONE_HOSTS_FOR_FIVE_SEQUENCERS);
+        return planNodes(
+                entries,
+                ledgers,
+                basePort,
+                isLarge ? SequencerPlacement.LARGE_GROUP_SIZE : SequencerPlacement.SMALL_GROUP_SIZE);
     }
 
     /** sequencerCount applies only if the entries have no roles. */

@@ -7,7 +7,6 @@ import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.cluster.SequencerPlacement;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.process.archive.Archives;
@@ -15,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,11 +52,9 @@ public final class InitCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<String> ledgers = options.findLedgers().orElse(LedgerLists.createDefaults(DEFAULT_LEDGER_COUNT));
         List<HostsFile.Entry> entries = HostsFile.read(hostsFile);
-        List<NodeConfig> nodes = HostPlanner.planNodes(
-                entries,
-                ledgers,
-                basePort,
-                Objects.requireNonNullElse(options.sequencerCount, SequencerPlacement.SMALL_GROUP_SIZE));
+        List<NodeConfig> nodes = options.sequencerCount == null
+                ? HostPlanner.planNodes(entries, ledgers, basePort)
+                : HostPlanner.planNodes(entries, ledgers, basePort, options.sequencerCount);
         long sequencerCount =
                 nodes.stream().filter(node -> node.role() == Role.SEQUENCER).count();
         if (options.sequencerCount != null && options.sequencerCount != sequencerCount) {

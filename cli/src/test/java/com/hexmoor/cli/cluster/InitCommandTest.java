@@ -85,6 +85,7 @@ class InitCommandTest {
         Map<String, Set<Integer>> zonesByHost = readCluster().nodes().stream()
                 .collect(Collectors.groupingBy(
                         NodeConfig::host, Collectors.mapping(NodeConfig::zone, Collectors.toSet())));
+        assertThat(readCluster().layout().findVoters()).hasSize(hostCount < 12 ? 3 : 5);
         assertThat(zonesByHost)
                 .hasSize(hostCount)
                 .allSatisfy((_, zones) -> assertThat(zones).hasSize(1));
