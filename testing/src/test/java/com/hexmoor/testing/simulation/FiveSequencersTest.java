@@ -68,6 +68,9 @@ class FiveSequencersTest {
         List.of(leader, followers.get(2)).forEach(cluster::restartWithEmptyDisk);
         cluster.scheduler.runFor(5 * SECOND);
         assertThat(cluster.hasLeader()).isFalse();
+        assertThat(leader.getStatus().problems())
+                .anyMatch(problem -> problem.contains(
+                        "until it hears from " + survivor.getConfig().id()));
 
         survivor.resume();
         cluster.requireCommit(10 * SECOND);
