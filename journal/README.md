@@ -36,6 +36,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [chunk-replication](chunk-replication.md) | Replicating chunks from the gateways |
 | [batch-time](batch-time.md) | Batch time as the median of three clocks |
 | [leader-failover](leader-failover.md) | Shortening a failover under load |
+| [automatic-repair](automatic-repair.md) | Spares, sites and the repair controller |
 | [replicated-layout](replicated-layout.md) | Changing the layout of a running cluster |
 
 ## Relays

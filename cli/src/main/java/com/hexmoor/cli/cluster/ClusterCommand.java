@@ -134,12 +134,8 @@ public final class ClusterCommand {
                     "--ledger-nodes",
                     ledgerNodeCount,
                     ledgerCount,
-                    config.findNodes(Role.LEDGER).size() / ClusterConfig.ZONE_COUNT);
-            checkCount(
-                    "--standby-nodes",
-                    standbyNodeCount,
-                    ledgerCount,
-                    config.findNodes(Role.STANDBY).size());
+                    countNodes(config, Role.LEDGER) / ClusterConfig.ZONE_COUNT);
+            checkCount("--standby-nodes", standbyNodeCount, ledgerCount, countNodes(config, Role.STANDBY));
             checkCount(
                     "--sequencers",
                     options.sequencerCount,
@@ -176,6 +172,13 @@ public final class ClusterCommand {
                         .println("saved the settings; a running node reads them when it restarts");
             }
             return LocalCluster.open(files.directory());
+        }
+
+        /** Omits the nodes that repair has replaced. */
+        private static int countNodes(ClusterConfig config, Role role) {
+            return (int) config.findNodes(role).stream()
+                    .filter(node -> !config.layout().repair().isReplaced(node.index()))
+                    .count();
         }
 
         private static void checkCount(String option, @Nullable Integer requested, int maxCount, int existing) {

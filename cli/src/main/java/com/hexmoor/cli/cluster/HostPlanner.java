@@ -43,13 +43,16 @@ final class HostPlanner {
     static List<NodeConfig> planNodes(
             List<HostsFile.Entry> entries, List<String> ledgers, int basePort, int sequencerCount) {
         SequencerPlacement.validateGroupSize(sequencerCount);
-        long roleCount = entries.stream().filter(entry -> entry.role() != null).count();
-        if (roleCount != 0 && roleCount != entries.size()) {
-            throw new IllegalArgumentException(
-                    roleCount + " of " + entries.size() + " hosts have a role; give one to all or to none");
+        List<HostsFile.Entry> working =
+                entries.stream().filter(entry -> entry.role() != Role.SPARE).toList();
+        long roleCount = working.stream().filter(entry -> entry.role() != null).count();
+        if (roleCount != 0 && roleCount != working.size()) {
+            throw new IllegalArgumentException(roleCount + " of " + working.size()
+                    + " hosts have a role; give one to all or to none but the spares");
         }
-        List<NodeConfig> nodes =
-                assignLedgers(roleCount == 0 ? assignRoles(entries, ledgers, sequencerCount) : entries, ledgers);
+        var planned = new ArrayList<>(roleCount == 0 ? assignRoles(working, ledgers, sequencerCount) : working);
+        entries.stream().filter(entry -> entry.role() == Role.SPARE).forEach(planned::add);
+        List<NodeConfig> nodes = assignLedgers(planned, ledgers);
         Map<String, Integer> nextPorts = new HashMap<>();
         List<NodeConfig> addressed = new ArrayList<>();
         for (NodeConfig node : nodes) {

@@ -142,7 +142,7 @@ public final class LocalCluster {
                 return;
             }
             for (LocalNode node : waiting) {
-                if (node.findProcess().isEmpty()) {
+                if (node.findProcess().isEmpty() && !node.wasRemoved()) {
                     throw new IllegalStateException(
                             "node " + node.getConfig().id() + " is not running: " + node.describeExit());
                 }

@@ -1,5 +1,6 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.server.bootstrap.NodeMain;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.NodeConfig;
 import java.io.File;
@@ -132,7 +133,8 @@ final class LocalNode {
         return process.info()
                 .arguments()
                 .map(arguments -> List.of(arguments).contains(getDataDirectory().toString()))
-                .orElse(false);
+                // A process has no readable arguments while it replaces itself.
+                .orElseGet(() -> describeExit().contains(NodeMain.RELAUNCH_EVENT));
     }
 
     private Path getPidFile() {

@@ -105,6 +105,20 @@ class InitCommandTest {
     }
 
     @Test
+    void plansRolesBesideSpares() throws IOException {
+        runInit("s spare region=west\ne region=east\nw region=west\nn region=north\n", 3)
+                .assertSucceeded();
+        ClusterConfig cluster = readCluster();
+        assertThat(cluster.nodes().stream().filter(node -> node.host().equals("s")))
+                .containsExactly(cluster.getNode("spare-0"));
+        assertThat(cluster.getNode("spare-0").getPorts()).containsExactly(7400, 7401, 7402);
+        assertThat(cluster.findNodes(Role.SEQUENCER)
+                        .get(cluster.getNode("spare-0").zone())
+                        .host())
+                .isEqualTo("w");
+    }
+
+    @Test
     void refusesFiveSequencersThatTheHostsCannotHave() throws IOException {
         runInitWithFiveSequencers("a\nb\nc\nd\n").assertFailedWith("two different hosts in zone 1");
         runInitWithFiveSequencers(HOSTS).assertFailedWith("--sequencers is 5 but the hosts file lists 3");

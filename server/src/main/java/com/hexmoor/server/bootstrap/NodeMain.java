@@ -35,6 +35,9 @@ public final class NodeMain {
     /** The system property that marks a JVM whose options were chosen for the layout that its predecessor returned. */
     public static final String RELAUNCHED_PROPERTY = "hexmoor.relaunched";
 
+    /** The last event that a process logs before it is replaced. */
+    public static final String RELAUNCH_EVENT = "node_relaunching";
+
     /** The exit code after a broken invariant or a failed write, which a restart may cure. */
     private static final int FATAL_ERROR_EXIT_CODE = 70;
 
@@ -115,8 +118,7 @@ public final class NodeMain {
         }
         // The launcher chose this JVM's options by cluster.toml, which may still list the node as a spare.
         if (process.getSelf().role() != cluster.getNode(nodeId).role() && !Boolean.getBoolean(RELAUNCHED_PROPERTY)) {
-            log.close();
-            return process.getCluster();
+            return closeForRelaunch(process, log);
         }
         try {
             migration.accept(process);
@@ -157,6 +159,11 @@ public final class NodeMain {
             // A signal has arrived meanwhile, so the process must end instead.
             shutdownHook.join();
         }
+        return closeForRelaunch(process, log);
+    }
+
+    private static ClusterConfig closeForRelaunch(NodeProcess process, EventLog log) {
+        log.log(Level.WARNING, RELAUNCH_EVENT);
         log.close();
         return process.getCluster();
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.messages.MessageType;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 
 /** All durations are on the simulated clock. */
@@ -30,6 +31,20 @@ class MessageAssemblerTest {
         channel.deliverGatewayCopy(copy);
 
         assertThat(channel.deliveredMessages).containsExactly(incomplete, plain, compact);
+    }
+
+    @Test
+    void rootIgnoresACopyForALeaf() {
+        channel.assembler.requireMultiLedgerRecords();
+        byte[] message = channel.sendBatch(copy);
+        channel.deliverSenderMessages();
+        BitSet omittedLedgers = BitSet.valueOf(new long[] {1});
+
+        channel.deliverGatewayCopy(new ChunkCopy(copy.recipients(), copy.chunk(), omittedLedgers, false, 0));
+        assertThat(channel.deliveredMessages).isEmpty();
+
+        channel.deliverGatewayCopy(new ChunkCopy(copy.recipients(), copy.chunk(), omittedLedgers, true, 0));
+        assertThat(channel.deliveredMessages).containsExactly(message);
     }
 
     @Test
