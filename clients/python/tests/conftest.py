@@ -77,8 +77,8 @@ def open_account(admin, account_numbers):
 def start_proxy(cluster):
     proxies = []
 
-    def start_proxy(*actions):
-        proxies.append(Proxy(cluster.config.http_endpoints[0], actions))
+    def start_proxy(*actions, **options):
+        proxies.append(Proxy(cluster.config.http_endpoints[0], actions, **options))
         return proxies[-1]
 
     yield start_proxy

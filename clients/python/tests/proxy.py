@@ -10,13 +10,15 @@ import httpx
 class Proxy(ThreadingHTTPServer):
     """Applies `actions` to successive POSTs, and the last one to all later POSTs."""
 
-    def __init__(self, upstream, actions):
+    def __init__(self, upstream, actions, tls_context=None):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.upstream = upstream
         self.actions = actions
         self.bodies = []
         self.stopped = threading.Event()
-        self.url = f"http://127.0.0.1:{self.server_port}"
+        if tls_context is not None:
+            self.socket = tls_context.wrap_socket(self.socket, server_side=True)
+        self.url = f"{'http' if tls_context is None else 'https'}://127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, args=(0.01,)).start()
 
     def stop(self):

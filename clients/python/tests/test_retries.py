@@ -8,13 +8,16 @@ from conftest import TIMEOUT_SECONDS
 from payments import create_transfer, read_balances
 from proxy import drop_response, forward_request, refuse_operations, refuse_request, replace_response, stall_response
 
-from hexmoor import Client
+from hexmoor import Client, HexmoorError
 
 AMBIGUOUS_FAILURES = [
     drop_response,
     stall_response,
     replace_response(502, b"<html>Bad Gateway</html>"),
     replace_response(200, b'{"results": ['),
+    replace_response(200, b'{"status": "ok"}'),
+    replace_response(200, b'{"results": []}'),
+    replace_response(408, b'{"status": 408, "detail": "timeout of the proxy"}'),
     refuse_operations("timeout", status="unknown"),
 ]
 
@@ -55,6 +58,25 @@ def test_refusals_alone_end_as_refused(cluster, start_proxy, accounts):
     proxy = start_proxy(refuse_operations("overloaded"), refuse_operations("forbidden"))
     result = submit_transfer(cluster, proxy.url, accounts)
     assert (result.status, result.code) == ("refused", "forbidden")
+
+
+def test_gateway_that_reaches_no_ledger_is_left(cluster, start_proxy, accounts):
+    first, second = (start_proxy(refuse_operations("ledger_unavailable"), forward_request) for _ in range(2))
+    with Client([first.url, second.url], cluster.config.token, timeout_seconds=TIMEOUT_SECONDS) as client:
+        assert client.submit([create_transfer(*accounts, 10)])[0].status == "committed"
+    assert first.bodies and second.bodies
+
+
+def test_close_during_a_submission_keeps_its_results(cluster, start_proxy, accounts):
+    def close_client(handler):
+        handler.call_upstream()
+        client.close()
+
+    client = Client([start_proxy(close_client).url], cluster.config.token, timeout_seconds=TIMEOUT_SECONDS)
+    results = client.submit(create_transfer(*accounts, 1) for _ in range(1001))
+    assert [result.status for result in results] == ["unknown"] * 1000 + ["refused"]
+    with pytest.raises(HexmoorError, match="closed"):
+        client.read_balances(accounts)
 
 
 def test_unreachable_gateway_refuses_every_request(accounts):

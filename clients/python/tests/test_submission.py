@@ -52,6 +52,17 @@ def test_unencodable_value_raises_before_anything_is_sent(admin, open_account, a
     assert read_balances(admin, payer) == [100]
 
 
+def test_element_that_is_no_dict_raises(admin):
+    with pytest.raises(TypeError, match="must be a dict"):
+        admin.submit([None])
+
+
+@pytest.mark.parametrize("transfer_id", ["", "..", "2027/17"])
+def test_lookup_of_a_malformed_id_is_an_error(admin, transfer_id):
+    with pytest.raises(HexmoorError, match="invalid_request"):
+        admin.find_transfer("USD", transfer_id)
+
+
 def test_unknown_token_is_refused(cluster, open_account):
     account = open_account("USD")
     with cluster.create_client(token="unknown") as client:

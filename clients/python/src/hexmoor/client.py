@@ -1,11 +1,11 @@
 """The client's calls."""
 
+import re
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import Self
-from urllib.parse import quote
 
 from hexmoor.config import read_config
 from hexmoor.errors import RETRYABLE_CODES, HexmoorError
@@ -13,7 +13,7 @@ from hexmoor.inputs import AccountOpening, ApprovalTerms, Id, Resolution, Transf
 from hexmoor.replies import Entry, EventPage, Hold, Json, Result, Snapshot
 from hexmoor.retry import schedule_attempts
 from hexmoor.submission import submit_operations
-from hexmoor.transport import Parameters, Transport
+from hexmoor.transport import Parameters, Reply, Transport
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _FOLLOW_WAIT_SECONDS = 5.0
@@ -31,14 +31,16 @@ class Client:
         endpoints: Sequence[str],
         token: str,
         *,
-        ca_file: Path | None = None,
+        ca_file: str | PathLike[str] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         history_mark: str | None = None,
     ) -> None:
         if not timeout_seconds >= 0.001:
             raise ValueError(f"timeout_seconds={timeout_seconds} must be at least 0.001")
         self._timeout_seconds = timeout_seconds
-        self._transport = Transport(endpoints, token, ca_file, history_mark)
+        self._transport = Transport(
+            endpoints, token, None if ca_file is None else Path(ca_file).absolute(), history_mark
+        )
 
     @classmethod
     def from_config(
@@ -66,6 +68,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
+        """Close the connections. A call on another thread then ends as at its timeout, after its current attempt."""
         self._transport.close()
 
     @property
@@ -85,25 +88,25 @@ class Client:
 
     def create_approval(self, terms: ApprovalTerms) -> str:
         """Return the opaque value for the submitter's `approvals`."""
-        return str(self._call_with_retries("/v1/approvals", {}, encode_json(terms))["approval"])
+        return self._call_with_retries("/v1/approvals", {}, lambda reply: str(reply["approval"]), encode_json(terms))
 
     def read_balances(self, accounts: Iterable[tuple[str, int]], *, min_position: int | None = None) -> Snapshot:
         """Read `accounts`, which are pairs of a ledger and a number, at one position."""
         keys = [{"ledger": ledger, "account": account} for ledger, account in accounts]
         body = encode_json({"accounts": keys, "min_position": min_position})
-        return Snapshot.from_json(self._call_with_retries("/v1/balances", {}, body))
+        return self._call_with_retries("/v1/balances", {}, Snapshot.from_json, body)
 
     def find_transfer(self, ledger: str, transfer_id: Id) -> Entry | None:
         """Return the entry that claimed `transfer_id` on `ledger`, if the token may see one."""
         try:
-            return Entry.from_json(self._call_with_retries(_format_path(ledger, "transfers", transfer_id), {}))
+            return self._call_with_retries(_format_path(ledger, "transfers", transfer_id), {}, Entry.from_json)
         except HexmoorError as error:
             if error.code == "not_found":
                 return None
             raise
 
     def read_hold(self, ledger: str, position: int) -> Hold:
-        return Hold.from_json(self._call_with_retries(_format_path(ledger, "holds", position), {}))
+        return self._call_with_retries(_format_path(ledger, "holds", position), {}, Hold.from_json)
 
     def read_events(
         self,
@@ -122,7 +125,7 @@ class Client:
             "limit": limit,
             "wait_ms": round(1000 * wait_seconds),
         }
-        return EventPage.from_json(self._call_with_retries("/v1/events", parameters, wait_seconds=wait_seconds))
+        return self._call_with_retries("/v1/events", parameters, EventPage.from_json, wait_seconds=wait_seconds)
 
     def follow_events(
         self,
@@ -141,13 +144,21 @@ class Client:
             cursor = page.next_cursor
 
     def _call_with_retries(
-        self, path: str, parameters: Parameters, body: bytes | None = None, wait_seconds: float = 0
-    ) -> Json:
+        self,
+        path: str,
+        parameters: Parameters,
+        parse_reply: Callable[[Json], Reply],
+        body: bytes | None = None,
+        wait_seconds: float = 0,
+    ) -> Reply:
         """Only for requests that are safe to repeat."""
-        last_error = HexmoorError("timeout", f"timeout_seconds={self._timeout_seconds} ended before the first attempt")
-        for timeout_seconds in schedule_attempts(time.monotonic() + self._timeout_seconds + wait_seconds):
+        last_error = HexmoorError(
+            "gateway_unavailable", "not sent: the client is closed, or timeout_seconds has passed"
+        )
+        deadline = time.monotonic() + self._timeout_seconds + max(0, wait_seconds)
+        for timeout_seconds in schedule_attempts(deadline, self._transport.closed):
             try:
-                return self._transport.send_request(path, parameters, body, timeout_seconds, wait_seconds)
+                return self._transport.send_request(path, parameters, body, parse_reply, timeout_seconds, wait_seconds)
             except HexmoorError as error:
                 if error.code not in RETRYABLE_CODES:
                     raise
@@ -156,4 +167,8 @@ class Client:
 
 
 def _format_path(ledger: str, collection: str, key: Id) -> str:
-    return f"/v1/ledgers/{quote(ledger, safe='')}/{collection}/{quote(str(key), safe='')}"
+    """An empty segment, a dot or a slash would select another route, whose not_found says nothing about `key`."""
+    for segment in (ledger, str(key)):
+        if not re.fullmatch(r"[\w-]+", segment, re.ASCII):
+            raise HexmoorError("invalid_request", f"{segment!r} is not a ledger code, an id or a position")
+    return f"/v1/ledgers/{ledger}/{collection}/{key}"

@@ -8,6 +8,8 @@ from collections.abc import Sequence
 
 import httpx
 
+from hexmoor.pool import ConnectionPool
+
 _PROBE_TIMEOUT_SECONDS = 1.0
 _SELECTION_SECONDS = 60.0
 
@@ -15,8 +17,8 @@ _SELECTION_SECONDS = 60.0
 class GatewaySelector:
     """Selects the first gateway that reports ready, which is one of the nearest region. Thread-safe."""
 
-    def __init__(self, http: httpx.Client, endpoints: Sequence[str]) -> None:
-        self._http = http
+    def __init__(self, pool: ConnectionPool, endpoints: Sequence[str]) -> None:
+        self._pool = pool
         self._endpoints = endpoints
         self._lock = threading.Lock()
         self._selected = endpoints[0]
@@ -51,7 +53,7 @@ class GatewaySelector:
     def _probe_endpoint(self, endpoint: str, replies: "queue.SimpleQueue[str | None]") -> None:
         is_ready = False
         try:
-            is_ready = self._http.get(f"{endpoint}/readyz", timeout=_PROBE_TIMEOUT_SECONDS).is_success
+            is_ready = self._pool.get_client().get(f"{endpoint}/readyz", timeout=_PROBE_TIMEOUT_SECONDS).is_success
         except (httpx.HTTPError, RuntimeError):
             # httpx raises RuntimeError once the client is closed.
             pass

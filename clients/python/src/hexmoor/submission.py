@@ -3,10 +3,11 @@
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
+from functools import partial
 
 from hexmoor.errors import RETRYABLE_CODES, HexmoorError
 from hexmoor.inputs import encode_json
-from hexmoor.replies import Result
+from hexmoor.replies import Json, Result
 from hexmoor.retry import schedule_attempts
 from hexmoor.transport import Transport
 
@@ -47,9 +48,13 @@ def submit_operations(
 
 
 def _create_submission(operation: Mapping[str, object]) -> _Submission:
+    if not isinstance(operation, Mapping):
+        raise TypeError(f"an operation must be a dict, not {operation!r}")
     operation_id = operation.get("id", operation.get("transfer_id"))
     id_text = None if operation_id is None else str(operation_id)
-    unsent = Result("refused", id_text, "gateway_unavailable", "not sent, because an earlier request got no reply")
+    unsent = Result(
+        "refused", id_text, "gateway_unavailable", "not sent: the client is closed, or a request got no reply"
+    )
     return _Submission(encode_json(operation), unsent)
 
 
@@ -69,11 +74,11 @@ def _split_batches(submissions: list[_Submission]) -> Iterator[list[_Submission]
 def _submit_batch(transport: Transport, collection: str, pending: list[_Submission], deadline: float) -> bool:
     """Return whether a gateway replied to any attempt."""
     has_reply = False
-    for timeout_seconds in schedule_attempts(deadline):
+    for timeout_seconds in schedule_attempts(deadline, transport.closed):
         body = b'{"%b":[%b]}' % (collection.encode(), b",".join(submission.encoded for submission in pending))
         try:
-            reply = transport.send_request(f"/v1/{collection}", {}, body, timeout_seconds)
-            results = [Result.from_json(fields) for fields in reply["results"]]
+            parse_reply = partial(_parse_results, len(pending))
+            results = transport.send_request(f"/v1/{collection}", {}, body, parse_reply, timeout_seconds)
             has_reply = True
         except HexmoorError as error:
             failure = Result("unknown" if error.may_have_effect else "refused", code=error.code, message=error.message)
@@ -85,3 +90,10 @@ def _submit_batch(transport: Transport, collection: str, pending: list[_Submissi
         if not pending:
             break
     return has_reply
+
+
+def _parse_results(expected_count: int, reply: Json) -> list[Result]:
+    results = [Result.from_json(fields) for fields in reply["results"]]
+    if len(results) != expected_count:
+        raise ValueError(f"the reply has {len(results)} results for {expected_count} operations")
+    return results

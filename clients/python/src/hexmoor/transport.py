@@ -3,23 +3,26 @@
 import ipaddress
 import math
 import re
-import ssl
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import httpx
 
 from hexmoor.errors import HexmoorError
-from hexmoor.replies import Json
+from hexmoor.pool import ConnectionPool
+from hexmoor.replies import Json, Result
 from hexmoor.selector import GatewaySelector
 
 _HISTORY_HEADER = "Hexmoor-History"
 _HISTORY_MARK = re.compile(r"[0-9]+-[0-9a-f]{16}")
 _REPLY_MARGIN_SECONDS = 0.5
 _UNSENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout, httpx.ProxyError)
+_REFUSAL_STATUSES = frozenset({400, 401, 403, 404, 405, 409, 413, 415, 431})
 
 Parameters = Mapping[str, str | int | None]
+Reply = TypeVar("Reply")
 
 
 class Transport:
@@ -34,23 +37,25 @@ class Transport:
             raise ValueError(f"history_mark={history_mark!r} is not a position, a hyphen and 16 hexadecimal digits")
         urls = [_validate_endpoint(endpoint) for endpoint in endpoints]
         self._authorization = f"Bearer {token.strip()}"
-        self._http = httpx.Client(
-            verify=_create_tls_context(ca_file),
-            limits=httpx.Limits(max_connections=None),
-            # A proxy from the environment must not receive the token of a plain request.
-            mounts={"http://": httpx.HTTPTransport(limits=httpx.Limits(max_connections=None))},
-        )
-        self._selector = GatewaySelector(self._http, urls)
+        self._pool = ConnectionPool(ca_file)
+        self.closed = self._pool.closed
+        self._selector = GatewaySelector(self._pool, urls)
         self._mark_lock = threading.Lock()
         self.history_mark = history_mark
 
     def close(self) -> None:
-        self._http.close()
+        self._pool.close()
 
     def send_request(
-        self, path: str, parameters: Parameters, body: bytes | None, timeout_seconds: float, wait_seconds: float = 0
-    ) -> Json:
-        """Send one GET, or with `body` one POST, and return its reply or raise HexmoorError."""
+        self,
+        path: str,
+        parameters: Parameters,
+        body: bytes | None,
+        parse_reply: Callable[[Json], Reply],
+        timeout_seconds: float,
+        wait_seconds: float = 0,
+    ) -> Reply:
+        """Send one GET, or with `body` one POST, and return its parsed reply or raise HexmoorError."""
         endpoint = self._selector.select_endpoint()
         query = {name: value for name, value in parameters.items() if value is not None}
         headers = {"Authorization": self._authorization, "Content-Type": "application/json"}
@@ -58,16 +63,17 @@ class Transport:
             headers[_HISTORY_HEADER] = self.history_mark
         attempt_seconds = timeout_seconds + _REPLY_MARGIN_SECONDS
         try:
-            response = self._http.request(
+            response = self._pool.get_client().request(
                 "GET" if body is None else "POST",
                 endpoint + path,
                 params=query | {"timeout_ms": math.ceil(1000 * timeout_seconds)},
                 headers=headers,
                 content=body,
-                timeout=httpx.Timeout(attempt_seconds, read=attempt_seconds + wait_seconds),
+                timeout=httpx.Timeout(attempt_seconds, read=attempt_seconds + max(0, wait_seconds)),
             )
-            reply = _parse_response(response)
-        except httpx.HTTPError as error:
+            reply = _parse_response(response, parse_reply)
+        except (httpx.HTTPError, RuntimeError) as error:
+            # httpx raises RuntimeError if another thread has closed the pool.
             self._selector.report_failure(endpoint)
             was_sent = not isinstance(error, _UNSENT_ERRORS)
             raise HexmoorError("gateway_unavailable", f"{endpoint}: {error!r}", may_have_effect=was_sent) from error
@@ -76,41 +82,40 @@ class Transport:
                 self._selector.report_failure(endpoint)
             raise
         self._record_history_mark(response.headers.get(_HISTORY_HEADER, ""))
-        if any(result.get("code") in ("sequencer_unavailable", "timeout") for result in reply.get("results", [])):
+        if isinstance(reply, list) and _may_be_isolated(reply):
             self._selector.report_failure(endpoint)
         return reply
 
     def _record_history_mark(self, mark: str) -> None:
+        if not _HISTORY_MARK.fullmatch(mark):
+            return
         with self._mark_lock:
-            if mark and (self.history_mark is None or _parse_position(mark) > _parse_position(self.history_mark)):
+            if self.history_mark is None or _parse_position(mark) > _parse_position(self.history_mark):
                 self.history_mark = mark
+
+
+def _may_be_isolated(results: list[Result]) -> bool:
+    """Return whether `results` may be those of a gateway that reaches no sequencer or no ledger."""
+    codes = {result.code for result in results}
+    return codes == {"ledger_unavailable"} or not codes.isdisjoint({"sequencer_unavailable", "timeout"})
 
 
 def _parse_position(history_mark: str) -> int:
     return int(history_mark.partition("-")[0])
 
 
-def _parse_response(response: httpx.Response) -> Json:
+def _parse_response(response: httpx.Response, parse_reply: Callable[[Json], Reply]) -> Reply:
     """Only a gateway's own refusal of the request proves that nothing was submitted; a proxy's error does not."""
     try:
-        reply = response.json()
-    except ValueError:
-        reply = None
-    if response.status_code == httpx.codes.OK and isinstance(reply, dict):
-        return reply
-    if isinstance(reply, dict) and "detail" in reply:
-        is_transient = response.is_server_error or response.status_code == httpx.codes.TOO_MANY_REQUESTS
-        code = reply.get("code", "gateway_unavailable" if is_transient else "invalid_request")
-        raise HexmoorError(code, reply["detail"], may_have_effect=is_transient)
-    message = f"{response.url.netloc.decode()} replied with status {response.status_code} and no Hexmoor document"
-    raise HexmoorError("gateway_unavailable", message, may_have_effect=True)
-
-
-def _create_tls_context(ca_file: Path | None) -> ssl.SSLContext:
-    try:
-        return ssl.create_default_context(cafile=ca_file)
-    except OSError as error:
-        raise ValueError(f"cannot load certificates from ca_file={ca_file}: {error}") from error
+        document = response.json()
+        if response.status_code == httpx.codes.OK:
+            return parse_reply(document)
+        is_refusal = response.status_code in _REFUSAL_STATUSES
+        code = document.get("code", "invalid_request" if is_refusal else "gateway_unavailable")
+        raise HexmoorError(str(code), document["detail"], may_have_effect=not is_refusal)
+    except (AttributeError, LookupError, TypeError, ValueError) as error:
+        message = f"{response.url.netloc.decode()} replied with status {response.status_code} and no Hexmoor document"
+        raise HexmoorError("gateway_unavailable", message, may_have_effect=True) from error
 
 
 def _validate_endpoint(endpoint: str) -> str:

@@ -1,0 +1,56 @@
+"""The connections to the gateways."""
+
+import ssl
+import threading
+from pathlib import Path
+
+import httpx
+
+_LIMITS = httpx.Limits(max_connections=None)
+
+
+class ConnectionPool:
+    """Trusts the current content of `ca_file`, so that a rotation of the authority needs no restart. Thread-safe."""
+
+    def __init__(self, ca_file: Path | None) -> None:
+        self.closed = threading.Event()
+        self._ca_file = ca_file
+        self._lock = threading.Lock()
+        try:
+            self._ca_version = self._read_ca_version()
+            # All but the last only finish their requests.
+            self._clients = [self._create_client()]
+        except OSError as error:
+            raise ValueError(f"cannot load certificates from ca_file={ca_file}: {error}") from error
+
+    def get_client(self) -> httpx.Client:
+        """Return the client for one request. Once the pool is closed, that request raises RuntimeError."""
+        with self._lock:
+            try:
+                if not self.closed.is_set() and (ca_version := self._read_ca_version()) != self._ca_version:
+                    self._clients.append(self._create_client())
+                    self._ca_version = ca_version
+            except OSError:
+                # The file is being replaced, and the next request reads it again.
+                pass
+            return self._clients[-1]
+
+    def close(self) -> None:
+        with self._lock:
+            self.closed.set()
+            for client in self._clients:
+                client.close()
+
+    def _read_ca_version(self) -> tuple[int, int, int] | None:
+        if self._ca_file is None:
+            return None
+        status = self._ca_file.stat()
+        return status.st_ino, status.st_mtime_ns, status.st_size
+
+    def _create_client(self) -> httpx.Client:
+        return httpx.Client(
+            verify=ssl.create_default_context(cafile=self._ca_file),
+            limits=_LIMITS,
+            # A proxy from the environment must not receive the token of a plain request.
+            mounts={"http://": httpx.HTTPTransport(limits=_LIMITS)},
+        )
