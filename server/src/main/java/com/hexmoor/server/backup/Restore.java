@@ -156,7 +156,7 @@ public final class Restore {
             notes.add("the ledgers " + layout.ledgers().subList(results.size(), allLedgers.size())
                     + " were added after the position, and are left out");
         }
-        TokenTable tokens = selectTokens(results.size(), position, notes);
+        TokenTable tokens = selectTokens(results.size(), findTokenPosition(ledgers, position), notes);
         return new RestorePoint(
                 backup.manifest(),
                 tokens,
@@ -222,6 +222,16 @@ public final class Restore {
         PrefixEnd recomputedEnd =
                 Recomputation.findEnd(backup, ledgers, end == null ? maxPosition : end.position(), options.scratch());
         return recomputedEnd == null ? end : recomputedEnd;
+    }
+
+    /** Returns the position through which revocations count. A chosen point drops later operations, but no later revocation. */
+    private long findTokenPosition(List<LedgerSource> ledgers, long position) {
+        return options.limit().equals(RestoreLimit.LATEST)
+                ? position
+                : ledgers.stream()
+                        .mapToLong(LedgerSource::getReachablePosition)
+                        .min()
+                        .orElse(position);
     }
 
     /** The cursors tell that a token was revoked after the manifest, but not which one. */

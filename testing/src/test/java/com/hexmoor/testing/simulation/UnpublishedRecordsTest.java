@@ -11,6 +11,7 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.backup.RestoreLimit;
 import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
@@ -155,6 +156,14 @@ class UnpublishedRecordsTest {
                 new SimulatedArchive(new SplittableRandom(1)),
                 SimulatedRestores.createOptions(false, true, 4096));
         assertThat(kept.tokens().findValidToken(hash)).isNotNull();
+
+        var limit = new RestoreLimit(backup.manifest().getPosition(), Long.MAX_VALUE);
+        RestorePoint earlier = Restore.copyStartObjects(
+                backup,
+                new SimulatedArchive(new SplittableRandom(1)),
+                SimulatedRestores.createOptions(false, false, limit, 4096));
+        assertThat(earlier.position()).isEqualTo(limit.position());
+        assertThat(earlier.tokens().findValidToken(hash) == null).isEqualTo(isRevoked);
     }
 
     /** Returns a store that has the objects of ten more FX transfers, but none of their roots and manifests. */
