@@ -61,6 +61,20 @@ None has an error. Two restarts of any of five nodes did not finish. The model d
 Five take about half as much sequencer CPU again, which is 6-8% of the cluster's. No difference in latency shows. Capacity, and the cost between regions, were not measured.
 `init` therefore plans five once each zone has four hosts, where the second sequencer need not share a ledger node's host. A local cluster keeps three, since one machine gains nothing from five.
 
+## Failures on real processes
+
+Five sequencers at 2,000/s on a busy shared machine, with `bin/audit` recording. It found no violation, and nothing was refused. The figure is the highest p99 of one second, which is about the gap.
+
+| Fault | ms |
+|---|---|
+| The leader and a follower are killed together | 101; 247 in a second run |
+| The leader and a follower are paused together | 134 |
+| With one down, a follower restarts | 26 |
+| With one down, the leader restarts | 103 |
+| The leader is replaced by a new sequencer | 59 |
+
+In the simulator, a sequencer that is elected within a second of its own start admits nothing for the rest of that second, because it waits for the replicas' next reports. That is so for three too.
+
 ## Early commit
 
 A follower of three commits with its own copy and the leader's. Sending every acknowledgement to every voter would keep that half round trip for five, at 12 more messages a batch; it was not built.

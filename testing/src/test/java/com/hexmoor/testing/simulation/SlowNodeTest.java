@@ -58,6 +58,30 @@ class SlowNodeTest {
     }
 
     @Test
+    void gatewayThatStaysSlowCausesNoHandover() {
+        var cluster = new SequencerCluster(5);
+        cluster.started.getMachine("gateway-2").crash();
+
+        runThrottled(cluster, cluster.started.getMachine("gateway-1"), 30 * SECOND);
+
+        assertThat(cluster.countEvents("leader_slow")).isZero();
+    }
+
+    @Test
+    void leaderWithSlowLinksToTheGatewaysHandsOver() {
+        var cluster = new SequencerCluster(3);
+        SimulatedMachine leader = cluster.getLeader();
+        for (NodeConfig gateway : cluster.context.getCluster().getConfig().findNodes(Role.GATEWAY)) {
+            cluster.network.setRouteDelayNanos(
+                    gateway.index(), leader.getConfig().index(), 50 * MILLISECOND);
+        }
+
+        cluster.runTraffic(3 * SECOND);
+
+        assertThat(cluster.getLeader()).isNotEqualTo(leader);
+    }
+
+    @Test
     void failedGatewayCausesNoHandover() {
         var cluster = new SequencerCluster(3);
         SimulatedMachine gateway = cluster.started.getMachine("gateway-1");

@@ -29,7 +29,7 @@ final class FitnessMonitor {
     private static final long REPORT_LIFETIME_NANOS = 1_000_000_000;
 
     /** A mean round trip counts only above this, because the pauses of any busy machine raise it. */
-    private static final long MEAN_ALLOWANCE_NANOS = 10_000_000;
+    static final long MEAN_ALLOWANCE_NANOS = 10_000_000;
 
     private static final long UNREACHABLE_NANOS = 10_000_000_000L;
 
@@ -121,7 +121,8 @@ final class FitnessMonitor {
                                         .count()
                                 : 0)
                 .setIsNearDiskReserve(state.isNearDiskReserve())
-                .setLatencyNanos(computeMajorityRoundTrip(nowNanos) + Math.max(0, gatewayNanos - MEAN_ALLOWANCE_NANOS))
+                .setMajorityNanos(computeMajorityRoundTrip(nowNanos))
+                .setGatewayNanos(gatewayNanos)
                 .build();
         boolean isLeaving = runtime.getCluster()
                 .layout()

@@ -54,7 +54,7 @@ public final class LeaderHandover {
     private static final long MIN_BACKOFF_NANOS = 60_000_000_000L;
     private static final long MAX_BACKOFF_NANOS = 60 * MIN_BACKOFF_NANOS;
 
-    /** Orders by all but the latency, the best first. */
+    /** Orders by all but the round trips, the best first. */
     private static final Comparator<LeaderFitness> RANK_ORDER = Comparator.comparingInt(LeaderFitness::getGatewayCount)
             .reversed()
             .thenComparing(LeaderFitness::getIsNearDiskReserve);
@@ -109,15 +109,14 @@ public final class LeaderHandover {
         monitor.sendProbes(gatewayLinks, nowNanos);
         LeaderFitness own = monitor.updateFitness(state, nowNanos);
         Map.Entry<Integer, LeaderFitness> best = monitor.listOffers(nowNanos).entrySet().stream()
-                .min(Map.Entry.comparingByValue(RANK_ORDER.thenComparingLong(LeaderFitness::getLatencyNanos)))
+                .min(Map.Entry.comparingByValue(
+                        RANK_ORDER.thenComparingLong(offer -> offer.getMajorityNanos() + offer.getGatewayNanos())))
                 .orElse(Map.entry(runtime.getSelf().index(), own));
         int rankOrder = RANK_ORDER.compare(best.getValue(), own);
         // A pause of this node is no evidence that it was outranked meanwhile.
         topRankNanos =
                 rankOrder < 0 ? topRankNanos + Math.max(0, nowNanos - checkNanos - 2 * IDLE_INTERVAL_NANOS) : nowNanos;
-        long limitNanos = Math.round(SLOWDOWN_FACTOR * best.getValue().getLatencyNanos()) + SLOWDOWN_MARGIN_NANOS;
-        long excessNanos = rankOrder == 0 && isBusy ? own.getLatencyNanos() - limitNanos : 0;
-        updateEvidence(excessNanos);
+        updateEvidence(rankOrder == 0 && isBusy ? computeExcessNanos(own, best.getValue()) : 0);
         checkNanos = nowNanos;
         checkedPosition = position;
 
@@ -135,6 +134,21 @@ public final class LeaderHandover {
         nextHandoverNanos = nowNanos + RETRY_NANOS;
         logHandover(own, best.getKey(), best.getValue());
         return OptionalInt.of(best.getKey());
+    }
+
+    /** Returns by how much own is slower than offer, beyond the differences between healthy voters. */
+    private static long computeExcessNanos(LeaderFitness own, LeaderFitness offer) {
+        long limitNanos = Math.round(SLOWDOWN_FACTOR * offer.getMajorityNanos()) + SLOWDOWN_MARGIN_NANOS;
+        return own.getMajorityNanos()
+                - limitNanos
+                + computeGatewayExcessNanos(own, offer)
+                - computeGatewayExcessNanos(offer, own);
+    }
+
+    /** A slow gateway makes every voter's mean high and noisy, so only what exceeds twice the other's counts. */
+    private static long computeGatewayExcessNanos(LeaderFitness fitness, LeaderFitness other) {
+        return Math.max(
+                0, fitness.getGatewayNanos() - 2 * other.getGatewayNanos() - FitnessMonitor.MEAN_ALLOWANCE_NANOS);
     }
 
     private void updateEvidence(long excessNanos) {
@@ -161,16 +175,20 @@ public final class LeaderHandover {
         runtime.log(
                 Level.WARNING,
                 "leader_slow",
-                "latency_micros",
-                own.getLatencyNanos() / 1000,
+                "majority_micros",
+                own.getMajorityNanos() / 1000,
+                "gateway_micros",
+                own.getGatewayNanos() / 1000,
                 "gateway_count",
                 own.getGatewayCount(),
                 "is_near_disk_reserve",
                 own.getIsNearDiskReserve(),
                 "successor",
                 runtime.getCluster().getPeer(successor).id(),
-                "successor_latency_micros",
-                offer.getLatencyNanos() / 1000,
+                "successor_majority_micros",
+                offer.getMajorityNanos() / 1000,
+                "successor_gateway_micros",
+                offer.getGatewayNanos() / 1000,
                 "successor_gateway_count",
                 offer.getGatewayCount());
     }
