@@ -14,6 +14,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [worker-threads](worker-threads.md) | How a ledger node uses several cores |
 | [node-thread](node-thread.md) | What a transfer costs on a ledger's node thread |
 | [account-partitions](account-partitions.md) | Adding one ledger's legs on all workers |
+| [engine-hot-path](engine-hot-path.md) | What bounds one ledger's rate, and why its accounts stay on one thread |
 | [account-table](account-table.md) | The hash table of accounts |
 | [stalled-ledgers](stalled-ledgers.md) | Containing a ledger that has no running copy |
 | [waiting-operations](waiting-operations.md) | Repeats and updates that wait, and their memory |

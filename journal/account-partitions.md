@@ -1,5 +1,7 @@
 # One ledger's legs on all workers
 
+This design was [deleted](engine-hot-path.md#partitions-are-deleted) later. `10b01177` has it.
+
 ## Problem
 
 With [stages](worker-threads.md#stages-instead-of-shards), one thread visits every account of a ledger, which bounds it at about twice one worker's
