@@ -52,3 +52,23 @@ does not hear the target could drop what the leader believes the move to be cove
 | 1 of 260 seeds | A former spare with an emptied disk started as a spare and was ready at once. The next sequencer's disk was emptied, as the runbook allows, and the log lost its majority. | An idle node is ready only once most sequencers have confirmed its layout. |
 | `RepairTest` | A returning site's spare became stable one sample before its old relay, and was consumed. | The return waits for the preferred node. |
 | Reading | A gateway with an older layout could send a new root the copy of a chunk for a leaf, without multi-ledger records. | A copy says whether it has them. |
+
+## Measurements
+
+One run each, on real processes of one machine that other work saturated (a load average near 70 on 32 cores), with C1 only. The cluster had four ledgers on one node a zone, two standbys, three spares a zone and a delay of 5 s.
+`bin/audit` recorded 500 operations a second on 10,000 accounts, and found no violation in any run that it finished. Nodes were ended with SIGKILL. Large ledgers and peak load were not measured; a copy's time grows with the ledger.
+
+| Failure | Every working node is ready, after the delay | Longest gap |
+|---|---|---|
+| A ledger node | 7.3 s | 83 ms |
+| A standby | 5.4 s | 61 ms |
+| A root | 2.5 s | 54 ms |
+| A gateway | 9.0 s | 107 ms |
+| The leader | 5.7 s | 214 ms |
+| The leader's whole site, two runs | 12.1 and 16.5 s | 186 and 311 ms |
+| After that repair, the leader, a ledger node, a root or a gateway | | 140, 60, 106 and 86 ms |
+| The site returns, and gets its slots back | 19.8 s | 132 ms |
+| A zone with repair paused, and then a ledger node of another | | 136 and 135 ms |
+| Every replica and standby, with their disks | 12.8 s | 12.2 s |
+
+The audit of the first site run did not finish, because `cluster start` took the exit of the replaced sequencer for a failure; that is fixed.
