@@ -58,6 +58,19 @@ class TokenLimitsTest {
     }
 
     @Test
+    void limitOfNamesRefusesOnlyNewPrincipals() {
+        int principalCount = 0;
+        while (createToken("admin", "%064d".formatted(principalCount), Scope.UNRESTRICTED, 0) == null) {
+            table = table.revokeToken(new TokenCommand.Revoke(4 + principalCount++));
+            assertThat(table.getPrincipalBytes()).isLessThan(1 << 20);
+        }
+
+        assertThat(principalCount).isGreaterThan(10_000);
+        assertThat(createToken("admin", "%064d".formatted(0), Scope.UNRESTRICTED, 0))
+                .isNull();
+    }
+
+    @Test
     void fullTableStillTakesTheApprovalKey() {
         var scope = new Scope(Collections.nCopies(1024, new ScopeRange(0, 1L << 62, Long.MAX_VALUE)));
         while (createToken("admin", "large", scope, 0) == null

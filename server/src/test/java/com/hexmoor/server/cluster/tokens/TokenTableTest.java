@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -73,6 +74,12 @@ class TokenTableTest {
         assertThat(table.findValidToken("hash1999")).isNull();
         assertThat(table.findPrincipalName(3)).isEqualTo("member0");
         assertThat(table.getVersion()).isEqualTo(3999);
+    }
+
+    @Test
+    @ExpectedFailure("the table's growth")
+    void principalsWithoutTokensDoNotGrowTheTable() {
+        requireNoGrowth("member%04d"::formatted, true);
     }
 
     @Test
