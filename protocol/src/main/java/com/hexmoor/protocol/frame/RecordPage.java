@@ -33,6 +33,11 @@ public final class RecordPage {
         return bytes.length;
     }
 
+    @Override
+    public String toString() {
+        return "RecordPage[recordCount=" + recordCount + ", byteCount=" + bytes.length + "]";
+    }
+
     /** Returns a cursor that stands before the first record. */
     public Cursor openCursor() {
         return new Cursor(bytes);
