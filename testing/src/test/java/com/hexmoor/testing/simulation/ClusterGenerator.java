@@ -87,7 +87,8 @@ final class ClusterGenerator {
         }
         settings.putAll(overrides);
         int maxMessageBytes = drawMessageLimit();
-        topology = topology.withSparesPerZone(Integer.parseInt(Objects.requireNonNullElse(settings.remove(SPARES_PER_ZONE), "0")));
+        topology = topology.withSparesPerZone(
+                Integer.parseInt(Objects.requireNonNullElse(settings.remove(SPARES_PER_ZONE), "0")));
         int sequencerCount = Integer.parseInt(Objects.requireNonNullElse(settings.remove(SEQUENCER_COUNT), "3"));
         var cluster = new SimulatedCluster(
                 random.source().nextLong(),

@@ -137,8 +137,8 @@ final class Simulation {
 
     /** Returns the injector, which has the record of the damaged disks. */
     private FaultInjector runScenario() {
-        long trafficNanos =
-repairFaults.extendTraffic(random.drawLogUniform(scenario == Scenario.RANDOM_FAULTS ? 1000 : 100, 12_000) * MILLISECOND);
+        long trafficNanos = repairFaults.extendTraffic(
+                random.drawLogUniform(scenario == Scenario.RANDOM_FAULTS ? 1000 : 100, 12_000) * MILLISECOND);
         var faults = new FaultInjector(context, supervisor, workload);
         for (SimulatedMachine machine : context.getCluster().getMachines()) {
             supervisor.scheduleStart(machine, random.drawLogUniform(1, 200 * MILLISECOND));

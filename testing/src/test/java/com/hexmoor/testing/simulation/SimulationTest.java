@@ -46,7 +46,9 @@ class SimulationTest {
                         Map.of(
                                 HoldTraffic.ENABLED_OVERRIDE,
                                 "false",
-                                RepairFaults.ENABLED_OVERRIDE, "false", EventTraffic.ENABLED_OVERRIDE,
+                                RepairFaults.ENABLED_OVERRIDE,
+                                "false",
+                                EventTraffic.ENABLED_OVERRIDE,
                                 "false",
                                 SequencerChangeFaults.ENABLED_OVERRIDE,
                                 "false",

@@ -53,7 +53,8 @@ public final class ChunkStamps {
         if (groupMillis == GroupClock.UNKNOWN_TIME) {
             return UNCONFIRMABLE;
         }
-        // A stamp from another region is half a round trip old at best, so that alone would leave no margin for queueing.
+        // A stamp from another region is half a round trip old at best, so that alone would leave no margin for
+        // queueing.
         long toleranceMillis = GroupClock.ROUNDING_ERROR_MILLIS + 3 * roundTripNanos / 4_000_000;
         // The clocks of one zone may be slewed together, so only another zone's shows that a time has passed.
         if (sender.zone() != runtime.getSelf().zone()
