@@ -39,4 +39,4 @@ The figures are the p99 of each second from the fault on, in ms. Other work alon
 | | 3 | Yes | 134, 42, 36, 30, 87 |
 
 Each fault caused one handover. Packet loss took 4 s once, because a second of probes can contain few retransmissions.
-A throttled or lossy follower or relay, and 2 s reads on a ledger node, caused no handover and no clear change. With a throttled ledger node, 14 of 38 seconds had a p99 of 53 to 142 ms, which this machine cannot tell from its own noise.
+A throttled or lossy follower or relay, and 2 s reads on a ledger node, caused no handover and no clear change. With a throttled ledger node, 13 of 38 seconds had a p99 of 53 to 142 ms, which this machine cannot tell from its own noise.
