@@ -19,7 +19,7 @@ final class RaiseVersionCommand extends LayoutCommand {
     @Override
     protected void runCommand(HexmoorClient client) throws IOException {
         List<ClusterStatus.NodeReport> nodes =
-                StatusClient.fetchStatus(getFiles().directory()).nodes();
+                StatusClient.fetchStatus(getFiles().directory()).listRequiredNodes();
         List<String> behindIds = nodes.stream()
                 .filter(node -> !Objects.equals(node.maxClusterVersion(), ClusterVersion.NEWEST))
                 .map(node -> node.id() + " (" + Objects.requireNonNullElse(node.version(), "down") + ")")

@@ -72,7 +72,7 @@ public final class RotateKeysCommand implements Callable<Integer> {
     private static void waitUntilLoaded(ClusterFiles files, ClusterConfig cluster) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + RELOAD_TIMEOUT_NANOS;
         while (true) {
-            List<String> staleIds = StatusClient.fetchStatus(files.directory()).nodes().stream()
+            List<String> staleIds = StatusClient.fetchStatus(files.directory()).listRequiredNodes().stream()
                     .filter(node -> !NodeKeys.read(files, cluster, cluster.getNode(node.id()))
                             .computeFingerprint()
                             .equals(node.keyFingerprint()))

@@ -83,6 +83,13 @@ public record ClusterStatus(List<NodeReport> nodes, List<RepairReport> repairs) 
         }
     }
 
+    /** Returns the nodes that a change of keys or version waits for. One that is replaced and down may never return. */
+    public List<NodeReport> listRequiredNodes() {
+        return nodes.stream()
+                .filter(node -> node.up || !node.role.equals(REPLACED_ROLE))
+                .toList();
+    }
+
     /** Reports the replicas that disagree, which includes those that no majority can outvote. */
     ClusterStatus addHashProblems() {
         return new ClusterStatus(nodes.stream().map(this::addNodeHashProblems).toList(), repairs);

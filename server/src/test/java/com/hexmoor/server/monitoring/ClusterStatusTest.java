@@ -2,6 +2,7 @@ package com.hexmoor.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,17 @@ class ClusterStatusTest {
 
         assertThat(redacted.nodes().getFirst().problems()).hasSize(1);
         assertThat(redacted.toJsonWithoutHashes()).doesNotContain("/srv", "Exception");
+    }
+
+    @Test
+    void replacedNodeThatIsDownIsNotRequired() throws IOException {
+        ClusterStatus status = ClusterStatus.parseJson("""
+                {"nodes": [{"id": "down", "role": "ledger", "up": false},
+                  {"id": "lost", "role": "replaced", "up": false}, {"id": "idle", "role": "replaced", "up": true}]}
+                """);
+        assertThat(status.listRequiredNodes())
+                .extracting(ClusterStatus.NodeReport::id)
+                .containsExactly("down", "idle");
     }
 
     private static ClusterStatus.NodeReport createNode(
