@@ -74,8 +74,6 @@ final class LookupCall extends ReplicaCall {
     private final Map<Long, Request> requestsById = new HashMap<>(2);
     /** Whether a replica was too busy for some of the lookups. */
     private boolean wasRejected;
-    /** Whether a replica has needed the archive, which its siblings would read no faster. */
-    private boolean hasNeededArchive;
 
     private long lateReplyDeadlineNanos = Long.MAX_VALUE;
 
@@ -116,10 +114,7 @@ final class LookupCall extends ReplicaCall {
 
     @Override
     protected long getHedgeDelayNanos(Attempt attempt) {
-        if (attempt.getIndex() == 0 && owner.isArchiveStalled(ledger)) {
-            return OUTAGE_HEDGE_DELAY_NANOS;
-        }
-        return attempt.getIndex() == 0 && hasNeededArchive ? Long.MAX_VALUE : HEDGE_DELAY_NANOS;
+        return attempt.getIndex() == 0 && owner.isArchiveStalled(ledger) ? OUTAGE_HEDGE_DELAY_NANOS : HEDGE_DELAY_NANOS;
     }
 
     @Override
@@ -217,7 +212,7 @@ final class LookupCall extends ReplicaCall {
             }
             case RetryProtocol.ARCHIVED_ID, RetryProtocol.ARCHIVED_RECORD -> {
                 item.needsTwoAnswers = true;
-                hasNeededArchive = true;
+
                 owner.awaitArchive(lookup, ledgerBit, status == RetryProtocol.ARCHIVED_RECORD, nowNanos);
             }
             case RetryProtocol.BUSY -> {
