@@ -41,6 +41,17 @@ Single runs on one 32-core machine, with 40 ledgers, 1 million accounts and all 
 
 In the aged closed loop, collections took 15 to 22% of the time, because the young generation is 64 MiB. For each transfer, the cached searches took 5 µs, the digests 4.7 µs, and flushes and merges 5.8 µs instead of 2.1.
 
+A later set of single runs, with the final code, had a host with up to 11% steal time. Its verified run at 200,000/s did not finish within its 100 s.
+
+| Run | Result |
+|---|---|
+| Aged, closed loop | 236,000/s, against 507,000/s on a young cluster with the same heap. Fetches of outcomes took 13.5 µs a transfer; the earlier run had few. |
+| Young, 100,000/s beside 300,000 retries/s of random ids | Old ones in order: p99 135 ms. At random: 489 ms. Of the last 2 s: 4% of the fresh transfers failed, and 75% in the warm-up. |
+| Aged with MinIO, 30,000/s beside 90,000 retries/s of ordered ids | In order: 86,000 retries/s, p99 271 ms. At random: 29,000 retries/s, and 78% of the fresh transfers failed. |
+| `IdIndexBenchmark`, while another process drops the runs from the page cache every 5 ms | Under 100,000 ids/s once the filter was overfull, with up to 28 runs to search. It did not reach the single cold run in 22 s. |
+
+A search for an archived ordered id still keeps its turn in its connection: until it ends, the id may be fresh, and a later transfer may depend on it.
+
 ## Wrong guesses
 
 - The principals that stay in the filter first got half of its capacity after an eviction, and then two thirds. A principal with a quarter of the ids that the filter first holds was still evicted, and evictions became small.

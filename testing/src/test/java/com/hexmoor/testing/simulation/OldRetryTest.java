@@ -21,6 +21,7 @@ import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.schema.IdResults;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -44,6 +45,7 @@ class OldRetryTest {
     private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
     private static final String FRESH_PROMISE = "a fresh transfer commits during an outage";
     private static final String RESULT_PROMISE = "a reused id is not refused while the archive is available";
+    private static final String PASSING_PROMISE = "a retry delays only itself";
     private static final String RATE_PROMISE = "retries finish at the rate that the audit requires";
 
     private final StartedCluster cluster = new StartedCluster(Map.of(
@@ -371,6 +373,19 @@ class OldRetryTest {
     void freshTransferWaitsAtMostASecondForAnotherOperationsSearch() {
         fillArchive(true);
         checkWaitBehindHungSearch(createTransfer(lastNumber + 2, 1));
+    }
+
+    @Test
+    @ExpectedFailure(PASSING_PROMISE)
+    void freshTransferPassesTheSearchForAnArchivedOrderedId() {
+        fillArchive(true);
+        archive.setCallNanos(200 * MILLISECOND);
+
+        List<Call> calls = submitOperations(List.of(createTransfer(100, 1), createTransfer(lastNumber + 2, 1)));
+
+        assertThat(scheduler.runUntil(calls.getLast()::isFinished, 50 * MILLISECOND))
+                .as(PASSING_PROMISE)
+                .isTrue();
     }
 
     @Test
