@@ -134,7 +134,11 @@ class OldHistoryTest {
         String firstSegment = listSegmentKeys().getFirst().replaceFirst("-[0-9a-f]+\\.segment$", "");
         Predicate<String> isSummary = key -> key.startsWith(firstSegment) && key.endsWith(".summary");
         assertThat(archive.getObjects().keySet().removeIf(isSummary)).isTrue();
-        archive.getObjects().keySet().removeIf(key -> !hasManifest && key.startsWith("manifests/"));
+        Runnable removeManifests =
+                () -> archive.getObjects().keySet().removeIf(key -> !hasManifest && key.startsWith("manifests/"));
+        removeManifests.run();
+        // The leader publishes a lost manifest again, after which the upload would be right.
+        archive.setWriteListener(_ -> removeManifests.run());
 
         assertThat(readStatement(0)).isNotEmpty();
 
