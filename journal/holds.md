@@ -80,9 +80,13 @@ If a page's keys may need the archive, one lookup must succeed first. A lookup f
 
 `OpenHolds` has one part for each account of each open hold. No outcome depends on it. It serves listings, expiry and the budget.
 
-It was two TreeMaps, at an estimated 320 bytes a part. It is now rows of 48 bytes in pages. Accounts are hashed to 8,192 treaps, so nothing is ever rehashed, and a maker with
-60,000 open holds is listed from any cursor in O(log n). Linked lists for each account would have let any member make a replica walk all of its holds. Deadlines have no index,
-only a lower bound for each page, so a resolution pays nothing for them. The two were not timed against each other.
+| Table | Verdict |
+|---|---|
+| Two TreeMaps, by account and by deadline | Built first, at an estimated 320 bytes a part. Not timed. |
+| Rows of 48 bytes, with accounts hashed to 8,192 treaps | A listing took O(log n), but each hold and resolution took several cache misses. In a profile of an overloaded `instant` run it was 7.4% of all nodes' CPU, and the busiest Java method. |
+| **The same rows, indexed only by the low bits of the position** | Chosen. Holds end in about the order of their start, so the accesses are sequential. A listing scans 2 bytes a part in the pages whose positions can match, and reads the rows of its account. |
+
+Deadlines have no index, only a lower bound for each page, so a resolution pays nothing for them.
 
 | Mechanism | How it covers holds |
 |---|---|

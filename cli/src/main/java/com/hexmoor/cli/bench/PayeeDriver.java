@@ -3,9 +3,10 @@ package com.hexmoor.cli.bench;
 import com.hexmoor.cli.verify.Fingerprints;
 import com.hexmoor.cli.verify.ReceivedResults;
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
@@ -157,9 +158,9 @@ final class PayeeDriver {
                     continue;
                 }
                 long untilMillis = event.holdUntilMicros / 1000;
-                if (event.type == OperationKind.EXPIRE_HOLD) {
+                if (event.resolvesHold() && event.getRequestedState() == HoldState.EXPIRED) {
                     measurements.addStep(Measurements.EXPIRY_STEP, toElapsedNanos(untilMillis), nowNanos, true);
-                } else if (event.type == OperationKind.HOLD) {
+                } else if (event.getHoldEffect() == HoldEffect.RESERVE) {
                     verifier.addHoldEvent(event, record.getPosition());
                     measurements.addStep(
                             Measurements.EVENT_STEP, toElapsedNanos(record.getTimeMillis()), nowNanos, true);
@@ -224,9 +225,9 @@ final class PayeeDriver {
                     code = ResultCode.fromError(failure.code());
                 } else if (reply.answers().get(index) instanceof ResolutionAnswer.Resolved resolved
                         && resolved.isAsRequested()) {
-                    OperationKind kind = item.isPost() ? OperationKind.POST_HOLD : OperationKind.VOID_HOLD;
+                    HoldState state = item.isPost() ? HoldState.POSTED : HoldState.VOIDED;
                     long content =
-                            ReceivedResults.hashResolution(kind, item.idHigh(), item.idLow(), item.holdPosition());
+                            ReceivedResults.hashResolution(state, item.idHigh(), item.idLow(), item.holdPosition());
                     verifier.addResult(content, Outcome.COMMITTED, resolved.position(), resolved.timeMillis(), false);
                 } else {
                     code = ResultCode.HOLD_RESOLVED;

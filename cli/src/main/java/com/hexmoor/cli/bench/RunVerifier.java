@@ -10,8 +10,8 @@ import com.hexmoor.cli.verify.ReplicaVerifier;
 import com.hexmoor.cli.verify.SerialExecutor;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import java.io.PrintWriter;
@@ -131,7 +131,9 @@ final class RunVerifier {
     private void compareRecord(ReceivedResults.Comparison comparison, LogRecord record) {
         Operation operation = record.operation;
         boolean isReported = comparison.compareRecord(record);
-        if (operation.type == OperationKind.HOLD && record.outcome == Outcome.COMMITTED && isGenerated(operation)) {
+        if (operation.getHoldEffect() == HoldEffect.RESERVE
+                && record.outcome == Outcome.COMMITTED
+                && isGenerated(operation)) {
             publishedHoldCount++;
             publishedHoldSum += Fingerprints.appendValue(operation.idLow, record.position);
         }

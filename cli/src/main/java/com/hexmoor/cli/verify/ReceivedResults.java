@@ -2,8 +2,8 @@ package com.hexmoor.cli.verify;
 
 import static com.hexmoor.cli.verify.Fingerprints.appendValue;
 
+import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -51,8 +51,10 @@ public final class ReceivedResults {
     }
 
     /** Returns the content of a resolution's result, which lacks the legs that the gateway copies from the hold. */
-    public static long hashResolution(OperationKind kind, long idHigh, long idLow, long holdPosition) {
-        return appendValue(appendValue(appendValue(Fingerprints.mixBits(kind.getTag()), idHigh), idLow), holdPosition);
+    public static long hashResolution(HoldState requestedState, long idHigh, long idLow, long holdPosition) {
+        return appendValue(
+                appendValue(appendValue(Fingerprints.mixBits(~requestedState.getWireValue()), idHigh), idLow),
+                holdPosition);
     }
 
     /** Ends the adding of results. */
@@ -124,7 +126,8 @@ public final class ReceivedResults {
             }
             Operation operation = record.operation;
             long content = operation.resolvesHold()
-                    ? hashResolution(operation.type, operation.idHigh, operation.idLow, operation.holdPosition)
+                    ? hashResolution(
+                            operation.getRequestedState(), operation.idHigh, operation.idLow, operation.holdPosition)
                     : Fingerprints.hashContent(operation);
             long fingerprint = hashResult(content, record.outcome, record.position, record.timeMillis);
             publishedSum += isFirstResult ? fingerprint : 0;

@@ -3,7 +3,6 @@ package com.hexmoor.protocol.codec;
 import com.hexmoor.protocol.effect.ClaimedKey;
 import com.hexmoor.protocol.effect.HoldEffect;
 import java.nio.charset.StandardCharsets;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 class HoldDefinition extends OperationDefinition {
-
-    private static final Pattern RESOLVER_PATTERN = Pattern.compile("([A-Za-z0-9][A-Za-z0-9._@:/-]{0,63})?");
 
     HoldDefinition() {
         this(6, ClaimedKey.ID, Privilege.TRANSFER);
@@ -61,7 +58,7 @@ class HoldDefinition extends OperationDefinition {
         if (operation.legCount < 2 || operation.legCount > Operation.MAX_HOLD_LEGS) {
             return "legs has " + operation.legCount + " elements; a hold needs 2 to " + Operation.MAX_HOLD_LEGS;
         }
-        if (!RESOLVER_PATTERN.matcher(operation.resolver).matches()) {
+        if (!isValidResolver(operation.resolver)) {
             return "hold.resolver must have 1-64 letters, digits or ._@:/- and start with a letter or digit";
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
@@ -74,5 +71,17 @@ class HoldDefinition extends OperationDefinition {
             }
         }
         return null;
+    }
+
+    /** It runs for every hold and resolution, so it is no regular expression. */
+    private static boolean isValidResolver(String name) {
+        for (int index = 0; index < name.length(); index++) {
+            char character = name.charAt(index);
+            boolean isAlphanumeric = character < 128 && Character.isLetterOrDigit(character);
+            if (!isAlphanumeric && (index == 0 || "._@:/-".indexOf(character) < 0)) {
+                return false;
+            }
+        }
+        return name.length() <= Operation.MAX_RESOLVER_BYTES;
     }
 }

@@ -81,6 +81,7 @@ public final class GatewayNode implements Node {
     private final QueryService queryService;
     private final EventService eventService;
     private final RequestHandler requests;
+    private final HoldRequests holds;
     private final HoldExpirer expirer;
     private final ClientConnections connections;
     private final TokenExpiry tokenExpiry;
@@ -114,13 +115,13 @@ public final class GatewayNode implements Node {
         eventService = new EventService(runtime, sequencer, positions, tokenLease, queryService, timers);
         var holdServices = new HoldRequests.Services(
                 runtime,
-                timers,
                 sequencer,
                 positions,
                 queryService,
                 eventService::findCommittedPayload,
                 resolution -> lookups.mayNeedArchive(TokenTable.SYSTEM_PRINCIPAL, resolution),
                 this::tryAdmitResolution);
+        holds = new HoldRequests(holdServices);
         expirer = new HoldExpirer(holdServices, relayViews);
         requests = new RequestHandler(
                 runtime,
@@ -132,7 +133,7 @@ public final class GatewayNode implements Node {
                 balanceReads,
                 queries,
                 tokens,
-                new HoldRequests(holdServices),
+                holds,
                 new ApprovalIssuer(runtime, sequencer, positions),
                 eventService::readEvents);
         var approvals = new ApprovalFilter(runtime, sequencer, admission, output, requests::runRequest);
@@ -209,7 +210,8 @@ public final class GatewayNode implements Node {
         if (!isShuttingDown) {
             expirer.doWork(nowNanos);
         }
-        long deadlineNanos = Math.min(queues.doWork(nowNanos), submissions.doWork(nowNanos));
+        long deadlineNanos = holds.doWork(nowNanos);
+        deadlineNanos = Math.min(deadlineNanos, Math.min(queues.doWork(nowNanos), submissions.doWork(nowNanos)));
         admission.doWork(nowNanos);
         refuseDeferredOperations();
         deadlineNanos = Math.min(deadlineNanos, sequencer.doWork(nowNanos));

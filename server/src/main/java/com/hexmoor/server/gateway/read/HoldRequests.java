@@ -13,12 +13,12 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.common.RefusalCause;
-import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.gateway.submission.OutcomeListener;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -51,7 +51,6 @@ public final class HoldRequests {
     /** The parts of the gateway that these requests use. mayNeedArchive tells whether the check of a resolution's key may need the archive. */
     public record Services(
             NodeRuntime runtime,
-            Timers timers,
             SequencerClient sequencer,
             ReadPositions positions,
             QueryService queries,
@@ -59,7 +58,13 @@ public final class HoldRequests {
             Predicate<Operation> mayNeedArchive,
             Submitter submitter) {}
 
+    private static final long ADMISSION_RETRY_NANOS = 2_000_000;
+
+    /** One call of doWork ends after this many calls that admit nothing. */
+    private static final int MAX_BLOCKED_CALLS = 8;
+
     private final Services services;
+    private final ArrayDeque<ResolutionCall> waitingCalls = new ArrayDeque<>();
     private final CommittedHold hold = new CommittedHold();
     private final Operation decoded = new Operation();
 
@@ -67,8 +72,20 @@ public final class HoldRequests {
         this.services = services;
     }
 
+    /**
+     * Admits the resolutions that wait for the window, in turns, and returns when to call again. It must precede the admission of submissions: under
+     * overload, new holds would otherwise take the window while the earlier ones expire.
+     */
+    public long doWork(long nowNanos) {
+        int blockedCount = 0;
+        for (int remaining = waitingCalls.size(); remaining > 0 && blockedCount < MAX_BLOCKED_CALLS; remaining--) {
+            blockedCount += waitingCalls.remove().resumeAdmission() ? 0 : 1;
+        }
+        return waitingCalls.isEmpty() ? Long.MAX_VALUE : nowNanos + ADMISSION_RETRY_NANOS;
+    }
+
     void resolveHolds(PendingCall call, Request.ResolveHolds request) {
-        new ResolutionCall(services, hold, decoded, call, request.items()).startCall();
+        new ResolutionCall(services, waitingCalls::add, hold, decoded, call, request.items()).startCall();
     }
 
     void listHolds(PendingCall call, Request.ListHolds request) {

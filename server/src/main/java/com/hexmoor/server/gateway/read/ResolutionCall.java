@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +31,11 @@ import org.jspecify.annotations.Nullable;
  * hold's key decides among concurrent resolutions, so the hold's state is read only after a conflict.
  */
 final class ResolutionCall {
-    private static final long ADMISSION_RETRY_NANOS = 2_000_000;
-
     /** The items end this long before the call, at most, so that one late item does not hide the others' answers. */
     private static final long MAX_REPLY_MARGIN_NANOS = 100_000_000;
 
     private final HoldRequests.Services services;
+    private final Consumer<ResolutionCall> onWaiting;
     private final PendingCall call;
     private final List<ResolutionItem> items;
     private final QueryCaller caller;
@@ -49,15 +49,18 @@ final class ResolutionCall {
 
     private int answerCount;
     private long highestPosition;
-    private boolean isAdmissionScheduled;
+    private boolean isWaiting;
 
+    /** After each call of onWaiting, its receiver must call {@link #resumeAdmission} once. */
     ResolutionCall(
             HoldRequests.Services services,
+            Consumer<ResolutionCall> onWaiting,
             CommittedHold hold,
             Operation decoded,
             PendingCall call,
             List<ResolutionItem> items) {
         this.services = services;
+        this.onWaiting = onWaiting;
         this.hold = hold;
         this.decoded = decoded;
         this.call = call;
@@ -188,8 +191,17 @@ final class ResolutionCall {
         return null;
     }
 
+    /** Returns whether it has admitted or refused an item. */
+    boolean resumeAdmission() {
+        int previousCount = unadmitted.size();
+        isWaiting = false;
+        admitResolutions();
+        return !isWaiting || unadmitted.size() < previousCount;
+    }
+
     private void admitResolutions() {
-        while (!unadmitted.isEmpty()
+        while (!isWaiting
+                && !unadmitted.isEmpty()
                 && !call.isAnswered()
                 && call.getConnection().isOpen()) {
             long nowNanos = services.runtime().getNanoTime();
@@ -202,8 +214,8 @@ final class ResolutionCall {
                             branchId,
                             (int) Math.max(1, remainingNanos / GatewaySettings.NANOS_PER_MILLI),
                             next);
-            if (cause != null && cause.allowsWaiting() && remainingNanos > ADMISSION_RETRY_NANOS) {
-                scheduleAdmission(nowNanos + ADMISSION_RETRY_NANOS);
+            if (cause != null && cause.allowsWaiting() && remainingNanos > 0) {
+                startWaiting();
                 return;
             }
             unadmitted.remove();
@@ -213,13 +225,10 @@ final class ResolutionCall {
         }
     }
 
-    private void scheduleAdmission(long dueNanos) {
-        if (!isAdmissionScheduled) {
-            isAdmissionScheduled = true;
-            services.timers().scheduleAt(dueNanos, () -> {
-                isAdmissionScheduled = false;
-                admitResolutions();
-            });
+    private void startWaiting() {
+        if (!isWaiting) {
+            isWaiting = true;
+            onWaiting.accept(this);
         }
     }
 
@@ -300,7 +309,7 @@ final class ResolutionCall {
                                                             + ((Reply.Failure) reply).message()));
                                 } else if (((Reply.Failure) reply).code() == ErrorCode.NOT_FOUND) {
                                     unadmitted.add(this);
-                                    scheduleAdmission(services.runtime().getNanoTime());
+                                    startWaiting();
                                 } else {
                                     failItem(index, (Reply.Failure) reply);
                                 }

@@ -2,28 +2,27 @@ package com.hexmoor.server.ledger.engine.state;
 
 import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.scheduling.HoldChange;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 
 /**
- * A table of {@link HoldChange}s by account and hold position, in primitive arrays. A <i>part</i> is the index of a row; 0 means none.
+ * A table of {@link HoldChange}s by account and hold position, in pages of primitive rows. A <i>part</i> is the index of a row; 0 means none.
  *
- * <p>Accounts are hashed to a fixed number of treaps, so the table is never rehashed, and a colliding or busy account costs O(log n). Deadlines have
- * no index: each page of rows has a lower bound, which a search for the earliest one tightens.
+ * <p>Only the position has an index, whose buckets are its low bits, so holds that end in about the order of their start access memory sequentially.
+ * A search by account or deadline scans the pages whose bounds allow a match.
  */
 final class HoldParts {
     static final int NONE = 0;
 
-    private static final int ROOT_COUNT = 1 << 13;
     private static final int PAGE_SHIFT = 8;
     private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
 
-    // The columns of a row. A free row has the position 0, and the next free row as its left child.
+    // The columns of a row. NEXT links the rows of a bucket, or the free rows, which have the position 0.
     private static final int ACCOUNT = 0;
     private static final int POSITION = 1;
-    private static final int CHILDREN = 2;
+    private static final int NEXT = 2;
     private static final int UNTIL = 3;
     private static final int AMOUNT = 4;
     private static final int PRINCIPAL = 5;
@@ -32,13 +31,42 @@ final class HoldParts {
     /** The principal of a resolution's change, which is neither listed nor due. */
     private static final long RESOLVED = Long.MIN_VALUE;
 
-    private int[] roots = {};
-    private long[][] pages = {};
+    private static final Comparator<HoldChange> BY_POSITION = Comparator.comparingLong(HoldChange::holdPosition);
 
-    // By page: the lower bound of its open parts' deadlines, and whether that may be too low.
-    private long[] minUntilMicros = {};
-    private final BitSet looseBounds = new BitSet();
+    private static final class Page {
+        final long[] rows = new long[PAGE_ROWS * COLUMN_COUNT];
 
+        /** A nonzero hash of each open part's account, and 0 for any other row. */
+        final short[] accountTags = new short[PAGE_ROWS];
+
+        // The bounds of the open parts. A removal leaves them as they are.
+        long minUntilMicros = Long.MAX_VALUE;
+        long minPosition = Long.MAX_VALUE;
+        long maxPosition;
+        boolean hasRemovals;
+
+        void widenBounds(long holdPosition, long untilMicros) {
+            minUntilMicros = Math.min(minUntilMicros, untilMicros);
+            minPosition = Math.min(minPosition, holdPosition);
+            maxPosition = Math.max(maxPosition, holdPosition);
+        }
+
+        void recomputeBounds() {
+            minUntilMicros = Long.MAX_VALUE;
+            minPosition = Long.MAX_VALUE;
+            maxPosition = 0;
+            hasRemovals = false;
+            for (int row = 0; row < PAGE_ROWS; row++) {
+                if (accountTags[row] != 0) {
+                    widenBounds(rows[row * COLUMN_COUNT + POSITION], rows[row * COLUMN_COUNT + UNTIL]);
+                }
+            }
+        }
+    }
+
+    private int[] buckets = new int[1];
+    private Page[] pages = {};
+    private int pageCount;
     private int endPart = 1;
     private int firstFreePart = NONE;
     private int partCount;
@@ -52,7 +80,7 @@ final class HoldParts {
     }
 
     HoldChange readChange(int part) {
-        boolean opens = isOpen(part);
+        boolean opens = getCell(part, PRINCIPAL) != RESOLVED;
         return new HoldChange(
                 getCell(part, POSITION),
                 getCell(part, UNTIL),
@@ -62,64 +90,88 @@ final class HoldParts {
     }
 
     int findPart(long account, long holdPosition) {
-        int part = partCount == 0 ? NONE : roots[getRootIndex(account)];
-        for (int order; part != NONE && (order = compareKey(account, holdPosition, part)) != 0; ) {
-            part = order < 0 ? getLeft(part) : getRight(part);
+        int part = buckets[getBucket(holdPosition)];
+        while (part != NONE && (getCell(part, POSITION) != holdPosition || getCell(part, ACCOUNT) != account)) {
+            part = getNext(part);
         }
         return part;
     }
 
     /** The table must have no part with account and the position of change. */
     void addPart(long account, HoldChange change) {
+        if (partCount >= buckets.length / 2) {
+            buckets = new int[2 * buckets.length];
+            for (int part = findNextPart(NONE); part != NONE; part = findNextPart(part)) {
+                linkPart(part);
+            }
+        }
         int part = allocatePart();
         setCell(part, ACCOUNT, account);
         setCell(part, POSITION, change.holdPosition());
         setCell(part, UNTIL, change.untilMicros());
         setCell(part, AMOUNT, change.netAmount());
         setCell(part, PRINCIPAL, change.opens() ? change.principal() : RESOLVED);
-        setChildren(part, NONE, NONE);
         if (change.opens()) {
-            int page = part >>> PAGE_SHIFT;
-            minUntilMicros[page] = Math.min(minUntilMicros[page], change.untilMicros());
+            getPage(part).accountTags[getRow(part)] = computeTag(account);
+            getPage(part).widenBounds(change.holdPosition(), change.untilMicros());
         }
-        int rootIndex = getRootIndex(account);
-        roots[rootIndex] = insertPart(roots[rootIndex], part, account, change.holdPosition());
+        linkPart(part);
         partCount++;
     }
 
     void removePart(int part) {
-        long account = getCell(part, ACCOUNT);
-        int rootIndex = getRootIndex(account);
-        roots[rootIndex] = unlinkPart(roots[rootIndex], account, getCell(part, POSITION));
-        if (getCell(part, UNTIL) <= minUntilMicros[part >>> PAGE_SHIFT]) {
-            looseBounds.set(part >>> PAGE_SHIFT);
+        int bucket = getBucket(getCell(part, POSITION));
+        if (buckets[bucket] == part) {
+            buckets[bucket] = getNext(part);
+        } else {
+            int previous = buckets[bucket];
+            while (getNext(previous) != part) {
+                previous = getNext(previous);
+            }
+            setCell(previous, NEXT, getNext(part));
         }
+        getPage(part).accountTags[getRow(part)] = 0;
+        getPage(part).hasRemovals = true;
         setCell(part, POSITION, 0);
-        setChildren(part, firstFreePart, NONE);
+        setCell(part, NEXT, firstFreePart);
         firstFreePart = part;
         partCount--;
     }
 
     /** Returns up to limit of account's open parts after afterPosition, in order of position. */
     List<HoldChange> listAccountParts(long account, long afterPosition, int limit) {
-        var changes = new ArrayList<HoldChange>();
-        collectParts(partCount == 0 ? NONE : roots[getRootIndex(account)], account, afterPosition, limit, changes);
-        return changes;
+        var firstChanges = new PriorityQueue<>(BY_POSITION.reversed());
+        long endPosition = Long.MAX_VALUE;
+        short tag = computeTag(account);
+        for (int index = 0; index < pageCount; index++) {
+            Page page = pages[index];
+            if (page.maxPosition <= afterPosition || page.minPosition >= endPosition) {
+                continue;
+            }
+            for (int row = 0; row < PAGE_ROWS; row++) {
+                int part = index * PAGE_ROWS + row;
+                if (page.accountTags[row] == tag
+                        && getCell(part, ACCOUNT) == account
+                        && getCell(part, POSITION) > afterPosition
+                        && getCell(part, POSITION) < endPosition) {
+                    firstChanges.add(readChange(part));
+                    endPosition =
+                            firstChanges.size() > limit ? firstChanges.remove().holdPosition() : endPosition;
+                }
+            }
+        }
+        return firstChanges.stream().sorted(BY_POSITION).toList();
     }
 
     /** Returns the earliest deadline of an open part, or Long.MAX_VALUE. */
     long findFirstDeadline() {
         long firstMicros = Long.MAX_VALUE;
-        for (int page = 0; page < pages.length && pages[page] != null; page++) {
-            if (minUntilMicros[page] < firstMicros && looseBounds.get(page)) {
-                looseBounds.clear(page);
-                minUntilMicros[page] = Long.MAX_VALUE;
-                for (int part = page * PAGE_ROWS; part < (page + 1) * PAGE_ROWS; part++) {
-                    minUntilMicros[page] =
-                            Math.min(minUntilMicros[page], isOpen(part) ? getCell(part, UNTIL) : Long.MAX_VALUE);
-                }
+        for (int index = 0; index < pageCount; index++) {
+            Page page = pages[index];
+            if (page.minUntilMicros < firstMicros && page.hasRemovals) {
+                page.recomputeBounds();
             }
-            firstMicros = Math.min(firstMicros, minUntilMicros[page]);
+            firstMicros = Math.min(firstMicros, page.minUntilMicros);
         }
         return firstMicros;
     }
@@ -127,9 +179,9 @@ final class HoldParts {
     /** Returns the first open part after afterPart whose deadline is at or before timeMicros, or NONE. */
     int findDuePart(int afterPart, long timeMicros) {
         for (int part = afterPart + 1; part < endPart; part++) {
-            if (minUntilMicros[part >>> PAGE_SHIFT] > timeMicros) {
+            if (getPage(part).minUntilMicros > timeMicros) {
                 part |= PAGE_ROWS - 1;
-            } else if (isOpen(part) && getCell(part, UNTIL) <= timeMicros) {
+            } else if (getPage(part).accountTags[getRow(part)] != 0 && getCell(part, UNTIL) <= timeMicros) {
                 return part;
             }
         }
@@ -148,116 +200,47 @@ final class HoldParts {
     private int allocatePart() {
         if (firstFreePart != NONE) {
             int part = firstFreePart;
-            firstFreePart = getLeft(part);
+            firstFreePart = getNext(part);
             return part;
         }
-        int pageIndex = endPart >>> PAGE_SHIFT;
-        if (pageIndex == pages.length) {
-            roots = pageIndex == 0 ? new int[ROOT_COUNT] : roots;
-            pages = Arrays.copyOf(pages, 2 * pageIndex + 1);
-            minUntilMicros = Arrays.copyOf(minUntilMicros, pages.length);
-        }
-        if (pages[pageIndex] == null) {
-            pages[pageIndex] = new long[PAGE_ROWS * COLUMN_COUNT];
-            minUntilMicros[pageIndex] = Long.MAX_VALUE;
+        if (endPart >>> PAGE_SHIFT == pageCount) {
+            pages = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount + 1);
+            pages[pageCount++] = new Page();
         }
         return endPart++;
     }
 
-    /** Returns the new root of the subtree. */
-    private int insertPart(int root, int part, long account, long holdPosition) {
-        if (root == NONE) {
-            return part;
-        }
-        boolean isLeft = compareKey(account, holdPosition, root) < 0;
-        int child = insertPart(isLeft ? getLeft(root) : getRight(root), part, account, holdPosition);
-        if (child != part || getPriority(part) < getPriority(root)) {
-            setChild(root, isLeft, child);
-            return root;
-        }
-        setChild(root, isLeft, isLeft ? getRight(part) : getLeft(part));
-        setChild(part, !isLeft, root);
-        return part;
+    private void linkPart(int part) {
+        int bucket = getBucket(getCell(part, POSITION));
+        setCell(part, NEXT, buckets[bucket]);
+        buckets[bucket] = part;
     }
 
-    /** Returns the new root of the subtree, which must have the key. */
-    private int unlinkPart(int root, long account, long holdPosition) {
-        int order = compareKey(account, holdPosition, root);
-        if (order == 0) {
-            return mergeTrees(getLeft(root), getRight(root));
-        }
-        setChild(root, order < 0, unlinkPart(order < 0 ? getLeft(root) : getRight(root), account, holdPosition));
-        return root;
+    private int getBucket(long holdPosition) {
+        return (int) holdPosition & (buckets.length - 1);
     }
 
-    private int mergeTrees(int left, int right) {
-        if (left == NONE || right == NONE) {
-            return left == NONE ? right : left;
-        }
-        if (getPriority(left) > getPriority(right)) {
-            setChild(left, false, mergeTrees(getRight(left), right));
-            return left;
-        }
-        setChild(right, true, mergeTrees(left, getLeft(right)));
-        return right;
+    private static short computeTag(long account) {
+        return (short) (BitMixer.mix(account) | 1);
     }
 
-    private void collectParts(int root, long account, long afterPosition, int limit, List<HoldChange> changes) {
-        if (root == NONE) {
-            return;
-        }
-        boolean isAfterStart = compareKey(account, afterPosition, root) < 0;
-        if (isAfterStart) {
-            collectParts(getLeft(root), account, afterPosition, limit, changes);
-        }
-        if (changes.size() < limit && getCell(root, ACCOUNT) <= account) {
-            if (isAfterStart && isOpen(root)) {
-                changes.add(readChange(root));
-            }
-            collectParts(getRight(root), account, afterPosition, limit, changes);
-        }
+    private static int getRow(int part) {
+        return part & (PAGE_ROWS - 1);
     }
 
-    private int compareKey(long account, long holdPosition, int part) {
-        long partAccount = getCell(part, ACCOUNT);
-        return account != partAccount
-                ? Long.compare(account, partAccount)
-                : Long.compare(holdPosition, getCell(part, POSITION));
+    private Page getPage(int part) {
+        return pages[part >>> PAGE_SHIFT];
     }
 
-    private boolean isOpen(int part) {
-        return getCell(part, POSITION) != 0 && getCell(part, PRINCIPAL) != RESOLVED;
-    }
-
-    private long getPriority(int part) {
-        return BitMixer.mix(getCell(part, POSITION) * PAGE_ROWS + part);
-    }
-
-    private static int getRootIndex(long account) {
-        return (int) BitMixer.mix(account) & (ROOT_COUNT - 1);
-    }
-
-    private int getLeft(int part) {
-        return (int) (getCell(part, CHILDREN) >>> Integer.SIZE);
-    }
-
-    private int getRight(int part) {
-        return (int) getCell(part, CHILDREN);
-    }
-
-    private void setChild(int part, boolean isLeft, int child) {
-        setChildren(part, isLeft ? child : getLeft(part), isLeft ? getRight(part) : child);
-    }
-
-    private void setChildren(int part, int left, int right) {
-        setCell(part, CHILDREN, (long) left << Integer.SIZE | right);
+    private int getNext(int part) {
+        return (int) getCell(part, NEXT);
     }
 
     private long getCell(int part, int column) {
-        return pages[part >>> PAGE_SHIFT][(part & (PAGE_ROWS - 1)) * COLUMN_COUNT + column];
+        return getPage(part).rows[getRow(part) * COLUMN_COUNT + column];
     }
 
     private void setCell(int part, int column, long value) {
-        pages[part >>> PAGE_SHIFT][(part & (PAGE_ROWS - 1)) * COLUMN_COUNT + column] = value;
+        getPage(part).rows[getRow(part) * COLUMN_COUNT + column] = value;
     }
 }

@@ -16,7 +16,7 @@ import org.agrona.collections.Long2LongCounterMap;
  * <p>A replica can decide a resolution before its hold. The resolution's change is then kept, unlisted, until the hold's cancels it.
  */
 public final class OpenHolds {
-    /** The heap of one part: 48 bytes of {@link HoldParts}, and up to 80 for its account's entry in the account table's map. */
+    /** The heap of one part: about 60 bytes of {@link HoldParts}, and up to 70 for its account's entry in the account table's map. */
     private static final int PART_BYTES = 128;
 
     /** Bounds the size of a report. With more, under 1% of the budget is free. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OpenHoldsTest {
     private record Part(long account, HoldChange change) {}
 
-    /** Some resolutions precede their holds, and positions arrive out of order. The larger ranges make accounts collide in the table. */
+    /** Some resolutions precede their holds, and positions arrive out of order. The larger ranges give accounts equal tags. */
     @ParameterizedTest
     @ValueSource(ints = {1, 5, 300, 30_000})
     void tableEqualsAListOfTheUnresolvedChanges(int accountCount) {
