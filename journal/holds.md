@@ -109,3 +109,9 @@ Deadlines have no index, only a lower bound for each page, so a resolution pays 
 - Two seeds required an expiry while injected faults had left all three sequencers' clocks behind. Batch time then stands still, so the simulator now corrects those clocks before it waits.
 - The simulator found a hold that was resolved twice. One reader of claims built the key from the operation's `idHigh` instead of `IdKeys.getHigh`, so
   keys that were read back from a history were lost.
+
+## The `instant` workload under overload
+
+One run offered 150,000 payments/s to one 32-core machine, with the treaps and before resolutions had their own queue. It was overloaded: every ledger refused holds for its backlog, and 2,255,224 resolutions
+came after their 3 s deadline. A gateway's node thread was 88% busy. Late resolutions are sequenced beside the expiries, so overload adds work. Nothing slows the admission of holds when events
+or resolutions fall behind. Undecided holds still give their accounts a queue, and a checkpoint still writes every open part.
