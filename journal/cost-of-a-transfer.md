@@ -5,6 +5,20 @@
 **Method.** Rates come from an otherwise idle 32-core AMD EPYC virtual machine, with the [same cluster](cost-of-the-invariants.md) on tmpfs. Its host withheld 0 to 12% of the CPU, and one build varied by
 30% with that. Single changes were therefore measured as shares of a profile of all nodes, on a busy machine at 450,000 to 520,000 transfers/s, once before and once after. Closed loops were not verified.
 
+## Result
+
+The builds alternated, with 25 s of warm-up and 10 s measured. `ede9342d` also has the changes to execution and ids, and a second standby. **Twice the rate and half the CPU were not reached.**
+
+| Build | Transfers/s | CPU for a transfer, us | CPU that the host withheld |
+|---|---|---|---|
+| `905586be` | 865,000; 1,003,000; 1,012,000 | 20.2; 19.3; 20.1 | 15; 6; 0% |
+| `ede9342d` | 873,000; 884,000; 1,111,000 | 23.8; 24.8; 21.4 | 9; 5; 0% |
+| `io_threads=1` on every node, in that and two earlier builds | 1,154,000; 1,140,000; 1,119,000 | 20.2; 19.2; 19.0 | 0; 2; 0% |
+
+At 200,000/s, one run took 36.4 us with a p50 of 4.4 ms and a p99 of 10.6 ms, after 25 s. One run before these changes took 57.8 us, after only 12 s and under a profiler. The compilers had 3.9 and 10.4 us of those.
+
+Serving links on the node thread is a trade-off. It saves about 6 us at 200,000/s, but nothing at saturation, where it occupies 75% of a root's thread instead of 48%.
+
 ## Why a fifth of the machine is idle
 
 | Share of wall time at 1,119,000/s, with 26% of the machine idle | Running | Waiting for a core | Stopped by the collector |
@@ -44,7 +58,10 @@ because their scratch traffic is sized for those. Each row is one unverified run
 |---|---|
 | An index of the accounts of recent records, for reads | 50 to 30 per mille, all of it on the node thread, and no gain in rate. The ranges were long only because the reads waited in the inbox. |
 | A time slice of 0.3 ms for node threads and workers | 753,000, 862,000 and 636,000/s against 805,000, 732,000 and 826,000, alternating within one run |
+| `SCHED_IDLE` for the archive, the id index and the digests | 984,000/s against 869,000, as means of five alternating periods of 2 s in a run whose rate was still rising. Deferred work also favours it, and it could starve the backup. |
 | Messages of 128 KiB instead of 512, to keep them out of the old generation | Kept, but ledger nodes still have a full collection of 100 to 250 ms about every 10 s. |
+
+**Wrong guess.** Several slow runs were blamed on the host alone. The first load on a new virtual machine also touches its memory for the first time, and had 17 to 19% system time against 12%.
 
 **Failure.** The longer sweep delayed the replicas' reports, because only a sweep computed their progress. `LostLedgerBacklogTest` found it.
 
@@ -55,7 +72,7 @@ No function has over 3% of the CPU, and most storage work is done five times.
 | Work | Per mille | What would remove it |
 |---|---|---|
 | The standbys, with their share of the rows below | 250 | One standby instead of two, which [misses](last-copy.md) the requirement for a lost ledger |
-| Sockets and TLS | 160 | Fewer batches, at the cost of latency |
+| Sockets and TLS | About 150 | Fewer batches, at the cost of latency |
 | The compilers, 40 s after the start | 80 | Time |
 | The archive | 80 | One hash for an object would save 7, but the names of released id files have the plain SHA-256. Summaries are built twice. |
 | Writing and digesting the history | 50 | An FX record has all legs on each of its ledgers, and such records are 70% of the bytes. Only the ledger's own legs would also shrink slices and tails, but ids compare whole operations. |
