@@ -133,13 +133,16 @@ public final class ClusterValidator {
         }
     }
 
-    /** Checks the settings that refer to nodes. */
+    /** Checks the settings that refer to nodes. Repair does not update cluster.toml, so a spare in it may be a sequencer by now. */
     public static void validateSettings(ClusterConfig cluster) {
         List<String> sequencerIds =
                 cluster.findNodes(Role.SEQUENCER).stream().map(NodeConfig::id).toList();
         for (String id : cluster.settings().getTrustedSequencers()) {
             require(
-                    sequencerIds.contains(id),
+                    cluster.layout()
+                            .findNode(id)
+                            .filter(node -> node.role() == Role.SEQUENCER || node.role() == Role.SPARE)
+                            .isPresent(),
                     "setting trusted_sequencers names \"%s\" but the sequencers are %s",
                     id,
                     sequencerIds);

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,23 @@ class ClusterTomlTest {
         return cluster.withNodes(cluster.nodes().stream()
                 .map(node -> node.withAddress("host" + node.index(), 7400))
                 .toList());
+    }
+
+    @Test
+    void trustedSequencersMayNameASpareAndAReplacedSequencer() {
+        ClusterConfig cluster = createCluster(1, 1);
+        Layout layout = LayoutChanges.addNode(cluster.layout(), "spare", Role.SPARE, 0, "spare", 7400);
+        ClusterConfig stale = cluster.withLayout(layout)
+                .withSettings(new Settings(Map.of("trusted_sequencers", "sequencer-0,spare")));
+        layout = RepairChanges.replaceNode(layout, layout.getNode("sequencer-0"), layout.getNode("spare"));
+        for (String id : List.of("spare", "sequencer-0", "sequencer-0")) {
+            layout = LayoutChanges.advanceSequencerChange(
+                    layout, layout.getNode(id).index());
+        }
+
+        for (ClusterConfig expected : List.of(stale, stale.withLayout(layout))) {
+            assertThat(ClusterToml.parse(ClusterToml.format(expected), "test")).isEqualTo(expected);
+        }
     }
 
     @ParameterizedTest
