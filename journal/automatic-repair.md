@@ -21,6 +21,18 @@ These options for reusing machines were compared on paper.
 
 One operation, "replace a node with an unused one", then covers failure, drain and return. Moves follow from it.
 
+## A majority in one site
+
+The first planner took any site's spare for a dead sequencer. With three regions, one dead machine then left two of three voters in one region, although its own region was up. Those two
+are a majority, so the repair had lowered the regions that must store a commit from two to one, without a warning. A drain did the same with no failure at all. The random seeds passed, because none destroys
+a site's disks after a repair.
+
+| Option | Result |
+|---|---|
+| Count sites in the commit rule | The substitute could not stand in for the other region's sequencer, so one more machine halts the log. Not built. |
+| Never give a site a majority | After the loss of a region, one more machine halts the log. Not built. |
+| **Only for a silent sequencer, and between regions only while its whole region is down** | Chosen. Within one region, a second dead machine was judged likelier than the permanent loss of a zone, so the repair proceeds there. `status` warns in both cases. |
+
 ## Starting a role
 
 The heap, the collector and the threads depend on the role, so swapping the logic inside the spare's JVM would have left a ledger node with a gateway's collector and 4 GiB. An exit

@@ -92,6 +92,8 @@ class RepairTest {
         findMachines(node -> node.site() == 2).forEach(SimulatedMachine::losePower);
         waitForLayout(DELAY_SECONDS + 15, this::isRedundant);
         assertThat(findWorkingNodes().stream().filter(node -> node.zone() == 2)).hasSize(5);
+        assertThat(findLeader().getStatus().warnings())
+                .anyMatch(warning -> warning.contains("has a majority of the sequencers"));
 
         SimulatedMachine second = cluster.started.getMachine(secondId);
         second.crash();

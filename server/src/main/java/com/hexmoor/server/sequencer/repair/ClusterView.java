@@ -13,8 +13,15 @@ import java.util.stream.Stream;
  *
  * @param health by node index
  * @param maxMoveCount the moves above which repair starts one only for a ledger without a majority
+ * @param hasRegions whether zone_scope is region
  */
-record ClusterView(Layout layout, List<NodeHealth> health, AccountQuotas quotas, boolean hasArchive, int maxMoveCount) {
+record ClusterView(
+        Layout layout,
+        List<NodeHealth> health,
+        AccountQuotas quotas,
+        boolean hasArchive,
+        int maxMoveCount,
+        boolean hasRegions) {
     /** Returns the view after a step. A node whose role it has changed must first restart. */
     ClusterView withLayout(Layout next) {
         List<NodeHealth> nextHealth = next.nodes().stream()
@@ -22,7 +29,7 @@ record ClusterView(Layout layout, List<NodeHealth> health, AccountQuotas quotas,
                         ? getHealth(node)
                         : NodeHealth.UNCONFIRMED)
                 .toList();
-        return new ClusterView(next, nextHealth, quotas, hasArchive, maxMoveCount);
+        return new ClusterView(next, nextHealth, quotas, hasArchive, maxMoveCount, hasRegions);
     }
 
     NodeHealth getHealth(NodeConfig node) {
@@ -36,6 +43,11 @@ record ClusterView(Layout layout, List<NodeHealth> health, AccountQuotas quotas,
     /** Returns the nodes that are not removed. */
     Stream<NodeConfig> streamNodes() {
         return layout.nodes().stream().filter(node -> !layout.isRemoved(node.index()));
+    }
+
+    boolean isSiteDown(int site) {
+        return streamNodes()
+                .noneMatch(node -> node.site() == site && getHealth(node).isLive());
     }
 
     boolean isDrained(NodeConfig node) {

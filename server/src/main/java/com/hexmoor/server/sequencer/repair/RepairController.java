@@ -78,7 +78,8 @@ public final class RepairController {
                 monitor.listHealth(nowNanos),
                 quotas,
                 runtime.getArchive() != null,
-                runtime.getCluster().settings().get(SettingKeys.REPAIR_CONCURRENT_MOVES));
+                runtime.getCluster().settings().get(SettingKeys.REPAIR_CONCURRENT_MOVES),
+                runtime.getCluster().settings().get(SettingKeys.ZONE_SCOPE).equals("region"));
         var descriptions = new ArrayList<String>();
         while (descriptions.size() < MAX_STEPS_PER_VERSION) {
             Optional<RepairPlanner.Step> step = new RepairPlanner(view).findNextStep();
@@ -102,7 +103,24 @@ public final class RepairController {
             warnings.add("Repair is paused; resume it with hexmoor cluster repair --resume.");
         }
         blockedNodes.forEach(node -> warnings.add(describeBlockedNode(node)));
+        if (isLeader) {
+            addSiteMajorityWarning(warnings);
+        }
         return warnings;
+    }
+
+    private void addSiteMajorityWarning(List<String> warnings) {
+        List<NodeConfig> voters = runtime.getCluster().layout().findVoters();
+        voters.stream()
+                .filter(voter -> voter.site() != voter.zone()
+                        && voters.stream()
+                                        .filter(other -> other.site() == voter.site())
+                                        .count()
+                                > voters.size() / 2)
+                .findFirst()
+                .ifPresent(displaced -> warnings.add("Site " + displaced.site()
+                        + " has a majority of the sequencers, so its loss can lose acknowledged operations, until a spare in zone "
+                        + displaced.zone() + " replaces " + displaced.id() + "."));
     }
 
     private boolean isPausedLeader() {

@@ -3,6 +3,7 @@ package com.hexmoor.server.sequencer.repair;
 import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SequencerPlacement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -69,8 +70,25 @@ record TargetSelector(ClusterView view) {
     private Stream<NodeConfig> streamUnusedNodes(NodeConfig source) {
         return streamCandidates(source)
                 .filter(node -> node.role() == Role.SPARE || (isPeer(node, source) && isUnused(node)))
+                .filter(node -> source.role() != Role.SEQUENCER || mayHostSequencer(node.site(), source))
                 .filter(node -> isIndependent(node, source, source.ledgers())
                         && (isQuotaUnknown(node) || hasHeap(node, source.ledgers())));
+    }
+
+    /**
+     * Returns whether site may take the slot of the sequencer source. A site with a majority of the voters commits alone, so its
+     * loss can lose acknowledged batches. Only a silent source justifies that, and between regions only the outage of a whole one.
+     */
+    private boolean mayHostSequencer(int site, NodeConfig source) {
+        List<NodeConfig> voters = SequencerPlacement.predictVoters(view.layout());
+        long otherVoterCount = voters.stream()
+                .filter(voter -> voter.site() == site && voter.index() != source.index())
+                .count();
+        return site == source.zone()
+                || otherVoterCount < voters.size() / 2
+                || (view.hasRegions()
+                        ? view.isSiteDown(source.zone())
+                        : view.getHealth(source).isSilent());
     }
 
     /** Puts the node that source has replaced first, and spares last, because only they can take any role. */

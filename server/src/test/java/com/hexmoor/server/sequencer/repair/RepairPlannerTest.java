@@ -10,6 +10,7 @@ import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.RepairChanges;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SequencerChange;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.messages.AccountQuotas;
@@ -36,6 +37,7 @@ class RepairPlannerTest {
                     .map(node -> node.withAddress(node.id(), 7400))
                     .toList());
     private boolean hasArchive = true;
+    private boolean hasRegions;
     private int maxMoveCount = 8;
 
     @Test
@@ -93,6 +95,41 @@ class RepairPlannerTest {
         layout = RepairChanges.drainNode(RepairChanges.drainNode(layout, "on-relay-0"), "on-standby-0");
         setLiveness(Liveness.FAILED, "sequencer-2");
         assertThat(planSteps()).noneMatch(step -> step.startsWith("replace sequencer-2"));
+    }
+
+    @Test
+    void regionGetsAMajorityOfTheSequencersOnlyWhileAnotherIsDown() {
+        hasRegions = true;
+        addSpare("away", 0);
+        setLiveness(Liveness.FAILED, "sequencer-2");
+        assertThat(planSteps()).isEmpty();
+        layout.nodes().stream()
+                .filter(node -> node.site() == 2)
+                .forEach(node -> setLiveness(Liveness.FAILED, node.id()));
+        assertThat(planSteps()).contains("replace sequencer-2 with away");
+    }
+
+    @Test
+    void sequencerOfFiveMovesToTheRegionThatHasOne() {
+        hasRegions = true;
+        for (int zone = 0; zone < 2; zone++) {
+            layout = LayoutChanges.addNode(layout, "added-" + zone, Role.SEQUENCER, zone, "added-" + zone, 7400);
+        }
+        layout = layout.withSequencerChange(SequencerChange.NONE);
+        addSpare("beside-two", 1);
+        setLiveness(Liveness.FAILED, "sequencer-0");
+        assertThat(planSteps()).isEmpty();
+        addSpare("beside-one", 2);
+        assertThat(planSteps()).containsExactly("replace sequencer-0 with beside-one");
+    }
+
+    @Test
+    void drainOfARunningSequencerGivesNoSiteAMajority() {
+        addSpare("away", 0);
+        layout = RepairChanges.drainNode(layout, "sequencer-2");
+        assertThat(planSteps()).isEmpty();
+        addSpare("home", 2);
+        assertThat(planSteps()).containsExactly("replace sequencer-2 with home");
     }
 
     @Test
@@ -182,7 +219,8 @@ class RepairPlannerTest {
                                 .toList(),
                         Collections.nCopies(layout.ledgers().size(), 100L)),
                 hasArchive,
-                maxMoveCount);
+                maxMoveCount,
+                hasRegions);
     }
 
     /** Applies steps until the next must wait for a node or a move, and returns their descriptions. */
