@@ -30,12 +30,29 @@ are not comparable with each other. No committed transfer lacked an event in any
 | 15,000 | 50,000 | 1,000 | yes | 142,800 | 40,600 | 2.8 | 885 ms | 428 ms, 8,520 ms |
 | 4,000 | 50,000 | 10,000 | yes | 143,400 | 52,800 | 3.8 | 77 ms | 61 ms, 153 ms |
 
-The goal has not been measured. The gain of pacing by itself has not been measured either.
+The gain of pacing by itself has not been measured either.
 
 - **The cost is in pages, which the first design overlooked.** In a profile of the second run, a gateway's I/O thread took about 28 us for each page, mostly in `send`, TLS and `recv`, and events took about 15 us of its node thread.
   Matching the index was a tenth of that. With an event for most members in each 20 ms, the goal would take several hundred thousand pages a second. `PagePacer` therefore spaces a busy reader's pages by up to 50 ms.
 - **A reader's rate is at most `limit` divided by its round trip.** That is the likely cause of the second run's p99: the market makers' member has thousands of events a second, and a round trip took hundreds of milliseconds. The scenario now asks for 10,000.
 - Creating 15,000 tokens took about two minutes of that run.
+
+## The goal is missed
+
+On an otherwise idle 32-core machine, with 15,000 members at 200,000 transfers/s, 1,000,000 accounts, and `--gateways 6 --set io_threads=2 --ledger-nodes 1 --standbys 1`. One run each, with a profiler on one gateway:
+
+| Followers | Transfers/s | Pages/s | Transfer p99 | Result to event: p50, p99 | Cores: gateways, followers, idle |
+|---|---|---|---|---|---|
+| Binary | 200,197 | 119,750 | 114 ms | 157 ms, 365 ms | 11.4, 6.4, 4.3 |
+| HTTP | 60,222; the rest were refused | 18,450 | | 672 ms, 1,999 ms | 12.5, 3.0, 2.1 |
+
+A run with three gateways did not end within 125 s. In the HTTP run 473,659 reads got 429, and 186,829 transfers had no event 5 s after the load. Whether the readers then catch up was not checked.
+
+- A gateway's node thread was 69% busy with 20,000 pages and 96,000 events a second. Decoding, redacting and encoding the events is 26% of it, and feeds about 15%. A p99 of 100 ms needs about 190,000 pages a second.
+- Over HTTP, collection took 68% of a core on a gateway, and queries to replicas rose. The likely cause is that late readers fall behind the ring, and then each asks all 40 ledgers for history.
+- Replacing the ring's sorted map and the streams of a page, and pacing at 60 ms instead of 50, preceded these runs. Their gain was not measured by itself.
+
+Not tried: building pages on I/O threads, copying a two-leg record without decoding it, and a stream that needs no request for each page.
 
 ## Found by review
 
