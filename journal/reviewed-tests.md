@@ -64,4 +64,32 @@ waits for one new poll before it writes the fence. Its deadline is unchanged.
 | `LeafRelayTest.pausedRootMovesNoNodeToAnotherLeaf` | One leaf still had a fourth link from the cluster's start, which closed 1.5 s later without any fault. | It waits for three links before the pause. |
 | `AccountScrubTest` | It found the damage at the first checkpoint, which was probably a full one after the openings. | It takes one more checkpoint before the damage. |
 
-Their assertions are unchanged. Neither change has had a second review.
+Their assertions are unchanged. A second model accepted both, and the changed setups of `ChunkBackpressureTest` and `DelayedRootsTest`.
+
+## Tests that were removed with the earlier formats
+
+A model that had written none of the tests listed every test method that commit 905586be has and the current tree lacks. It matched them by name, and read most of those
+without an evident successor.
+
+| Removed | Covered by, or why it is obsolete |
+|---|---|
+| `Version2IdsTest`, `IdVerificationTest`, `Version2RestoreTest`, the version 2 cases of `MisplacedMetadataTest` and `RestoredBackupTest` | The migration reads no old id file or catalog: `MigrationTest.idFilesAndCatalogsAreBuiltAgain`. The scrub's cases are in `ArchiveScrubTest`. A lost segment now stops the upgrade, which is a known issue. |
+| `Version2IdsTest`: a page or file of another run or ledger | **No test was left** for the check of a page after the opening. Ported to `IdFileDamageTest`. |
+| `LogBranchTest`, `LogLineageTest` | Renamed cases, `LogCatalogTest` and `ArchiveMigrationTest`. Several cases now require an unmixed backup instead of a refusal. |
+| `ArchivedHistoryTest`, `HistoryArchiveTest`, `SealedIdsTest` | `ArchivedRecordsTest`, `PendingRestoreCopyTest`, `ArchivedIdFilesTest`; the input hash replaces the tip's time |
+| `RestoreSourceTest`, the end position, receipts and the restore image | Deleted mechanisms. `ManifestStoreTest` and `RestoreCommandTest` damage their successors. |
+| `RestoreTest.positionIsNotAfterTheSequencersLastUpload` | A restore now passes the last manifest: `UnpublishedRecordsTest` has the missing principal and the missing ledger. |
+| `AccountLimitsTest` | `OpeningLimitsTest` |
+| `OutcomeRepairTest` | A round now asks every replica. |
+| `StaleLogSegmentTest`: a segment of format 1 | Moved to `LogMigrationTest` |
+| `InboxTest`, `TokenTableTest`, `TokenCacheTest` | Moved |
+
+It also compared each later replacement with its commit. These are not as strict, or were not:
+
+| Test | Finding | Change |
+|---|---|---|
+| `ArchiveCheck` | One lost tree excused its replica's rejected roots on every ledger, at any time. | The loss must precede the rejection, on the same ledger and in an earlier generation. It has no upper bound in time. |
+| `OldRetryTest.aSlowRecordDelaysNoLaterTransferOfItsConnection` | A digest answered the retry, so no record was slow. | An ordered id of an open partition, and the retry must still wait. The later transfer takes 14 ms; behind a sealed id it takes 1 s, which is a known issue. |
+| `ConnectionLimitsTest` | It no longer used the default limit. | It asserts that too. |
+| `IdFileDamageTest`: intervals that change in memory | It now injects only changes that lose ids. | None: only those can make a repeat fresh. |
+| `SystemdUnitTest` | It follows the unit, which no longer restarts after exit code 1. A port in use or an archive outage during the migration also gives that code. | None |

@@ -26,6 +26,8 @@ import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** On a healed cluster: requires the archive alone to hold every ledger's part of the published order. */
@@ -33,6 +35,8 @@ final class ArchiveCheck {
     private static final long TIMEOUT_NANOS = 60 * SECOND;
     private static final long POLL_INTERVAL_NANOS = 200 * MILLISECOND;
     private static final String PROMISE = "the archive holds the whole history";
+    private static final Pattern ROOT_KEY =
+            Pattern.compile("ledgers/(?<ledger>[^/]+)/roots/(?<generation>[0-9a-f]{16})-");
 
     private record Item(long position, boolean isApplied) {}
 
@@ -72,16 +76,32 @@ final class ArchiveCheck {
                 .anyMatch(supervisor::isDamaged);
     }
 
-    /** A replica that cannot read the committed tree proposes a new one, which a verifier that has the tree must reject. */
     private boolean rejectsReplacementOfLostTree(LogEvent conflict) {
-        return conflict.fields().getLast().contains("is not a successor")
-                && context.getCluster().getLogEvents().stream()
-                        .anyMatch(event -> event.name().equals("archive_tree_lost")
-                                && isProposer(
-                                        context.getCluster()
-                                                .getMachine(event.nodeIndex())
-                                                .getConfig(),
-                                        conflict));
+        return context.getCluster().getLogEvents().stream()
+                .anyMatch(event -> explainsConflict(event, conflict)
+                        && isProposer(
+                                context.getCluster()
+                                        .getMachine(event.nodeIndex())
+                                        .getConfig(),
+                                conflict));
+    }
+
+    /**
+     * A replica that cannot read the committed tree proposes a new one, which a verifier that has the tree must reject. Returns
+     * whether event is such a loss before conflict, and the rejected root is a later generation of the same ledger.
+     */
+    static boolean explainsConflict(LogEvent event, LogEvent conflict) {
+        if (!event.name().equals("archive_tree_lost")
+                || event.timeNanos() > conflict.timeNanos()
+                || !conflict.fields().getLast().contains("is not a successor")) {
+            return false;
+        }
+        Matcher lost = ROOT_KEY.matcher(event.fields().getLast());
+        Matcher rejected = ROOT_KEY.matcher(conflict.fields().getLast());
+        return lost.find()
+                && rejected.find()
+                && rejected.group("ledger").equals(lost.group("ledger"))
+                && rejected.group("generation").compareTo(lost.group("generation")) > 0;
     }
 
     private static boolean isProposer(NodeConfig node, LogEvent conflict) {

@@ -398,15 +398,24 @@ class OldRetryTest {
         checkRetryRate(0);
     }
 
+    /** The id is ordered, so it has no digest, and its partition is open, so only its record needs the archive. */
     @Test
     void aSlowRecordDelaysNoLaterTransferOfItsConnection() {
-        fillArchive(false);
+        for (int round = 0; round < 4; round++) {
+            requireResults(submitFresh(100), SECOND);
+            scheduler.runFor(SECOND / 4);
+        }
+        scheduler.runFor(12 * SECOND);
         archive.setCallNanos(3 * SECOND);
         scheduler.runFor(5 * SECOND);
 
         List<Call> calls = submitOperations(List.of(createTransfer(100, 1), createTransfer(1_000_000, 1)));
 
         requireResults(calls.subList(1, 2), 100 * MILLISECOND);
+        scheduler.runFor(SECOND / 2);
+        assertThat(calls.getFirst().isFinished())
+                .as("the retry waits for its record")
+                .isFalse();
         requireResults(calls, 60 * SECOND);
         assertThat(calls.getFirst().getLastResult().duplicate()).isTrue();
     }

@@ -97,6 +97,47 @@ class IdFileDamageTest {
         assertIndexIsRefused();
     }
 
+    /** The run is replaced after the opening, so only the check of each page can find it. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 101})
+    void aPageOfAnotherRunHidesNoId(int otherIdCount) {
+        addIds(100);
+        addIds(otherIdCount);
+        List<String> paths = fixture.listFiles(".run");
+        assertThat(paths).hasSize(2);
+        fixture.restartAfterPowerLoss();
+
+        writeFile(paths.getFirst(), readFile(paths.getLast()));
+
+        assertThatThrownBy(() -> fixture.checkLookups(1)).hasStackTraceContaining("belongs to another file");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".run", ".partition"})
+    void aFileOfAnotherLedgerWithTheSameIdsButOneMakesNoRepeatFresh(String extension) {
+        int idCount = extension.equals(".run") ? 100 : 1500;
+        var other = new IdIndexFixture(2, 1, 1 << 20, Map.of("id_partition_positions", "1000"));
+        for (int index = 0; index < idCount; index++) {
+            fixture.submit(IdPattern.createKey(1, 0, 2L * index));
+            other.submit(IdPattern.createKey(1, 0, index == 50 ? 101 : 2L * index));
+        }
+        sealPartitions(fixture);
+        sealPartitions(other);
+        String path = fixture.listFiles(extension).getFirst();
+        byte[] foreign =
+                other.harness.getDisk().readFile(other.listFiles(extension).getFirst());
+        assertThat(foreign).hasSameSizeAs(readFile(path));
+        fixture.restartAfterPowerLoss();
+
+        writeFile(path, foreign);
+
+        assertThatThrownBy(() -> {
+                    fixture.submit(fixture.log.get(50));
+                    fixture.awaitChecks();
+                })
+                .hasStackTraceContaining("belongs to another file");
+    }
+
     @Test
     void theScrubFindsDamageInsideAPartitionThatIsOnlyLocal() {
         addIds(9500);
@@ -116,10 +157,14 @@ class IdFileDamageTest {
 
     private void addIds(int count) {
         fixture.submitSteadily(IdPattern.COUNTER, count);
+        sealPartitions(fixture);
+    }
+
+    private static void sealPartitions(IdIndexFixture target) {
         // The first checkpoint's flush lets the partitions be sealed.
         for (int round = 0; round < 2; round++) {
-            fixture.completeCheckpoint();
-            fixture.harness.runFor(30 * Scheduler.SECOND);
+            target.completeCheckpoint();
+            target.harness.runFor(30 * Scheduler.SECOND);
         }
     }
 

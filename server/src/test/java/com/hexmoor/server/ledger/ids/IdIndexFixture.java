@@ -82,6 +82,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     int recordOutcome = Outcome.COMMITTED;
     long recordReadCount;
 
+    private final int ledger;
     private final long memoryBytes;
     /** Stands for the log, which keeps the committed root whatever happens to the index's disk. */
     private final SimulatedDisk treeDisk = new SimulatedDisk(new Random(0));
@@ -93,6 +94,11 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     private boolean isCheckpointing;
 
     IdIndexFixture(long seed, long memoryBytes, Map<String, String> settings) {
+        this(seed, 0, memoryBytes, settings);
+    }
+
+    IdIndexFixture(long seed, int ledger, long memoryBytes, Map<String, String> settings) {
+        this.ledger = ledger;
         harness = new ComponentHarness(seed, settings);
         random = new Random(seed);
         this.memoryBytes = memoryBytes;
@@ -108,7 +114,14 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
             objects.setDeletionCheck(() -> getArchive().getStoreState() == Archive.StoreState.PERMANENT);
         }
         index = new IdIndex(
-                runtime, 0, DIRECTORY, checkpoint.manifest, memoryBytes, this, new IdCheckQueues(runtime), objects);
+                runtime,
+                ledger,
+                DIRECTORY,
+                checkpoint.manifest,
+                memoryBytes,
+                this,
+                new IdCheckQueues(runtime),
+                objects);
         index.setKeyHasher((space, high, low) -> hashesByKey.get(List.of(space, high, low)));
         harness.setWork(nowNanos -> {
             index.deliverChecks(this);

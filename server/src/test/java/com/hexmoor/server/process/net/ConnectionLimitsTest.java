@@ -20,5 +20,7 @@ class ConnectionLimitsTest {
         assertThat(new ConnectionLimits(new Settings(Map.of("max_client_connections", "100000")), 1 << 30, 1 << 17)
                         .getMaxClientCount(13))
                 .isGreaterThan(16_384);
+        assertThat(new ConnectionLimits(new Settings(Map.of()), 1 << 30, 1 << 17).getMaxClientCount(13))
+                .isEqualTo(16_384);
     }
 }
