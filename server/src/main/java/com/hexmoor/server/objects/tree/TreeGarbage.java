@@ -62,6 +62,16 @@ public final class TreeGarbage {
         return garbage;
     }
 
+    /** Returns the garbage of base that is also garbage of its descendant head. A lost tree between them resets the epochs. */
+    public static List<String> findCommonGarbage(Archive store, LedgerTree base, LedgerTree head) {
+        List<String> keys = findGarbage(store, base);
+        return keys.isEmpty() || head.getRoot().equals(base.getRoot())
+                ? keys
+                : keys.stream()
+                        .filter(Set.copyOf(findGarbage(store, head))::contains)
+                        .toList();
+    }
+
     /** Returns whether a successor of tree may add entry, because none of its objects can have been found to be garbage. */
     public static boolean isAddable(LedgerTree tree, TreeEntry entry) {
         return entry.kind().isPermanent() || entry.ordinal() > getEpoch(tree, entry.kind());

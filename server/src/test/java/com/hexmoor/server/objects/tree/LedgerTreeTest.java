@@ -89,6 +89,20 @@ class LedgerTreeTest {
         assertThat(TreeGarbage.isAddable(second, proposedTail)).isTrue();
     }
 
+    @Test
+    void tailsThatReplaceALostTreeAreNotGarbage() {
+        LedgerTree empty = LedgerTree.createEmpty("USD");
+        TreeEntry oldTail = storeTail(5);
+        LedgerTree base = storeTree(empty.toBuilder().put(storeTail(30)).build(new LogCursor(30, 0), 1, empty));
+        LedgerTree lost = LedgerTree.createLost("USD", base.getRoot());
+        LedgerTree head = storeTree(lost.toBuilder().put(storeTail(10)).build(new LogCursor(10, 0), 1, lost));
+        storeTail(20);
+
+        assertThat(TreeGarbage.findGarbage(store, base)).hasSize(3);
+        assertThat(TreeGarbage.findCommonGarbage(store, base, head))
+                .containsExactly(oldTail.objects().getFirst().key());
+    }
+
     private TreeEntry storeTail(long lastPosition) {
         ObjectRef ref = Reconciler.storeObject(
                 store, hash -> new ObjectKeys("USD").formatTailKey(0, lastPosition, hash), new byte[1]);
