@@ -13,6 +13,16 @@ another region after one and a half. [Chunk stamps](chunk-stamps.md) had already
 The leader's region is 5 ms above the others' margin. With no traffic from other regions, no stamp confirms its time, and its own witnesses answer after that timeout. Taking the followers' messages as stamps
 would save those 5 ms in the region that is fastest anyway, so it is not built. With the third region down, a non-leader region needs the leader's vote, and takes two round trips.
 
+On one 32-core machine with `simulated_round_trip_millis`, 200,000 transfers/s from three generators, 1 million accounts and tmpfs, 15 s each, with results checked but no replay:
+
+| Round trip, and the stamps' tolerance | p50 and p99 in the leader's region, ms | In the other two |
+|---|---|---|
+| 30 ms, half a round trip; two runs | 41-43 and 50-59 | 57-59 and 74-80 |
+| 30 ms, three quarters, on a later build; one run | 40 and 46 | 56-57 and 70-71 |
+| 10 ms, half; one run | 19 and 29 | 24-25 and 36 |
+
+The aim of 55 ms at the median is missed by 2 ms. The wider tolerance was meant to avoid clock rounds, and its gain by itself is within the noise.
+
 **Elections.** The timeout is now at least two measured round trips: the shortest of eight samples, so that a pause is no distance. That alone was not enough. Of two simultaneous candidates one withdraws,
 but "simultaneous" was a quarter of the timeout, less than a round trip, so both withdrew or neither. Longest simulated latency when the leader's region fails, one run each:
 
