@@ -114,6 +114,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [baseline](baseline.md) | The first version's figures |
 | [tigerbeetle-comparison](tigerbeetle-comparison.md) | The comparison with TigerBeetle |
 | [capacity-runs](capacity-runs.md) | Capacity on 24, 96 and 255 cores |
+| [national-scale](national-scale.md) | Power loss, three regions and capacity on many machines |
 | [thousand-machines](thousand-machines.md) | 300 ledgers on 1,000 machines |
 | [figures-1.0.0](figures-1.0.0.md) | The figures of the first release |
 
