@@ -353,6 +353,11 @@ public final class HexmoorClient implements AutoCloseable {
         long timeoutMillis = Math.min(options.timeout().plus(maxWait).toMillis(), FrameLimits.MAX_TIMEOUT_MILLIS);
         return withTimeout(Duration.ofMillis(timeoutMillis)).call(Reply.Events.class, () -> {
             checkCount("ledgers", query.ledgers().size(), FrameLimits.MAX_ITEMS);
+            if ("".equals(query.cursor())) {
+                // The protocol's empty cursor would give a caller that has lost its cursor every event again.
+                throw new HexmoorException(
+                        ResultCode.INVALID_REQUEST, "cursor is empty; pass null to start at fromPosition");
+            }
             return new Request.ReadEvents(
                     Objects.requireNonNullElse(query.cursor(), ""),
                     query.fromPosition(),

@@ -15,8 +15,13 @@ import java.util.BitSet;
  * record: varint position delta, signed varint time delta, varint outcome, [varint original position, if a duplicate],
  *         varint payload length, {@link RecordPayload}
  * </pre>
+ *
+ * The outcome of a duplicate may also have the flag {@link #ORIGINAL_PRECEDES_DEADLINE}.
  */
 public final class RecordPage {
+    /** Marks an overdue duplicate of a resolution that was not overdue. It decodes as that original, and not as an expiry. */
+    public static final int ORIGINAL_PRECEDES_DEADLINE = 1 << Outcome.TOTAL_BITS;
+
     private final int recordCount;
     private final byte[] bytes;
 
@@ -154,7 +159,7 @@ public final class RecordPage {
         }
 
         public int getOutcome() {
-            return outcome;
+            return outcome & ~ORIGINAL_PRECEDES_DEADLINE;
         }
 
         /** Returns 0 unless the record is a duplicate. */
@@ -169,26 +174,32 @@ public final class RecordPage {
 
         public void decodeOperation(Operation into) {
             RecordPayload.decodeOperation(wrapPayload(), into);
-            into.applyBatchTime(timeMillis);
+            applyBatchTime(into);
         }
 
         /** Decodes the operation too. */
         public long[] decodeApprovers(Operation into) {
             long[] approvers = RecordPayload.decodeApprovers(wrapPayload(), into);
-            into.applyBatchTime(timeMillis);
+            applyBatchTime(into);
             return approvers;
         }
 
         /** Decodes the operation too. */
         public BitSet decodeApprovedChecks(Operation into) {
             BitSet approvedChecks = RecordPayload.decodeApprovedChecks(wrapPayload(), into);
-            into.applyBatchTime(timeMillis);
+            applyBatchTime(into);
             return approvedChecks;
         }
 
         /** Returns a reader that spans the {@link RecordPayload}, and is valid until the next call of this cursor. */
         public ByteReader wrapPayload() {
             return payload.wrap(in.getArray(), payloadOffset, payloadLength);
+        }
+
+        private void applyBatchTime(Operation decoded) {
+            if ((outcome & ORIGINAL_PRECEDES_DEADLINE) == 0) {
+                decoded.applyBatchTime(timeMillis);
+            }
         }
     }
 }

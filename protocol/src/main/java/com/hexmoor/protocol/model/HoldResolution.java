@@ -9,7 +9,8 @@ import java.util.List;
  * @param hold the hold without its conditions, expiry and data, and with its resolver named
  * @param requestedState what the submitter asked for; never HELD
  * @param partialAmount the amount of a partial post, otherwise 0
- * @param isOverdue whether the entry was sequenced at or after the hold's deadline, and so executes as the expiry
+ * @param isOverdue whether the entry, or the original of a {@link Duplicate}, was sequenced at or after the hold's deadline, and so
+ *     executes as the expiry
  */
 public record HoldResolution(
         Hold hold, long holdPosition, HoldState requestedState, long partialAmount, boolean isOverdue)

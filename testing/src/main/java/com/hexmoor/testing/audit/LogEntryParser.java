@@ -53,8 +53,9 @@ final class LogEntryParser {
             JsonNode content = isDuplicate ? entry.required("repeated") : entry;
             fillOperation(content, ledgers, operation);
             long timeMillis = Instant.parse(entry.required("time").asText()).toEpochMilli();
-            if (operation.resolvesHold()
-                    && hasType(content, "expire_hold") != (timeMillis * 1000 >= operation.holdUntilMicros)) {
+            boolean isOverdue = operation.resolvesHold() && timeMillis * 1000 >= operation.holdUntilMicros;
+            boolean isExpiry = hasType(content, "expire_hold");
+            if (isExpiry != isOverdue && (isExpiry || !isDuplicate)) {
                 throw new IllegalArgumentException("type contradicts time and until in log entry " + entry);
             }
             ByteWriter payload = new ByteWriter().writeVarint(0);
@@ -64,7 +65,8 @@ final class LogEntryParser {
             page.addRecord(
                     position,
                     timeMillis,
-                    isDuplicate ? Outcome.markDuplicate(outcome) : outcome,
+                    (isDuplicate ? Outcome.markDuplicate(outcome) : outcome)
+                            | (isExpiry != isOverdue ? RecordPage.ORIGINAL_PRECEDES_DEADLINE : 0),
                     isDuplicate ? parseLong(entry, "original_position") : 0,
                     payload.getArray(),
                     0,

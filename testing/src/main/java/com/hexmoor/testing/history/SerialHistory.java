@@ -126,8 +126,10 @@ final class SerialHistory {
             operation.ledger = ledgers.getIndex(creation.ledger());
         } else if (entry.submittedOperation() instanceof HoldResolution resolution) {
             HoldMapper.fillResolution(resolution, ledgers, operation);
+            LogEntry original = entry.originalPosition() == 0 ? entry : getEntry(entry.originalPosition(), entry);
             requireEqual(
-                    !time.isBefore(resolution.hold().until()),
+                    !Objects.requireNonNull(original.result().time())
+                            .isBefore(resolution.hold().until()),
                     resolution.isOverdue(),
                     "nothing posts from the deadline on",
                     entry::toString);
@@ -144,6 +146,13 @@ final class SerialHistory {
                 executor.getOriginalPosition(),
                 entry.approvedBy());
         requireEqual(expected, entry, "serial equivalence", () -> "outcome at position=" + entry.position());
+        if (entry.operation() instanceof Duplicate duplicate) {
+            requireEqual(
+                    getEntry(entry.originalPosition(), entry).operation(),
+                    duplicate.repeated(),
+                    "a duplicate shows its original",
+                    entry::toString);
+        }
         for (int index = 0; id != null && !operation.resolvesHold() && index < operation.participantCount; index++) {
             claims.putIfAbsent(
                     new ClaimKey(entry.principal(), ledgers.getCode(operation.participants[index]), id), entry);

@@ -1,11 +1,14 @@
 package com.hexmoor.testing.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.AccountRange;
 import com.hexmoor.protocol.model.Condition;
+import com.hexmoor.protocol.model.EventQuery;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.Transfer;
@@ -99,7 +102,11 @@ class EventApiTest {
             400 | cursor=abc             | is not the next_cursor
             400 | cursor=abc&from=0      | exclude each other
             400 | from=-1                | from must be an integer
-            400 | from=999999999999      | past the log
+            400 | from=999999999999      | from=999999999999 is past the log's end
+            400 | cursor=                | is empty
+            400 | from=&limit=5          | is empty
+            400 | ledgers=               | is empty
+            400 | timeout_ms=            | is empty
             400 | wait_ms=60001          | wait_ms must be an integer from 0 to 60000
             400 | limit=0                | limit must be an integer
             400 | ledger=USD             | unknown query parameter
@@ -108,6 +115,12 @@ class EventApiTest {
     void invalidQueryNamesItsDefect(int expectedStatus, String query, String expectedMessage) {
         assertThat(member.expectProblem(expectedStatus, "GET", "/v1/events?" + query, ""))
                 .contains(expectedMessage);
+    }
+
+    @Test
+    void javaClientRefusesAnEmptyCursor() {
+        assertThatThrownBy(() -> HexmoorClient.await(SharedCluster.getClient().readEvents(EventQuery.fromCursor(""))))
+                .hasMessageContaining("cursor is empty");
     }
 
     private static String createToken(String principal, long account) {

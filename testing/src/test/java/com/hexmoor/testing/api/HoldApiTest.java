@@ -3,7 +3,11 @@ package com.hexmoor.testing.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +52,58 @@ class HoldApiTest {
                         + entry.path("code").asText() + entry.path("legs").findValuesAsText("amount"))
                 .containsExactly("hold []", "post_hold [-45, 45]", "void_hold hold_resolved[]");
         assertThat(SharedCluster.readBalance("USD", payee)).isEqualTo(45);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"post, post_hold", "void, void_hold"})
+    void repeatAfterTheDeadlineIsLoggedAsItsOriginal(String action, String expectedType) throws InterruptedException {
+        long payer = SharedCluster.openAccount("USD", 100);
+        long payee = SharedCluster.openAccount("USD", 0);
+        TransferId id;
+        Instant until;
+        String body;
+        JsonNode result;
+        long holdMillis = 250;
+        // A slow machine needs a longer hold to resolve it in time.
+        do {
+            id = TransferId.create();
+            holdMillis *= 2;
+            until = Instant.now().plusMillis(holdMillis);
+            long hold = SharedCluster.getClient()
+                    .submit(Transfer.of(id, "USD", payer, payee, 1).withHold(until, null))
+                    .join()
+                    .position();
+            body = "{'resolutions':[{'ledger':'USD','hold':%d,'transfer_id':'%s','action':'%s'}]}"
+                    .formatted(hold, id, action);
+            result = API.send("POST", "/v1/resolutions", body).at("/results/0");
+        } while (!result.get("status").asText().equals("committed"));
+
+        JsonNode entries;
+        JsonNode duplicate;
+        do {
+            Thread.sleep(Math.max(1, Instant.now().until(until).toMillis()));
+            API.send("POST", "/v1/resolutions", body);
+            entries = API.get("/v1/log?from=" + result.get("position").asText()).get("entries");
+            JsonNode position = result.get("position");
+            duplicate = entries.valueStream()
+                    .filter(entry -> position.equals(entry.get("original_position")))
+                    .toList()
+                    .getLast();
+        } while (Instant.parse(duplicate.get("time").asText()).isBefore(until));
+
+        assertThat(duplicate.at("/repeated/type").asText()).isEqualTo(expectedType);
+        assertThat(duplicate.get("repeated"))
+                .isEqualTo(((ObjectNode) entries.get(0)).without(List.of("position", "time", "principal")));
+    }
+
+    @Test
+    void holdsOfAnAbsentAccountAreNotFound() {
+        long account = SharedCluster.openAccount("USD", 0);
+
+        assertThat(API.get("/v1/ledgers/USD/accounts/" + account + "/holds").get("holds"))
+                .isEmpty();
+        assertThat(API.expectProblem(404, "GET", "/v1/ledgers/EUR/accounts/" + account + "/holds", ""))
+                .contains("account=" + account + " does not exist");
     }
 
     @ParameterizedTest

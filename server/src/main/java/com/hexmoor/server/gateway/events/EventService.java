@@ -108,7 +108,13 @@ public final class EventService {
             if (refusal != null) {
                 call.sendReply(refusal);
             } else {
-                positions.resolvePosition(call, cursor.getHighestPosition(), _ -> resolveTarget(call, request, cursor));
+                positions.resolvePosition(
+                        call,
+                        cursor.getHighestPosition(),
+                        () -> request.cursor().isEmpty()
+                                ? "from=" + request.fromPosition()
+                                : "the cursor's position=" + cursor.getHighestPosition(),
+                        _ -> resolveTarget(call, request, cursor));
             }
         });
     }

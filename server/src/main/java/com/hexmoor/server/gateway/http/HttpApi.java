@@ -119,7 +119,7 @@ public final class HttpApi implements HttpRoutes {
         }
     }
 
-    /** Refuses an unknown name, because a misspelt filter would silently select other data. An empty value is absent. */
+    /** Refuses an unknown name and an empty value, because a misspelt filter or an unset variable would silently select other data. */
     private static void addQueryParameters(
             Route route, Map<String, List<String>> query, Map<String, String> parameters) {
         query.forEach((name, values) -> {
@@ -134,6 +134,9 @@ public final class HttpApi implements HttpRoutes {
             }
             if (!values.getFirst().isEmpty()) {
                 parameters.put(name, values.getFirst());
+            } else if (!route.allowsEmptyValue(name)) {
+                throw ApiRequest.createInvalid(
+                        "query parameter " + Texts.quote(name) + " is empty; omit it for its default");
             }
         });
     }

@@ -29,6 +29,11 @@ record Route(HttpMethod method, List<String> segments, Handler handler, List<Str
         return List.of(path.split("/", 0));
     }
 
+    /** An empty cursor selects the first page of a list. A follower of events would get every payment again. */
+    boolean allowsEmptyValue(String queryName) {
+        return queryName.equals("cursor") && !segments.getLast().equals("events");
+    }
+
     /** Returns the path parameters, or null if the path is not this route's. */
     @Nullable
     Map<String, String> matchPath(List<String> path) {

@@ -11,6 +11,7 @@ import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.gateway.submission.OutcomeTracker;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Turns the position that a request names into a committed one, provided that its token is known to be valid. */
 public final class ReadPositions {
@@ -39,6 +40,12 @@ public final class ReadPositions {
      * leader, whose token table precedes its answer.
      */
     public void resolvePosition(PendingCall call, long requestedPosition, LongConsumer onPosition) {
+        resolvePosition(call, requestedPosition, () -> "position=" + requestedPosition, onPosition);
+    }
+
+    /** describeParameter returns the name and value of the parameter that requestedPosition comes from, for an error. */
+    public void resolvePosition(
+            PendingCall call, long requestedPosition, Supplier<String> describeParameter, LongConsumer onPosition) {
         if (isServedLocally(requestedPosition)) {
             onPosition.accept(requestedPosition);
             return;
@@ -62,7 +69,7 @@ public final class ReadPositions {
             } else if (isKnown(requestedPosition)) {
                 onPosition.accept(requestedPosition);
             } else {
-                String message = "position=" + requestedPosition + " is past the log's end at " + confirmedPosition;
+                String message = describeParameter.get() + " is past the log's end at " + confirmedPosition;
                 call.sendFailure(ErrorCode.INVALID_REQUEST, message);
             }
         });

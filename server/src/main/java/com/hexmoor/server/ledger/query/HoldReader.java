@@ -18,8 +18,8 @@ import java.util.function.Function;
 
 /** Answers the queries about holds. */
 final class HoldReader {
-    /** page is valid only if awaitedPosition is 0. Otherwise the undecided operation there may change it. */
-    record Listing(Reply.Holds page, long awaitedPosition) {}
+    /** reply is valid only if awaitedPosition is 0. Otherwise the undecided operation there may change it. */
+    record Listing(Reply reply, long awaitedPosition) {}
 
     private HoldReader() {}
 
@@ -46,7 +46,7 @@ final class HoldReader {
                         ErrorCode.LEDGER_UNAVAILABLE, "the history lacks the outcome of position=" + position);
             }
             if (decoder.decodeIfApplied(record) && decoder.operation.getHoldEffect() == HoldEffect.RESERVE) {
-                RecordDecoder.addRecord(record, 0, page);
+                RecordDecoder.addRecord(record, page);
             }
         }
         return new Reply.Records(query.position(), List.of(), page.buildPage());
@@ -65,7 +65,8 @@ final class HoldReader {
      * resolved since that position, so that all replicas give one answer.
      */
     static Function<HistoryScanner, Listing> startListing(ReplicaView view, Query.AccountHolds query) {
-        CaptureExtent extent = view.captureBalance(query.account()).extent();
+        CapturedBalance captured = view.captureBalance(query.account());
+        CaptureExtent extent = captured.extent();
         var partsByPosition = new TreeMap<Long, HoldPart>();
         view.getOpenHolds()
                 .listAccountHolds(query.account(), query.afterPosition(), query.limit() + 1)
@@ -73,12 +74,15 @@ final class HoldReader {
         int ledger = view.getLedger();
         return scanner -> {
             var awaitedPosition = new long[1];
+            var isAbsent = new boolean[] {captured.balance().isEmpty()};
             extent.visitUndecidedOperations(scanner, query.position(), (operation, position) -> {
-                if (findHoldLeg(operation, ledger, query.account()) >= 0) {
+                if (findHoldLeg(operation, ledger, query.account()) >= 0
+                        || (isAbsent[0] && opensAccount(operation, query.account()))) {
                     awaitedPosition[0] = position;
                 }
             });
             extent.visitAppliedOperations(scanner, query.position(), (_, operation) -> {
+                isAbsent[0] |= opensAccount(operation, query.account());
                 int leg = operation.resolvesHold() ? findHoldLeg(operation, ledger, query.account()) : -1;
                 if (leg >= 0) {
                     partsByPosition.put(
@@ -87,6 +91,11 @@ final class HoldReader {
                                     operation.holdPosition, operation.holdUntilMicros, operation.sumAccountLegs(leg)));
                 }
             });
+            if (isAbsent[0]) {
+                return new Listing(
+                        new Reply.Failure(ErrorCode.NOT_FOUND, "account=" + query.account() + " does not exist"),
+                        awaitedPosition[0]);
+            }
             List<HoldPart> parts = partsByPosition.headMap(query.position(), true).values().stream()
                     .filter(part -> part.holdPosition() > query.afterPosition())
                     .toList();
@@ -97,6 +106,10 @@ final class HoldReader {
                             parts.size() > query.limit()),
                     awaitedPosition[0]);
         };
+    }
+
+    private static boolean opensAccount(Operation operation, long account) {
+        return operation.type == Operation.OPEN_ACCOUNT && operation.account == account;
     }
 
     /** Returns a leg by which operation reserves or resolves a hold on account, or -1. */

@@ -89,6 +89,7 @@ final class LogPartReader {
     /** Returns null if the first scan leaves originals unread. */
     private @Nullable Reply readPart(HistoryScanner scanner, boolean isFirstScan) {
         var page = new RecordPage.Builder();
+        var decoder = new RecordDecoder();
         HistoryRecord record = scanner.record;
         long endPosition = selection.toPosition();
         long scannedCount = 0;
@@ -106,9 +107,9 @@ final class LogPartReader {
                 endPosition = unreadOriginals.size() >= maxOriginalCount ? record.position : endPosition;
             }
             if (!Outcome.isDuplicate(record.outcome)) {
-                RecordDecoder.addRecord(record, 0, page);
+                RecordDecoder.addRecord(record, page);
             } else if (selection.includesDuplicates()) {
-                RecordDecoder.addRecord(record, record.originalPosition, page);
+                decoder.addDuplicate(record, page);
             }
             endPosition = page.getByteCount() >= selection.maxPartBytes() ? record.position : endPosition;
         }

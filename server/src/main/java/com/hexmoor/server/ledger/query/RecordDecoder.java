@@ -35,11 +35,23 @@ final class RecordDecoder {
         return operation;
     }
 
-    static void addRecord(HistoryRecord record, long originalPosition, RecordPage.Builder page) {
+    static void addRecord(HistoryRecord record, RecordPage.Builder page) {
+        addRecord(record, record.outcome, 0, page);
+    }
+
+    /** Adds record, whose outcome is that of a duplicate, so that it decodes as its original does. */
+    void addDuplicate(HistoryRecord record, RecordPage.Builder page) {
+        boolean isOverdue = decodeOperation(record).isOverdue();
+        operation.applyBatchTime(record.originalTimeMillis);
+        int flags = isOverdue && !operation.isOverdue() ? RecordPage.ORIGINAL_PRECEDES_DEADLINE : 0;
+        addRecord(record, record.outcome | flags, record.originalPosition, page);
+    }
+
+    private static void addRecord(HistoryRecord record, int outcome, long originalPosition, RecordPage.Builder page) {
         page.addRecord(
                 record.position,
                 record.timeMillis,
-                record.outcome,
+                outcome,
                 originalPosition,
                 record.bytes,
                 record.payloadOffset,

@@ -318,7 +318,7 @@ public final class ReplicaQueries {
                         HoldReader.startListing(view, query),
                         listing -> {
                             if (listing.awaitedPosition() == 0) {
-                                pending.finish(pending.encodeAnswer(listing::page));
+                                pending.finish(pending.encodeAnswer(listing::reply));
                             } else {
                                 deferQuery(pending, listing.awaitedPosition());
                             }
@@ -508,7 +508,7 @@ public final class ReplicaQueries {
     private static Reply createLookupReply(PendingQuery pending, HistoryRecord original) {
         RecordDecoder.getDecidedOutcome(original);
         var page = new RecordPage.Builder();
-        RecordDecoder.addRecord(original, 0, page);
+        RecordDecoder.addRecord(original, page);
         return new Reply.Records(Math.max(pending.query.position(), original.position), List.of(), page.buildPage());
     }
 
