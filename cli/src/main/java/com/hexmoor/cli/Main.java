@@ -25,6 +25,7 @@ import com.hexmoor.cli.command.SubmitCommand;
 import com.hexmoor.cli.command.TokenCommand;
 import com.hexmoor.cli.command.TotalsCommand;
 import com.hexmoor.cli.demo.DemoCommand;
+import com.hexmoor.server.bootstrap.NodeMain;
 import com.hexmoor.server.runtime.Release;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -141,7 +142,9 @@ public final class Main implements RootCommand {
                         exception.printStackTrace(command.getErr());
                     }
                     printError(command, describe(exception));
-                    return CommandLine.ExitCode.SOFTWARE;
+                    return command.getCommand() instanceof NodeCommand
+                            ? NodeMain.getStartExitCode(exception)
+                            : CommandLine.ExitCode.SOFTWARE;
                 });
     }
 

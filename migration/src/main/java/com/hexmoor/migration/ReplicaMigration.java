@@ -15,6 +15,7 @@ import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.SettingConflictException;
 import java.lang.System.Logger.Level;
 
 /**
@@ -131,8 +132,9 @@ final class ReplicaMigration {
     private void requireSegmentSize(LegacyHistory history) {
         long segmentBytes = FixedSettings.of(context.cluster().settings()).segmentBytes();
         if (history instanceof Version2History stored && stored.getSegmentBytes() != segmentBytes) {
-            throw new MigrationException("history_segment_bytes=%d cannot change: the history of %s was created with %d"
-                    .formatted(segmentBytes, code, stored.getSegmentBytes()));
+            throw new SettingConflictException(
+                    "history_segment_bytes=%d cannot change: the history of %s was created with %d"
+                            .formatted(segmentBytes, code, stored.getSegmentBytes()));
         }
     }
 

@@ -17,13 +17,17 @@ import com.hexmoor.server.runtime.SettingConflictException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.Security;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -41,8 +45,12 @@ public final class NodeMain {
     /** The exit code after a broken invariant or a failed write, which a restart may cure. */
     private static final int FATAL_ERROR_EXIT_CODE = 70;
 
-    /** deploy/hexmoor@.service does not restart a node after this exit code. */
+    /** The JVM also exits with this code if it cannot start, for example while memory is short. */
+    private static final int START_FAILURE_EXIT_CODE = 1;
+
+    // deploy/hexmoor@.service does not restart a node after these exit codes.
     private static final int SYNC_FAILURE_EXIT_CODE = 74;
+    private static final int CONFIGURATION_ERROR_EXIT_CODE = 78;
 
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 15;
 
@@ -74,9 +82,19 @@ public final class NodeMain {
                     + (e instanceof IllegalArgumentException || e instanceof IllegalStateException
                             ? e.getMessage()
                             : e));
-            System.exit(1);
+            System.exit(getStartExitCode(e));
             throw new AssertionError(e);
         }
+    }
+
+    /** Returns the exit code of a node that failure has kept from starting. Unless only an operator can cure that, it allows a restart. */
+    public static int getStartExitCode(Throwable failure) {
+        return switch (failure) {
+            case UncheckedIOException wrapper -> getStartExitCode(Objects.requireNonNull(wrapper.getCause()));
+            case IllegalArgumentException _, NoSuchFileException _, AccessDeniedException _ ->
+                CONFIGURATION_ERROR_EXIT_CODE;
+            default -> START_FAILURE_EXIT_CODE;
+        };
     }
 
     /**
@@ -193,7 +211,7 @@ public final class NodeMain {
             Runtime.getRuntime()
                     .halt(
                             switch (failure) {
-                                case SettingConflictException _ -> 1;
+                                case SettingConflictException _ -> CONFIGURATION_ERROR_EXIT_CODE;
                                 case SyncFailure _ -> SYNC_FAILURE_EXIT_CODE;
                                 default -> FATAL_ERROR_EXIT_CODE;
                             });

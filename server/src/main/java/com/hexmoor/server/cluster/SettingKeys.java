@@ -457,7 +457,7 @@ public final class SettingKeys {
             32L << 20,
             DEVELOPER,
             "A power of two from 4 KiB to 1 GiB. It cannot change: a node whose history has another size "
-                    + "exits with code 1, a sequencer whose log has another stays inactive, and nodes that differ "
+                    + "exits with code 78, a sequencer whose log has another stays inactive, and nodes that differ "
                     + "refuse each other."));
 
     public static final Setting.Derived<Integer> ID_BUFFER_ENTRIES = register(new Setting.Derived<>(

@@ -86,7 +86,7 @@ class RollingUpgradeTest {
             for (Path data : List.of(cluster.getDataDirectory("gateway-0"), directory.resolve("empty"))) {
                 Output refusal = runCommand(checkout, "node", "--id", "gateway-0", "--data-directory", data.toString());
                 assertThat(refusal.text).contains("hexmoor: cluster_version is " + nextClusterVersion);
-                assertThat(refusal.exitCode).isOne();
+                assertThat(refusal.exitCode).isEqualTo(78);
             }
             startNodes(next);
             cluster.checkGuarantees(audit);

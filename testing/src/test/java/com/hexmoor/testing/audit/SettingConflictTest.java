@@ -22,7 +22,7 @@ class SettingConflictTest {
     Path directory;
 
     @Test
-    void changedSegmentSizeExitsWithOneAndNamesTheSetting() throws IOException, InterruptedException {
+    void changedSegmentSizeExitsWithTheConfigurationErrorAndNamesTheSetting() throws IOException, InterruptedException {
         Path dataDirectory;
         try (var cluster = new FaultCluster(directory, new Topology(List.of("USD"), 1, 1, 0), Map.of())) {
             cluster.startAllNodes();
@@ -56,6 +56,6 @@ class SettingConflictTest {
         assertThat(Files.readString(output))
                 .contains("hexmoor: history_segment_bytes=8192 cannot change")
                 .doesNotContain("fatal");
-        assertThat(node.exitValue()).isOne();
+        assertThat(node.exitValue()).isEqualTo(78);
     }
 }

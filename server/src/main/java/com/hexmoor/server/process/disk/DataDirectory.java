@@ -264,10 +264,8 @@ public final class DataDirectory implements Disk, AutoCloseable {
         while (channel.tryLock() == null) {
             if (NodeLoop.getNanoTime() > deadlineNanos) {
                 channel.close();
-                throw refuse(
-                        file.endsWith(PREPARATION_LOCK)
-                                ? "is in use by hexmoor prepare-upgrade"
-                                : "is in use by another process");
+                throw new IllegalStateException("data directory " + root + " is in use by "
+                        + (file.endsWith(PREPARATION_LOCK) ? "hexmoor prepare-upgrade" : "another process"));
             }
             LockSupport.parkNanos(20_000_000);
         }
