@@ -75,9 +75,9 @@ def replace_response(status, body):
     return action
 
 
-def refuse_operations(code, status="refused"):
+def refuse_operations(code, status="refused", message=None):
     def action(handler):
-        results = [{"status": status, "code": code} for _ in json.loads(handler.body)["transfers"]]
+        results = [{"status": status, "code": code, "message": message} for _ in json.loads(handler.body)["transfers"]]
         handler.write_response(200, json.dumps({"results": results}).encode())
 
     return action

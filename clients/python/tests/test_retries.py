@@ -1,6 +1,7 @@
 import os
 import signal
 import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -65,6 +66,38 @@ def test_gateway_that_reaches_no_ledger_is_left(cluster, start_proxy, accounts):
     with Client([first.url, second.url], cluster.config.token, timeout_seconds=TIMEOUT_SECONDS) as client:
         assert client.submit([create_transfer(*accounts, 10)])[0].status == "committed"
     assert first.bodies and second.bodies
+
+
+def test_stopping_gateway_is_left(cluster, start_proxy, accounts):
+    first, second = (start_proxy(forward_request) for _ in range(2))
+
+    def start_shutdown(handler):
+        first.actions = second.actions = [forward_request]
+        handler.server.actions = [refuse_operations("overloaded", message="the gateway is shutting down")]
+        handler.server.actions[0](handler)
+
+    first.actions = second.actions = [start_shutdown]
+    with Client([first.url, second.url], cluster.config.token, timeout_seconds=TIMEOUT_SECONDS) as client:
+        assert client.submit([create_transfer(*accounts, 10)])[0].status == "committed"
+    assert len(first.bodies) == len(second.bodies) == 1
+
+
+def test_first_attempt_answers_a_transfer_whose_retries_are_refused(cluster, start_proxy, accounts):
+    was_retried = threading.Event()
+
+    def delay_response(handler):
+        response = handler.call_upstream()
+        was_retried.wait(TIMEOUT_SECONDS)
+        # A gateway reports no outcome after the request's timeout.
+        assert int(handler.path.partition("timeout_ms=")[2]) > 30_000
+        handler.write_response(response.status_code, response.content)
+
+    def refuse_retry(handler):
+        refuse_operations("ledger_unavailable")(handler)
+        was_retried.set()
+
+    result = submit_transfer(cluster, start_proxy(delay_response, refuse_retry).url, accounts)
+    assert (result.status, result.duplicate) == ("committed", False)
 
 
 def test_close_during_a_submission_keeps_its_results(cluster, start_proxy, accounts):

@@ -40,6 +40,11 @@ def test_approved_exchange_is_held_posted_and_seen_by_its_payee(cluster, admin, 
     assert read_balances(admin, payer, maker_dollars, maker_euros, payee) == [0, 10_000, 0, 9200]
 
 
+def test_empty_cursor_is_refused(admin):
+    with pytest.raises(HexmoorError, match="cursor.* is empty"):
+        admin.read_events("")
+
+
 def test_saved_cursor_continues_in_a_new_client(cluster, admin, open_account):
     payer, payee = open_account("USD", 100), open_account("USD")
     token = cluster.create_token("bank-c", [payee])

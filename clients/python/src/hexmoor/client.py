@@ -120,8 +120,8 @@ class Client:
         """Return the page after `cursor`, or without one the page at `from_position`, by default the first."""
         parameters: Parameters = {
             "cursor": cursor,
-            "from": None if cursor else from_position,
-            "ledgers": ledgers if isinstance(ledgers, str) else ",".join(ledgers),
+            "from": from_position if cursor is None else None,
+            "ledgers": ledgers if isinstance(ledgers, str) else ",".join(ledgers) or None,
             "limit": limit,
             "wait_ms": round(1000 * wait_seconds),
         }
@@ -158,7 +158,10 @@ class Client:
         deadline = time.monotonic() + self._timeout_seconds + max(0, wait_seconds)
         for timeout_seconds in schedule_attempts(deadline, self._transport.closed):
             try:
-                return self._transport.send_request(path, parameters, body, parse_reply, timeout_seconds, wait_seconds)
+                endpoint = self._transport.selector.select_endpoint()
+                return self._transport.send_request(
+                    endpoint, path, parameters, body, parse_reply, timeout_seconds, wait_seconds
+                )
             except HexmoorError as error:
                 if error.code not in RETRYABLE_CODES:
                     raise

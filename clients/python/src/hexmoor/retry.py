@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator
 
 _FIRST_ATTEMPT_SECONDS = 2.0
-_MAX_ATTEMPT_SECONDS = 60.0
+MAX_ATTEMPT_SECONDS = 60.0
 _FIRST_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 1.0
 
@@ -22,6 +22,6 @@ def schedule_attempts(deadline: float, closed: threading.Event) -> Iterator[floa
         yield min(attempt_seconds, deadline - start_time)
         end_time = time.monotonic()
         if end_time - start_time >= attempt_seconds:
-            attempt_seconds = min(2 * attempt_seconds, _MAX_ATTEMPT_SECONDS)
+            attempt_seconds = min(2 * attempt_seconds, MAX_ATTEMPT_SECONDS)
         closed.wait(max(0.0, min(random.uniform(0.5, 1) * backoff_seconds, deadline - end_time)))
         backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)

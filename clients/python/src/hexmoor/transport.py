@@ -17,7 +17,8 @@ from hexmoor.selector import GatewaySelector
 
 _HISTORY_HEADER = "Hexmoor-History"
 _HISTORY_MARK = re.compile(r"[0-9]+-[0-9a-f]{16}")
-_REPLY_MARGIN_SECONDS = 0.5
+REPLY_MARGIN_SECONDS = 0.5
+_SHUTDOWN_MESSAGE = "the gateway is shutting down"
 _UNSENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout, httpx.ProxyError)
 _REFUSAL_STATUSES = frozenset({400, 401, 403, 404, 405, 409, 413, 415, 431})
 
@@ -39,7 +40,7 @@ class Transport:
         self._authorization = f"Bearer {token.strip()}"
         self._pool = ConnectionPool(ca_file)
         self.closed = self._pool.closed
-        self._selector = GatewaySelector(self._pool, urls)
+        self.selector = GatewaySelector(self._pool, urls)
         self._mark_lock = threading.Lock()
         self.history_mark = history_mark
 
@@ -48,20 +49,21 @@ class Transport:
 
     def send_request(
         self,
+        endpoint: str,
         path: str,
         parameters: Parameters,
         body: bytes | None,
         parse_reply: Callable[[Json], Reply],
         timeout_seconds: float,
         wait_seconds: float = 0,
+        connect_timeout_seconds: float | None = None,
     ) -> Reply:
         """Send one GET, or with `body` one POST, and return its parsed reply or raise HexmoorError."""
-        endpoint = self._selector.select_endpoint()
         query = {name: value for name, value in parameters.items() if value is not None}
         headers = {"Authorization": self._authorization, "Content-Type": "application/json"}
         if self.history_mark is not None:
             headers[_HISTORY_HEADER] = self.history_mark
-        attempt_seconds = timeout_seconds + _REPLY_MARGIN_SECONDS
+        attempt_seconds = timeout_seconds + REPLY_MARGIN_SECONDS
         try:
             response = self._pool.get_client().request(
                 "GET" if body is None else "POST",
@@ -69,21 +71,25 @@ class Transport:
                 params=query | {"timeout_ms": math.ceil(1000 * timeout_seconds)},
                 headers=headers,
                 content=body,
-                timeout=httpx.Timeout(attempt_seconds, read=attempt_seconds + max(0, wait_seconds)),
+                timeout=httpx.Timeout(
+                    attempt_seconds,
+                    connect=connect_timeout_seconds or attempt_seconds,
+                    read=attempt_seconds + max(0, wait_seconds),
+                ),
             )
             reply = _parse_response(response, parse_reply)
         except (httpx.HTTPError, RuntimeError) as error:
             # httpx raises RuntimeError if another thread has closed the pool.
-            self._selector.report_failure(endpoint)
+            self.selector.report_failure(endpoint)
             was_sent = not isinstance(error, _UNSENT_ERRORS)
             raise HexmoorError("gateway_unavailable", f"{endpoint}: {error!r}", may_have_effect=was_sent) from error
         except HexmoorError as error:
             if error.may_have_effect:
-                self._selector.report_failure(endpoint)
+                self.selector.report_failure(endpoint)
             raise
         self._record_history_mark(response.headers.get(_HISTORY_HEADER, ""))
-        if isinstance(reply, list) and _may_be_isolated(reply):
-            self._selector.report_failure(endpoint)
+        if isinstance(reply, list) and _needs_failover(reply):
+            self.selector.report_failure(endpoint)
         return reply
 
     def _record_history_mark(self, mark: str) -> None:
@@ -94,10 +100,14 @@ class Transport:
                 self.history_mark = mark
 
 
-def _may_be_isolated(results: list[Result]) -> bool:
-    """Return whether `results` may be those of a gateway that reaches no sequencer or no ledger."""
+def _needs_failover(results: list[Result]) -> bool:
+    """Return whether `results` may be those of a gateway that is stopping, or reaches no sequencer or no ledger."""
     codes = {result.code for result in results}
-    return codes == {"ledger_unavailable"} or not codes.isdisjoint({"sequencer_unavailable", "timeout"})
+    return (
+        codes == {"ledger_unavailable"}
+        or not codes.isdisjoint({"sequencer_unavailable", "timeout"})
+        or any(result.message == _SHUTDOWN_MESSAGE for result in results)
+    )
 
 
 def _parse_position(history_mark: str) -> int:
