@@ -84,18 +84,6 @@ public final class Quorum<V> {
                 .toList();
     }
 
-    /** Returns the computations whose votes do not support value. */
-    public List<Integer> findDissenters(V value) {
-        return votes.stream()
-                .filter(vote -> !isConfirmedBy.test(value, vote.value))
-                .map(Vote::computation)
-                .toList();
-    }
-
-    public boolean hasVoted(int computation) {
-        return votes.stream().anyMatch(vote -> vote.computation == computation);
-    }
-
     public int getVoteCount() {
         return votes.size();
     }

@@ -25,7 +25,6 @@ class QuorumTest {
         assertThat(quorum.addVote(2, "right")).isEqualTo("right");
         assertThat(quorum.isDisputed()).isFalse();
         assertThat(quorum.findSupporters("right")).containsExactly(1, 2);
-        assertThat(quorum.findDissenters("right")).containsExactly(0);
     }
 
     @Test

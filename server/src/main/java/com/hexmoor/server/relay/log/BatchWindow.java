@@ -23,7 +23,6 @@ public final class BatchWindow {
 
     private final TreeMap<Long, Long> receivedNanosByStart = new TreeMap<>();
     private long nextRingOffset;
-    private long firstIntactOffset;
     private long nextSampleNanos;
     private LogCursor head;
     private long headNanos;
@@ -51,7 +50,6 @@ public final class BatchWindow {
         int spaceToEnd = ring.length - (int) (nextRingOffset % ring.length);
         long ringOffset = nextRingOffset + (byteCount > spaceToEnd ? spaceToEnd : 0);
         nextRingOffset = ringOffset + byteCount;
-        firstIntactOffset = byteCount > ring.length ? nextRingOffset : firstIntactOffset;
         removeExpired(nowNanos);
         return ringOffset;
     }
@@ -76,16 +74,6 @@ public final class BatchWindow {
                 receivedNanosByStart.pollFirstEntry();
             }
         }
-    }
-
-    /** Points reader at the bytes from ringOffset on, and returns false if they have been overwritten. */
-    boolean findBytes(long ringOffset, ByteReader reader) {
-        if (ringOffset < firstIntactOffset || nextRingOffset - ringOffset > ring.length) {
-            return false;
-        }
-        int offset = (int) (ringOffset % ring.length);
-        reader.wrap(ring, offset, ring.length - offset);
-        return true;
     }
 
     /** Returns the retained batch that starts at cursor. */
