@@ -6,6 +6,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -45,6 +46,8 @@ public record ClientConfig(
             return new ClientConfig(getStrings(root, "endpoints"), getStrings(root, "http_endpoints"), token, caFile);
         } catch (NoSuchFileException e) {
             throw new IOException(file + " does not exist", e);
+        } catch (CharacterCodingException e) {
+            throw new IOException(file + " is not UTF-8, which TOML requires", e);
         } catch (JsonProcessingException e) {
             // The cause is left out because its message can quote the line that holds the token.
             String line =

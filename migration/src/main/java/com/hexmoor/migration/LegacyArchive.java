@@ -107,9 +107,11 @@ public final class LegacyArchive {
     }
 
     private static Manifest.Builder createBuilder(LegacyState state) {
-        ClusterConfig cluster = ClusterToml.parseUnvalidated(state.configuration(), LegacyState.KEY);
+        // An operator cannot delete the removed setting from an archive.
+        String configuration = state.configuration().replaceAll("(?m)^relay_evaluation *=.*$", "");
+        ClusterConfig cluster = ClusterToml.parseUnvalidated(configuration, LegacyState.KEY);
         return Manifests.createBuilder(cluster.withLayout(state.layout()), state.tokens(), state.adminTokenHashes())
-                .setConfiguration(state.configuration())
+                .setConfiguration(configuration)
                 .setPosition(state.position());
     }
 }

@@ -4,6 +4,8 @@ import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
 import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +23,10 @@ record ArchivedClusters(String url) {
 
     /** Without requestedId, it skips a restored cluster that adds nothing to another one, and tells onSkipped. */
     ArchivedCluster selectCluster(@Nullable UUID requestedId, Consumer<String> onSkipped) {
+        if (ArchiveUrl.parse(url) instanceof ArchiveUrl.Directory store && !Files.isDirectory(Path.of(store.path()))) {
+            throw new IllegalArgumentException(
+                    "the archive " + url + " is not a directory; check the path, or mount its volume");
+        }
         return selectCluster(Archives.openRoot(url), requestedId, onSkipped);
     }
 

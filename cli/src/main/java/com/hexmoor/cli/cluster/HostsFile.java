@@ -1,10 +1,11 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.cli.io.TextFiles;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.cluster.Role;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.Reader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,9 +38,13 @@ final class HostsFile {
 
     static List<Entry> read(Path file) throws IOException {
         List<Entry> entries = new ArrayList<>();
-        List<String> lines = Files.readAllLines(file);
+        List<String> lines;
+        try (Reader reader = TextFiles.openReader(file)) {
+            lines = reader.readAllLines();
+        }
         for (int index = 0; index < lines.size(); index++) {
-            List<String> fields = FIELD.matcher(lines.get(index).replaceFirst("#.*", ""))
+            List<String> fields = FIELD.matcher(
+                            lines.get(index).replaceFirst("#.*", "").replaceAll("\\s+=\\s*", "="))
                     .results()
                     .map(MatchResult::group)
                     .toList();

@@ -11,6 +11,8 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Pem;
 import com.hexmoor.server.cluster.Role;
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InitCommandTest {
     private static final String HOSTS = """
@@ -51,6 +54,26 @@ class InitCommandTest {
     private CommandResult runInit(String hosts, int ledgerCount) throws IOException {
         Path file = Files.writeString(root.resolve("hosts"), hosts);
         return runCommand(root, "init", "--hosts", file.toString(), "--ledger-count", Integer.toString(ledgerCount));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16", "x-UTF-16LE-BOM", "ISO-8859-1"})
+    void readsHostsInTheEncodingsOfEditors(String charset) throws IOException {
+        Path file = Files.writeString(
+                root.resolve("hosts"), "a cores = 8 # Z\u00fcrich\r\nb\r\nc\r\n", Charset.forName(charset));
+
+        runCommand(root, "init", "--hosts", file.toString());
+
+        assertThat(readCluster().nodes()).map(NodeConfig::host).containsOnly("a", "b", "c");
+    }
+
+    @Test
+    void namesAConfigurationFileThatIsNotUtf8() throws IOException {
+        Files.writeString(root.resolve("cluster.toml"), "format_version = 1", StandardCharsets.UTF_16);
+        Files.writeString(root.resolve("client.toml"), "token = 'a'", StandardCharsets.UTF_16);
+
+        runCommand(root, "rotate-keys").assertFailedWith("cluster.toml is not UTF-8");
+        runCommand(root, "totals").assertFailedWith("client.toml is not UTF-8");
     }
 
     private ClusterConfig readCluster() {

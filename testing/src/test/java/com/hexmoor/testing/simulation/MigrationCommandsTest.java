@@ -1,11 +1,13 @@
 package com.hexmoor.testing.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
 import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.migration.legacy.LegacyState;
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.SettingKeys;
@@ -71,6 +73,34 @@ class MigrationCommandsTest {
 
         new DataDirectory(data, CLUSTER_ID, NODE_ID, _ -> {}).close();
         assertThat(runCommand(1, arguments)).contains("has no data of an earlier format version");
+    }
+
+    @Test
+    void restoreOmitsARemovedSetting() throws IOException {
+        String url = directory.resolve("old").toUri().toString();
+        Archive source = Archives.openCluster(url, CLUSTER_ID);
+        ByteReader state = Objects.requireNonNull(ChecksummedObjects.read(source, LegacyState.KEY));
+        String payload = new String(state.getArray(), state.getOffset(), state.getRemaining(), ISO_8859_1);
+        String replacedLine = "checkpoint_interval_millis = \"400\"";
+        assertThat(payload).contains(replacedLine);
+        // The configuration has a length prefix, so both lines have 34 characters.
+        byte[] edited = payload.replace(replacedLine, "%-34s".formatted("relay_evaluation = \"off\""))
+                .getBytes(ISO_8859_1);
+        ChecksummedObjects.write(source, LegacyState.KEY, new ByteWriter().writeBytes(edited, 0, edited.length));
+        PathUtils.deleteDirectory(directory.resolve("old/" + CLUSTER_ID + "/cluster/states"));
+
+        runCommand(0, "restore", "-d=" + directory.resolve("restored"), "--from=" + url, "--take-over");
+
+        assertThat(directory.resolve("restored/cluster.toml"))
+                .content()
+                .doesNotContain("relay_evaluation", "checkpoint_interval_millis");
+    }
+
+    @Test
+    void restoreNamesAMissingDirectory() {
+        assertThat(runCommand(
+                        1, "restore", "-d=" + directory.resolve("restored"), "--from=file:" + directory + "/absent"))
+                .contains("absent is not a directory");
     }
 
     /** The new leader would take such an object for evidence of a rollback, and admit nothing. */
