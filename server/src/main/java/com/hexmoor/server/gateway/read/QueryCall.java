@@ -137,7 +137,7 @@ final class QueryCall extends ReplicaCall {
 
     @Override
     protected void onRoutesExhausted(long nowNanos) {
-        if (!getPendingAttempts().isEmpty()) {
+        if (mayStillSucceed(nowNanos)) {
             return;
         }
         if (answers.quorum.getVoteCount() >= Quorum.REQUIRED_COUNT) {
@@ -155,6 +155,22 @@ final class QueryCall extends ReplicaCall {
                     ErrorCode.LEDGER_UNAVAILABLE,
                     "no second replica of ledger=" + getLedgerCode() + " confirms the answer");
         }
+    }
+
+    /**
+     * A replica can be paused, and a relay can lose a message without closing the link. After a refusal, which the caller can retry, the call
+     * therefore waits only for attempts that could complete a quorum, and only briefly for one that was never acknowledged.
+     */
+    private boolean mayStillSucceed(long nowNanos) {
+        if (refusal == null) {
+            return !getPendingAttempts().isEmpty();
+        }
+        long awaitedPeerCount = getPendingAttempts().stream()
+                .filter(attempt -> attempt.hasReply() || nowNanos - attempt.getStartNanos() < MAX_PROGRESS_DELAY_NANOS)
+                .mapToInt(attempt -> attempt.getRoute().peer())
+                .distinct()
+                .count();
+        return awaitedPeerCount >= countMissingAnswers();
     }
 
     private void addAnswer(Attempt attempt, Reply answer, long nowNanos) {

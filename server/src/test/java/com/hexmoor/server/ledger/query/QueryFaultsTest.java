@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries while replicas lag, stall, pause, crash or are damaged. */
@@ -59,6 +60,27 @@ class QueryFaultsTest {
         startNanos = scheduler.getNowNanos();
         checkFound(startLookup());
         assertThat(scheduler.getNowNanos() - startNanos).isLessThan(50 * Scheduler.MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 4500", "2, 500"})
+    void silentReplicaDoesNotDelayARefusalUntilTheDeadline(int refusingCount, long timeoutMillis) {
+        cluster.advanceAll(ITEM_COUNT, transfer.position() - 1);
+        cluster.zones.getFirst().pause();
+        List<Reply> replies = startLookup();
+        scheduler.runFor(300 * Scheduler.MILLISECOND);
+        for (int zone = 1; zone <= refusingCount; zone++) {
+            cluster.zones
+                    .get(zone)
+                    .getRunningProcess()
+                    .execute(cluster.replicas.get(zone).getFirst().queries::close);
+        }
+        cluster.advanceZone(2, ITEM_COUNT, ITEM_COUNT);
+
+        scheduler.runFor(timeoutMillis * Scheduler.MILLISECOND);
+
+        assertThat(replies).hasSize(1);
+        checkFailure(replies, ErrorCode.LEDGER_UNAVAILABLE);
     }
 
     @Test
