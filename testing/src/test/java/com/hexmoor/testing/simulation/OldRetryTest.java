@@ -28,9 +28,11 @@ import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -133,6 +135,36 @@ class OldRetryTest {
     void retryOfARandomIdGetsItsResultDuringAnOutage(int laterTransferCount, long outageSeconds) {
         isOrdered = false;
         checkDebitAfterRetry(laterTransferCount, outageSeconds * SECOND);
+    }
+
+    /** The first ids count as ordered when their records are deleted, and as unordered when their partition is sealed. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 101})
+    void unorderedIdInAnIntervalWithoutDigestsIsLookedUp(long retriedNumber) {
+        requireResults(submitFresh(150), SECOND);
+        scheduler.runFor(12 * SECOND);
+        List<LedgerOperation> unordered = new ArrayList<>(LongStream.range(0, 2000)
+                .mapToObj(index -> createTransfer(2 * index + 1, 1))
+                .toList());
+        Collections.shuffle(unordered, new Random(1));
+        for (int start = 0; start < unordered.size(); start += 100) {
+            requireResults(submitOperations(unordered.subList(start, start + 100)), SECOND);
+            scheduler.runFor(SECOND / 4);
+        }
+        scheduler.runFor(12 * SECOND);
+        archive.setFailureProbability(1);
+        var retrier = new SimulatedClient(cluster.context, "admin", ClusterGenerator.ADMIN_TOKEN, 3000);
+
+        List<Call> retries = cluster.workload.submitOperations(retrier, List.of(createTransfer(retriedNumber, 1)));
+        scheduler.runFor(SECOND);
+
+        assertThat(retries).as("the id has no digest").noneMatch(Call::isFinished);
+        requireCurrentReads();
+        requireResults(submitOperations(List.of(createTransfer(1001, 1))), SECOND);
+        archive.setFailureProbability(0);
+        requireResults(retries, 30 * SECOND);
+        assertThat(retries.getFirst().getLastResult().duplicate()).isTrue();
+        audit.auditCluster();
     }
 
     @Test
