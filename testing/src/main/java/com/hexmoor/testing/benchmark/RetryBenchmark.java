@@ -15,8 +15,11 @@ import com.hexmoor.protocol.model.TransferId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -155,7 +158,9 @@ public final class RetryBenchmark implements ResultListener {
         private final float[] latenciesMillis;
 
         private final Semaphore results = new Semaphore(0);
-        private final LongAdder failedFreshCount = new LongAdder();
+        /** By message. */
+        private final Map<String, LongAdder> failedFreshCounts = new ConcurrentHashMap<>();
+
         private final LongAdder answeredRetryCount = new LongAdder();
 
         Storm(int firstNumber, int freshRate) {
@@ -180,7 +185,7 @@ public final class RetryBenchmark implements ResultListener {
         public void onFailure(long tag, ResultCode code, String message) {
             if (tag >= 0) {
                 latenciesMillis[(int) tag - firstNumber] = Float.POSITIVE_INFINITY;
-                failedFreshCount.increment();
+                failedFreshCounts.computeIfAbsent(message, _ -> new LongAdder()).increment();
             }
             results.release();
         }
@@ -205,15 +210,31 @@ public final class RetryBenchmark implements ResultListener {
                 batch.clear();
             }
             results.acquireUninterruptibly((1 + RETRIES_PER_TRANSFER) * latenciesMillis.length);
-            Arrays.sort(latenciesMillis);
+            double seconds = (System.nanoTime() - startNanos) / 1e9;
+            List<String> p99sBySecond = IntStream.range(0, STORM_SECONDS)
+                    .mapToObj(second -> "%.0f".formatted(getQuantile(0.99, second, second + 1)))
+                    .toList();
             System.out.printf(
-                    "%-31s p50 %.1f ms, p99 %.1f ms, %,d failed; %,d retries/s answered%n",
+                    "%-31s p50 %.1f ms, p99 %.1f ms %s, %,d failed; %,.0f retries/s answered%n",
                     name,
-                    latenciesMillis[latenciesMillis.length / 2],
-                    latenciesMillis[(int) (latenciesMillis.length * 0.99)],
-                    failedFreshCount.sum(),
-                    answeredRetryCount.sum() / STORM_SECONDS);
+                    getQuantile(0.5, 0, STORM_SECONDS),
+                    getQuantile(0.99, 0, STORM_SECONDS),
+                    p99sBySecond,
+                    failedFreshCounts.values().stream()
+                            .mapToLong(LongAdder::sum)
+                            .sum(),
+                    answeredRetryCount.sum() / seconds);
+            failedFreshCounts.entrySet().stream()
+                    .max(Comparator.comparingLong(entry -> entry.getValue().sum()))
+                    .ifPresent(entry ->
+                            System.out.printf("  %,d: %s%n", entry.getValue().sum(), entry.getKey()));
             requireFirstResults();
+        }
+
+        private float getQuantile(double fraction, int fromSecond, int toSecond) {
+            float[] sorted = Arrays.copyOfRange(latenciesMillis, fromSecond * freshRate, toSecond * freshRate);
+            Arrays.sort(sorted);
+            return sorted[(int) (sorted.length * fraction)];
         }
 
         private long getDueNanos(int index) {
