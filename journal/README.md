@@ -55,7 +55,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 |---|---|
 | [history-layout](history-layout.md) | The format of a replica's history |
 | [ledger-trees](ledger-trees.md) | How two zones agree on a ledger's archived objects |
-| [garbage-after-a-lost-tree](garbage-after-a-lost-tree.md) | Why garbage is checked against two trees |
+| [garbage-after-a-lost-tree](garbage-after-a-lost-tree.md) | Why the keys after a lost tree have an incarnation |
 | [history-archive](history-archive.md) | Uploading history, and when to delete it locally |
 | [id-index](id-index.md) | Checking ids that never expire |
 | [id-partitions](id-partitions.md) | Ids whose cost does not grow with age |

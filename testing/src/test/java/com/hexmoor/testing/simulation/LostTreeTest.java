@@ -6,8 +6,10 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.objects.tree.TreeGarbage;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -96,6 +98,21 @@ class LostTreeTest {
         assertThat(loadTree().findLostRoot()).isNull();
         new ArchiveCheck(cluster.context, new Supervisor(cluster.context), store)
                 .requireHistories(new FinalAudit(cluster.context, cluster.started.workload.getAdmin()).readLog());
+    }
+
+    @Test
+    void delayedDeletionsOfTheLostTreeSpareItsSuccessor() {
+        commitTransfers(2020);
+        LedgerTree oldTree = loadTree();
+        // A replica's memory limits its tails, so the successor divides the same records into several.
+        cluster.replicas.forEach(replica -> replica.setMemoryBytes(256 << 10));
+        loseTree();
+        assertThat(loadTree().streamEntries(EntryKind.TAIL)).hasSizeGreaterThan(1);
+
+        TreeGarbage.findGarbage(store, oldTree).forEach(store::delete);
+
+        assertThat(store.getObjects().keySet())
+                .containsAll(loadTree().streamObjects().map(ObjectRef::key).toList());
     }
 
     private void loseTree() {

@@ -177,7 +177,7 @@ final class RootProposer {
             long lastPosition = TailObjects.encodeTail(
                     scanner, afterPosition, startEnd, throughPosition, maxTailBytes, records.clear());
             builder.put(TailObjects.storeEncodedTail(
-                    objects.getStore(), context.ledgerCode, afterPosition, lastPosition, records));
+                    objects.getStore(), start.getKeys(), afterPosition, lastPosition, records));
             afterPosition = lastPosition;
         }
     }

@@ -27,15 +27,15 @@ public final class TailObjects {
             Archive store, String ledgerCode, long afterPosition, long lastPosition, byte[] records) {
         var content = new ByteWriter(records.length);
         copyRecords(records, afterPosition, lastPosition, content);
-        return storeEncodedTail(store, ledgerCode, afterPosition, lastPosition, content);
+        return storeEncodedTail(store, new ObjectKeys(ledgerCode), afterPosition, lastPosition, content);
     }
 
     /** Like {@link #storeTail} for the output of {@link #encodeTail}. */
     public static TreeEntry storeEncodedTail(
-            Archive store, String ledgerCode, long afterPosition, long lastPosition, ByteWriter content) {
+            Archive store, ObjectKeys keys, long afterPosition, long lastPosition, ByteWriter content) {
         ObjectRef ref = Reconciler.storeObject(
                 store,
-                hash -> new ObjectKeys(ledgerCode).formatTailKey(afterPosition, lastPosition, hash),
+                hash -> keys.formatTailKey(afterPosition, lastPosition, hash),
                 new ByteArrayFile(content.getArray(), content.getLength()));
         return new TreeEntry(
                 EntryKind.TAIL, lastPosition, "", afterPosition, lastPosition, 0, ByteString.EMPTY, List.of(ref));

@@ -18,7 +18,6 @@ import java.util.stream.Stream;
  */
 public final class LedgerObjects {
     private final Archive store;
-    private final ObjectKeys keys;
     private final LocalTree localTree;
     private final ObjectReader reader;
 
@@ -31,12 +30,11 @@ public final class LedgerObjects {
     public LedgerObjects(Archive store, String ledgerCode, LocalTree localTree) {
         this.store = store;
         this.localTree = localTree;
-        keys = new ObjectKeys(ledgerCode);
         reader = new ObjectReader(
                 () -> Stream.concat(Stream.of(store), fallbackStores.stream()).toList());
         ObjectRef root = localTree.readRoot();
         tree = root != null
-                        && root.key().startsWith(keys.getDirectory(ObjectKeys.ROOTS))
+                        && root.key().startsWith(new ObjectKeys(ledgerCode).getDirectory(ObjectKeys.ROOTS))
                         && localTree.findNode(root) != null
                 ? loadTree(root)
                 : LedgerTree.createEmpty(ledgerCode);
@@ -47,7 +45,7 @@ public final class LedgerObjects {
     }
 
     public ObjectKeys getKeys() {
-        return keys;
+        return tree.getKeys();
     }
 
     public LocalTree getLocalTree() {
@@ -134,7 +132,7 @@ public final class LedgerObjects {
     private ArchiveException createRefusal(String cause) {
         return new ArchiveException(
                 ArchiveException.Kind.UNAVAILABLE,
-                keys.getDirectory(ObjectKeys.ROOTS),
+                getKeys().getDirectory(ObjectKeys.ROOTS),
                 new IllegalStateException(cause));
     }
 }

@@ -61,6 +61,7 @@ public final class LedgerTree {
         return new LedgerTree(
                 empty.header.toBuilder()
                         .setGeneration(ObjectKeys.parseGeneration(root))
+                        .setIncarnation(ObjectKeys.parseGeneration(root))
                         .setLostRoot(root.toProto())
                         .build(),
                 root,
@@ -107,6 +108,16 @@ public final class LedgerTree {
     /** Returns a number that is larger than that of each ancestor. */
     public long getGeneration() {
         return header.getGeneration();
+    }
+
+    /** Returns the generation of the last lost ancestor, or 0. It separates the keys of this tree from the garbage of that one. */
+    public long getIncarnation() {
+        return header.getIncarnation();
+    }
+
+    /** Returns the keys for the objects that a successor adds. */
+    public ObjectKeys getKeys() {
+        return new ObjectKeys(getLedgerCode(), getIncarnation());
     }
 
     /** Returns the hash of the root that this one succeeds, or null. */
@@ -239,7 +250,7 @@ public final class LedgerTree {
 
     /** Like {@link #streamNodes()}, but omits the subtrees that were written before fromGeneration. */
     public Stream<ObjectRef> streamNodes(long fromGeneration) {
-        String minKey = new ObjectKeys(getLedgerCode()).formatNodePrefix(fromGeneration);
+        String minKey = getKeys().formatNodePrefix(fromGeneration);
         return Stream.concat(Stream.ofNullable(root), streamDescendants(top, minKey));
     }
 

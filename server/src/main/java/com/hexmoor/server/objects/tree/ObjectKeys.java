@@ -3,9 +3,15 @@ package com.hexmoor.server.objects.tree;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Sha256;
 import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** The keys of one ledger's objects. Each has a position, number or generation, and the content's hash. */
-public record ObjectKeys(String ledgerCode) {
+/**
+ * The keys of one ledger's objects. Each has a position, number or generation, and the content's hash.
+ *
+ * @param incarnation see {@link LedgerTree#getIncarnation}; unless it is 0, the keys of tails, checkpoints and snapshots have it
+ */
+public record ObjectKeys(String ledgerCode, long incarnation) {
     static final String TAILS = "tails";
     static final String CHECKPOINTS = "checkpoints";
     static final String SNAPSHOTS = "snapshots";
@@ -13,6 +19,11 @@ public record ObjectKeys(String ledgerCode) {
     static final String ROOTS = "roots";
 
     private static final int SEGMENT_DIRECTORY_SHIFT = 12;
+    private static final Pattern INCARNATION_FIELD = Pattern.compile("-i([0-7][0-9a-f]{15})-[0-9a-f]{64}");
+
+    public ObjectKeys(String ledgerCode) {
+        this(ledgerCode, 0);
+    }
 
     public String formatSegmentKey(long number, Sha256 hash, String suffix) {
         return getDirectory("history")
@@ -25,15 +36,15 @@ public record ObjectKeys(String ledgerCode) {
     }
 
     public String formatTailKey(long afterPosition, long lastPosition, Sha256 hash) {
-        return getDirectory(TAILS) + "%016x-%016x-%s".formatted(afterPosition, lastPosition, hash);
+        return getDirectory(TAILS) + "%016x-%016x-%s".formatted(afterPosition, lastPosition, qualifyHash(hash));
     }
 
     public String formatCheckpointKey(long position, Sha256 hash) {
-        return getDirectory(CHECKPOINTS) + "%016x-%s.accounts".formatted(position, hash);
+        return getDirectory(CHECKPOINTS) + "%016x-%s.accounts".formatted(position, qualifyHash(hash));
     }
 
     public String formatSnapshotKey(long endPosition, String fileName, Sha256 hash) {
-        return getDirectory(SNAPSHOTS) + "%016x-%s-%s".formatted(endPosition, fileName, hash);
+        return getDirectory(SNAPSHOTS) + "%016x-%s-%s".formatted(endPosition, fileName, qualifyHash(hash));
     }
 
     /** Returns the key of the only mutable object, in which the replica on a node records which objects it has found in the store. */
@@ -63,6 +74,15 @@ public record ObjectKeys(String ledgerCode) {
 
     static long parseEndPosition(ObjectRef root) {
         return parseRootField(root, 1);
+    }
+
+    static long parseIncarnation(String key) {
+        Matcher matcher = INCARNATION_FIELD.matcher(key);
+        return matcher.find() ? HexFormat.fromHexDigitsToLong(matcher.group(1)) : 0;
+    }
+
+    private String qualifyHash(Sha256 hash) {
+        return incarnation == 0 ? hash.toString() : "i%016x-%s".formatted(incarnation, hash);
     }
 
     private static long parseRootField(ObjectRef root, int index) {

@@ -32,7 +32,7 @@ public final class TreeBuilder {
     TreeBuilder(LedgerTree base, Map<ObjectRef, byte[]> newNodes) {
         this.base = base;
         this.newNodes = newNodes;
-        keys = new ObjectKeys(base.getLedgerCode());
+        keys = base.getKeys();
         lostRoot = base.findLostRoot();
     }
 
@@ -74,6 +74,7 @@ public final class TreeBuilder {
                 .setFormatVersion(LedgerTree.FORMAT_VERSION)
                 .setLedgerCode(base.getLedgerCode())
                 .setGeneration(generation)
+                .setIncarnation(base.getIncarnation())
                 .setParentHash(parentHash == null ? ByteString.EMPTY : parentHash.bytes())
                 .setBranch(branch)
                 .setEndPosition(end.position())

@@ -16,13 +16,14 @@ import java.util.stream.Stream;
 /**
  * Decides which objects can be deleted. Each deletable key has an <em>epoch</em>: a generation or a position. A successor
  * of a tree adds only keys whose epoch is beyond that tree's, so an unreferenced key that is not can never be referenced again,
- * however late its deletion arrives. Segments and id files are never garbage.
+ * however late its deletion arrives. The successor of a lost tree starts its positions again, so its keys have a later
+ * <em>incarnation</em>, and no earlier tree finds them to be garbage. Segments and id files are never garbage.
  */
 public final class TreeGarbage {
     private static final int DIGIT_COUNT = 16;
     private static final int LIST_PAGE_NAMES = 1000;
     private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}-(.+-)?[0-9a-f]{64}(\\.accounts)?");
-    private static final Pattern TAIL_NAME = Pattern.compile("([0-7][0-9a-f]{15}-){2}[0-9a-f]{64}");
+    private static final Pattern TAIL_NAME = Pattern.compile("([0-7][0-9a-f]{15}-){2}(i[0-9a-f]{16}-)?[0-9a-f]{64}");
     private static final Pattern DEPENDENT_SUFFIX = Pattern.compile("\\.(index|copy|part-[0-9]+)$");
 
     private TreeGarbage() {}
@@ -47,12 +48,13 @@ public final class TreeGarbage {
         long keptGeneration = lostRoot == null ? -1 : ObjectKeys.parseGeneration(lostRoot);
         var garbage = new ArrayList<String>();
         epochs.forEach((directoryName, epoch) -> {
-            String directory = new ObjectKeys(tree.getLedgerCode()).getDirectory(directoryName);
+            String directory = tree.getKeys().getDirectory(directoryName);
             boolean hasNodes = directoryName.equals(ObjectKeys.NODES) || directoryName.equals(ObjectKeys.ROOTS);
             streamNames(store, directory, "").forEach(name -> {
                 String objectName = DEPENDENT_SUFFIX.matcher(name).replaceFirst("");
                 long objectEpoch = parseEpoch(directoryName, objectName);
                 if (objectEpoch <= epoch
+                        && ObjectKeys.parseIncarnation(objectName) <= tree.getIncarnation()
                         && !(hasNodes && objectEpoch <= keptGeneration)
                         && !referencedKeys.contains(directory + objectName)) {
                     garbage.add(directory + name);
@@ -62,24 +64,18 @@ public final class TreeGarbage {
         return garbage;
     }
 
-    /** Returns the garbage of base that is also garbage of its descendant head. A lost tree between them resets the epochs. */
-    public static List<String> findCommonGarbage(Archive store, LedgerTree base, LedgerTree head) {
-        List<String> keys = findGarbage(store, base);
-        return keys.isEmpty() || head.getRoot().equals(base.getRoot())
-                ? keys
-                : keys.stream()
-                        .filter(Set.copyOf(findGarbage(store, head))::contains)
-                        .toList();
-    }
-
     /** Returns whether a successor of tree may add entry, because none of its objects can have been found to be garbage. */
     public static boolean isAddable(LedgerTree tree, TreeEntry entry) {
-        return entry.kind().isPermanent() || entry.ordinal() > getEpoch(tree, entry.kind());
+        return entry.kind().isPermanent()
+                || (entry.ordinal() > getEpoch(tree, entry.kind())
+                        && entry.objects().stream()
+                                .allMatch(ref -> ObjectKeys.parseIncarnation(ref.key()) >= tree.getIncarnation()));
     }
 
-    /** Returns whether no epoch of successor is below that of tree. */
+    /** Returns whether successor has the incarnation of tree, and no lower epoch. */
     public static boolean keepsEpochs(LedgerTree tree, LedgerTree successor) {
         return successor.getGeneration() > tree.getGeneration()
+                && successor.getIncarnation() == tree.getIncarnation()
                 && Arrays.stream(EntryKind.values())
                         .allMatch(kind -> getEpoch(successor, kind) >= getEpoch(tree, kind));
     }

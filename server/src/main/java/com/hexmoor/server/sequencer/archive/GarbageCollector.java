@@ -17,12 +17,11 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes old manifests, and the objects that are garbage both in the head and in a manifest published a grace period ago. No later
- * manifest can reference those unless the head's tree is lost, so a deletion is safe however late it arrives. The grace period only serves readers of an earlier manifest.
+ * Deletes old manifests, and the objects that were already garbage in a manifest published a grace period ago. No later manifest can
+ * reference those, so a deletion is safe however late it arrives. The grace period only serves readers of an earlier manifest.
  */
 final class GarbageCollector {
     /** The grace period, in units of archive_interval_millis. */
@@ -73,13 +72,12 @@ final class GarbageCollector {
 
     /** Returns the causes of its failures. A ledger whose tree is unreadable keeps its objects, and does not delay the others. */
     static List<String> deleteGarbage(Archive store, Manifest head, List<LedgerRoot> roots) {
+        var reader = new ObjectReader(List.of(store));
         var searches = new ArrayList<Supplier<List<String>>>();
-        IntStream.range(0, roots.size())
-                .filter(ledger -> roots.get(ledger).hasRoot())
-                .forEach(ledger -> searches.add(() -> TreeGarbage.findCommonGarbage(
-                        store,
-                        loadTree(store, roots.get(ledger)),
-                        loadTree(store, Manifests.getLedgerRoot(head, ledger)))));
+        roots.stream()
+                .filter(LedgerRoot::hasRoot)
+                .forEach(root -> searches.add(() -> TreeGarbage.findGarbage(
+                        store, LedgerTree.load(ObjectRef.fromProto(root.getRoot()), reader::readAll))));
         // The first manifest is never collected, because the sequencers of a restored cluster start from the first
         // manifest.
         searches.add(() -> ManifestStore.listNumbers(store).stream()
@@ -99,9 +97,5 @@ final class GarbageCollector {
             }
         }
         return failures;
-    }
-
-    private static LedgerTree loadTree(Archive store, LedgerRoot root) {
-        return LedgerTree.load(ObjectRef.fromProto(root.getRoot()), new ObjectReader(List.of(store))::readAll);
     }
 }

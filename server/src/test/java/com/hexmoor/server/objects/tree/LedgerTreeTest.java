@@ -7,12 +7,15 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.Reconciler;
+import com.hexmoor.server.objects.Sha256;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LedgerTreeTest {
@@ -90,23 +93,53 @@ class LedgerTreeTest {
     }
 
     @Test
-    void tailsThatReplaceALostTreeAreNotGarbage() {
+    void noTreeFindsGarbageAmongTheObjectsOfALaterIncarnation() {
         LedgerTree empty = LedgerTree.createEmpty("USD");
-        TreeEntry oldTail = storeTail(5);
-        LedgerTree base = storeTree(empty.toBuilder().put(storeTail(30)).build(new LogCursor(30, 0), 1, empty));
-        LedgerTree lost = LedgerTree.createLost("USD", base.getRoot());
-        LedgerTree head = storeTree(lost.toBuilder().put(storeTail(10)).build(new LogCursor(10, 0), 1, lost));
-        storeTail(20);
+        List<TreeEntry> oldEntries = storeEntries(empty, 10);
+        LedgerTree first = storeSuccessor(empty, 30);
+        LedgerTree lost = LedgerTree.createLost("USD", first.getRoot());
+        LedgerTree second = storeSuccessor(lost, 20);
+        LedgerTree third = storeSuccessor(LedgerTree.createLost("USD", second.getRoot()), 10);
+        List<TreeEntry> uncommittedEntries = storeEntries(lost, 10);
 
-        assertThat(TreeGarbage.findGarbage(store, base)).hasSize(3);
-        assertThat(TreeGarbage.findCommonGarbage(store, base, head))
-                .containsExactly(oldTail.objects().getFirst().key());
+        assertThat(TreeGarbage.findGarbage(store, first)).containsExactlyInAnyOrderElementsOf(listKeys(oldEntries));
+        assertThat(TreeGarbage.findGarbage(store, second))
+                .containsExactlyInAnyOrderElementsOf(
+                        listKeys(Stream.concat(oldEntries.stream(), uncommittedEntries.stream())
+                                .toList()))
+                .doesNotContainAnyElementsOf(
+                        third.streamObjects().map(ObjectRef::key).toList());
+        assertThat(oldEntries).noneMatch(entry -> TreeGarbage.isAddable(lost, entry));
+        assertThat(uncommittedEntries).allMatch(entry -> TreeGarbage.isAddable(lost, entry));
+    }
+
+    private LedgerTree storeSuccessor(LedgerTree parent, long position) {
+        TreeBuilder builder = parent.toBuilder();
+        storeEntries(parent, position).forEach(builder::put);
+        return storeTree(builder.build(new LogCursor(position, 0), 1, parent));
+    }
+
+    /** Stores one object of each deletable kind for a successor of parent. */
+    private List<TreeEntry> storeEntries(LedgerTree parent, long position) {
+        ObjectKeys keys = parent.getKeys();
+        return List.of(
+                storeEntry(EntryKind.TAIL, position, hash -> keys.formatTailKey(0, position, hash)),
+                storeEntry(EntryKind.CHECKPOINT, position, hash -> keys.formatCheckpointKey(position, hash)),
+                storeEntry(EntryKind.SNAPSHOT, position, hash -> keys.formatSnapshotKey(position, "ids-1.run", hash)));
     }
 
     private TreeEntry storeTail(long lastPosition) {
-        ObjectRef ref = Reconciler.storeObject(
-                store, hash -> new ObjectKeys("USD").formatTailKey(0, lastPosition, hash), new byte[1]);
-        return new TreeEntry(EntryKind.TAIL, lastPosition, "", 0, lastPosition, 0, ByteString.EMPTY, List.of(ref));
+        return storeEntry(
+                EntryKind.TAIL, lastPosition, hash -> new ObjectKeys("USD").formatTailKey(0, lastPosition, hash));
+    }
+
+    private TreeEntry storeEntry(EntryKind kind, long position, Function<Sha256, String> formatKey) {
+        ObjectRef ref = Reconciler.storeObject(store, formatKey, new byte[1]);
+        return new TreeEntry(kind, position, "", 0, position, 0, ByteString.EMPTY, List.of(ref));
+    }
+
+    private static List<String> listKeys(List<TreeEntry> entries) {
+        return entries.stream().map(entry -> entry.objects().getFirst().key()).toList();
     }
 
     private LedgerTree storeTree(LedgerTree tree) {
