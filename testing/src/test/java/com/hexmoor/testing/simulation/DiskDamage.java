@@ -112,7 +112,7 @@ final class DiskDamage {
 
     void recordDivergence(Copy copy) {
         divergedCopy = copy;
-        supervisor.markDiverged(copy.ledger());
+        supervisor.markDiverged(copy.machine(), copy.ledger());
         recordLatentDamage(copy.machine(), "its replica of ledger=" + copy.ledger() + " will diverge");
     }
 

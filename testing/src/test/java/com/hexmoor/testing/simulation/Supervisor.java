@@ -8,7 +8,9 @@ import com.hexmoor.server.simulation.LogEvent;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.PromiseViolation;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -22,6 +24,7 @@ final class Supervisor {
     private final SimulationContext context;
     private final Set<Integer> damagedNodes = new HashSet<>();
     private @Nullable String divergedLedgerCode;
+    private @Nullable String divergedNodeId;
     private long divergenceNanos;
 
     Supervisor(SimulationContext context) {
@@ -59,7 +62,8 @@ final class Supervisor {
         damagedNodes.add(machine.getConfig().index());
     }
 
-    void markDiverged(int ledger) {
+    void markDiverged(SimulatedMachine machine, int ledger) {
+        divergedNodeId = machine.getConfig().id();
         divergedLedgerCode = context.getLedgers().getCode(ledger);
         divergenceNanos = context.getScheduler().getNowNanos();
     }
@@ -81,24 +85,47 @@ final class Supervisor {
                             || damagedNodes.contains(event.nodeIndex())
                             || rejectsCopiedHistory(event),
                     "replicas agree without rebuilding",
-                    () -> context.getCluster()
-                                    .getMachine(event.nodeIndex())
-                                    .getConfig()
-                                    .id() + " logged " + event);
+                    () -> getNodeId(event) + " logged " + event);
         }
     }
 
-    /** A snapshot from a diverged copy can have wrong records after its certified checkpoint, which their execution finds. */
+    /**
+     * A snapshot can have wrong records after its certified checkpoint, which their execution finds. That excuses a rebuild only if a
+     * file of the node's last snapshot came from the diverged copy, directly or through the snapshots of other nodes.
+     */
     private boolean rejectsCopiedHistory(LogEvent rebuild) {
-        return rebuild.name().equals(REBUILD_EVENT)
-                && rebuild.fields().get(1).equals(divergedLedgerCode)
-                && rebuild.fields().getLast().startsWith("its history has ")
-                && context.getCluster().getLogEvents().stream()
-                        .takeWhile(event -> !event.equals(rebuild))
-                        .anyMatch(event -> event.name().equals("snapshot_installed")
-                                && event.nodeIndex() == rebuild.nodeIndex()
-                                && event.timeNanos() >= divergenceNanos
-                                && event.fields().get(1).equals(divergedLedgerCode));
+        if (!rebuild.name().equals(REBUILD_EVENT)
+                || !rebuild.fields().get(1).equals(divergedLedgerCode)
+                || !rebuild.fields().getLast().startsWith("its history has ")) {
+            return false;
+        }
+        var affectedIds = new HashSet<String>();
+        var sourcesById = new HashMap<String, List<String>>();
+        for (LogEvent event : context.getCluster().getLogEvents()) {
+            if (event.equals(rebuild)) {
+                break;
+            }
+            if (event.timeNanos() < divergenceNanos || !event.fields().contains(divergedLedgerCode)) {
+                continue;
+            }
+            String id = getNodeId(event);
+            // A shadow logs these with a prefix, and counts as its node.
+            if (event.name().endsWith("snapshot_copied")) {
+                sourcesById.put(id, List.of(event.fields().getLast().split(",")));
+            } else if (event.name().endsWith("snapshot_installed")) {
+                if (sourcesById.getOrDefault(id, List.of()).stream()
+                        .anyMatch(source -> source.equals(divergedNodeId) || affectedIds.contains(source))) {
+                    affectedIds.add(id);
+                } else {
+                    affectedIds.remove(id);
+                }
+            }
+        }
+        return affectedIds.contains(getNodeId(rebuild));
+    }
+
+    private String getNodeId(LogEvent event) {
+        return context.getCluster().getMachine(event.nodeIndex()).getConfig().id();
     }
 
     private void setHandlers(SimulatedMachine machine) {

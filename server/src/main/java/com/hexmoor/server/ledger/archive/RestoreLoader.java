@@ -234,6 +234,11 @@ public final class RestoreLoader {
         }
 
         @Override
+        public String getName() {
+            return "archive";
+        }
+
+        @Override
         public boolean hasFile(FileEntry entry) {
             return true;
         }

@@ -215,6 +215,7 @@ public final class SnapshotClient {
         } else if (current.getManifest().checkpointPosition() <= position) {
             cancel("the replica has passed it");
         } else if (current.isComplete()) {
+            runtime.log(Level.INFO, "snapshot_copied", "ledger", getCode(), "sources", current.formatSuppliers());
             closeSessions();
             current.close();
             download = null;
@@ -333,6 +334,14 @@ public final class SnapshotClient {
             this.attempt = attempt;
             this.manifest = manifest;
             manifest.files().forEach(entry -> fileIndexes.put(entry, fileIndexes.size()));
+        }
+
+        @Override
+        public String getName() {
+            return runtime.getCluster()
+                    .nodes()
+                    .get(NodeConfig.toNodeIndex(attempt.getRoute().peer()))
+                    .id();
         }
 
         @Override

@@ -12,6 +12,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotDownload {
     /** A sibling or the archive. It passes the requested bytes to {@link #onRange}, in any pieces and order. */
     public interface Source {
+        /** Returns the sibling's node id, or "archive". */
+        String getName();
+
         boolean hasFile(FileEntry entry);
 
         boolean isOpen();
@@ -78,6 +83,8 @@ public final class SnapshotDownload {
     /** Those that only the primary has are first. */
     private final List<FileEntry> unassignedFiles;
 
+    private final Set<String> supplierNames = new TreeSet<>();
+
     private int verifiedCount;
     private long writtenBytes;
     private long nextKeepAliveNanos;
@@ -104,6 +111,11 @@ public final class SnapshotDownload {
 
     long getWrittenBytes() {
         return writtenBytes;
+    }
+
+    /** Returns the names of the sources of the verified files, separated by commas. */
+    String formatSuppliers() {
+        return String.join(",", supplierNames);
     }
 
     boolean isComplete() {
@@ -214,6 +226,7 @@ public final class SnapshotDownload {
             removeSource(state, String.valueOf(copy.damage.getMessage()));
         } else {
             state.copies.remove(copy.entry);
+            supplierNames.add(state.source.getName());
             verifiedCount++;
         }
     }
