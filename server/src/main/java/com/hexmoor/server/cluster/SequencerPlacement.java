@@ -44,14 +44,16 @@ public final class SequencerPlacement {
                         .thenComparingLong(voter -> countInZone(remaining, voter.zone())));
     }
 
-    /** Returns the learners of which one may become a voter next. */
+    /** Returns the learners of which one may become a voter next. None of them would give its zone a majority. */
     public static List<NodeConfig> findPromotableLearners(Layout layout) {
-        List<NodeConfig> remaining = excludeLeaving(layout, layout.findVoters());
+        List<NodeConfig> voters = layout.findVoters();
+        List<NodeConfig> remaining = excludeLeaving(layout, voters);
         return layout.sequencerChange().learners().stream()
                 .filter(_ -> findSurplusSequencer(layout).isEmpty())
                 .map(layout.nodes()::get)
                 .filter(learner ->
                         computeFinalSize(layout) == LARGE_GROUP_SIZE || countInZone(remaining, learner.zone()) == 0)
+                .filter(learner -> 2 * (countInZone(voters, learner.zone()) + 1) <= voters.size() + 1)
                 .toList();
     }
 
@@ -87,6 +89,12 @@ public final class SequencerPlacement {
                                 .allMatch(count -> count == 1 || count == 2),
                 "a cluster needs 3 or 5 sequencers, with one or two in each zone, but they would be in zones %s",
                 remaining.stream().map(NodeConfig::zone).sorted().toList());
+        List<NodeConfig> keptVoters = excludeLeaving(layout, layout.findVoters());
+        require(
+                computeFinalSize(layout) == LARGE_GROUP_SIZE
+                        || keptVoters.stream().allMatch(voter -> countInZone(keptVoters, voter.zone()) == 1),
+                "a group of 3 sequencers needs a voter in each zone, but it would keep voters in zones %s",
+                keptVoters.stream().map(NodeConfig::zone).sorted().toList());
         require(
                 layout.findVoters().size() >= SMALL_GROUP_SIZE,
                 "a cluster needs at least 3 sequencers that are not learners");

@@ -1,13 +1,19 @@
 package com.hexmoor.server.cluster;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SequencerPlacementTest {
@@ -52,6 +58,68 @@ class SequencerPlacementTest {
                 .hasMessageContaining("zones [0, 0, 0, 1, 2]");
         assertThatThrownBy(() -> addSequencer(createLayout(5), "a", 2)).hasMessageContaining("3 or 5 sequencers");
         assertThatThrownBy(() -> createLayout(4)).hasMessageContaining("must be 3 or 5");
+    }
+
+    /** Visits every state that commands and the leader's steps reach, in any order. */
+    @Test
+    void noOrderOfChangesGivesAZoneAMajorityOrStopsAChange() {
+        var visitedStates = new HashSet<List<String>>();
+        var queue = new ArrayDeque<>(List.of(createLayout(3), createLayout(5)));
+        while (!queue.isEmpty()) {
+            Layout layout = queue.poll();
+            List<String> state = describeSequencers(layout);
+            if (!visitedStates.add(state)) {
+                continue;
+            }
+            List<NodeConfig> voters = layout.findVoters();
+            assertThat(voters.stream().collect(groupingBy(NodeConfig::zone, counting())))
+                    .as("voters by zone in %s", state)
+                    .allSatisfy((_, count) -> assertThat(2 * count).isLessThanOrEqualTo(voters.size()));
+            assertThat(SequencerPlacement.predictVoters(layout))
+                    .as("final voters of %s", state)
+                    .noneMatch(voter -> layout.sequencerChange().leaving().contains(voter.index()))
+                    .size()
+                    .as("final voter count of %s", state)
+                    .isIn(3, 5);
+            queue.addAll(listSuccessors(layout));
+        }
+        assertThat(visitedStates).hasSizeGreaterThan(500);
+    }
+
+    private static List<Layout> listSuccessors(Layout layout) {
+        String id = "node-" + layout.nodes().size();
+        var changes = new ArrayList<Supplier<Layout>>();
+        Stream.concat(
+                        SequencerPlacement.findSurplusSequencer(layout).stream(),
+                        SequencerPlacement.findPromotableLearners(layout).stream())
+                .forEach(node -> changes.add(() -> LayoutChanges.advanceSequencerChange(layout, node.index())));
+        for (NodeConfig node : layout.findSequencers()) {
+            changes.add(() -> LayoutChanges.removeNode(layout, node.id()));
+            // Commands can follow each other without limit before the leader has removed a leaving learner.
+            if (layout.findSequencers().size() < 9) {
+                changes.add(() -> addSequencer(layout, id, node.zone()));
+                changes.add(() -> replaceSequencer(layout, node.id(), id));
+            }
+        }
+        var successors = new ArrayList<Layout>();
+        for (Supplier<Layout> change : changes) {
+            try {
+                successors.add(change.get());
+            } catch (IllegalArgumentException refusal) {
+                assertThat(refusal).hasMessageContaining("sequencer");
+            }
+        }
+        return successors;
+    }
+
+    private static List<String> describeSequencers(Layout layout) {
+        SequencerChange change = layout.sequencerChange();
+        return layout.findSequencers().stream()
+                .map(node -> node.zone()
+                        + (change.learners().contains(node.index()) ? " learner" : " voter")
+                        + (change.leaving().contains(node.index()) ? " leaving" : ""))
+                .sorted()
+                .toList();
     }
 
     /** Returns the leader's steps, each as the id of a promoted (+) or removed (-) sequencer. */
