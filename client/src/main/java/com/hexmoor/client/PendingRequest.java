@@ -92,8 +92,10 @@ sealed class PendingRequest extends PendingCall permits PendingResolutions {
         return nowNanos - sendNanos < schedule.getDeadlineNanos() - nowNanos;
     }
 
-    /** Returns false if a second attempt could create a second token, or misreport a revocation. */
+    /** Returns false if a second attempt could create a second token, misreport a revocation, or end later approvals. */
     boolean isIdempotent() {
-        return !(request instanceof Request.CreateToken || request instanceof Request.RevokeToken);
+        return !(request instanceof Request.CreateToken
+                || request instanceof Request.RevokeToken
+                || request instanceof Request.RotateApprovalKey);
     }
 }

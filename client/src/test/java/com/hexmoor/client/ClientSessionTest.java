@@ -566,6 +566,19 @@ class ClientSessionTest implements ResultListener {
         assertFailure(creation, ResultCode.TIMEOUT);
     }
 
+    /** The first gateway could rotate the key after the second has answered, and end the approvals of the meantime. */
+    @Test
+    void keyRotationIsNotRepeatedAfterConnectionLoss() {
+        FakeGateways.Link first = connect(2, true);
+        CompletableFuture<Reply> read = sendRequest(new Request.ReadPosition());
+        CompletableFuture<Reply> rotation = sendRequest(new Request.RotateApprovalKey());
+        first.listener.onClosed("reset");
+
+        assertThat(gateways.getLastLink().sendWelcome().requests).hasSize(1);
+        assertThat(read).isNotDone();
+        assertFailure(rotation, ResultCode.TIMEOUT);
+    }
+
     @Test
     void reportsInvalidTokenInsteadOfUnreachableGateway() {
         startSession(2, true);

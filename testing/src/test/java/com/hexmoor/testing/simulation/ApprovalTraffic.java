@@ -77,6 +77,9 @@ final class ApprovalTraffic {
     /** Null while the maker's approvals are being ended. */
     private @Nullable Issuer issuer;
 
+    /** A gateway can execute a rotation after the caller has timed out and repeated it, which ends the approvals of a later key. */
+    private boolean hasUnansweredRotation;
+
     private int issuerCount;
     private int pendingCount;
 
@@ -209,7 +212,12 @@ final class ApprovalTraffic {
         } else {
             require(
                     result.code() == ResultCode.FORBIDDEN
-                            && (!exchange.isAllowed() || approval.issuer.mayHaveEnded || approval.issuer.hasExpiry()),
+                            && (!exchange.isAllowed()
+                                    || approval.issuer.mayHaveEnded
+                                    || approval.issuer.hasExpiry()
+                                    || (hasUnansweredRotation
+                                            && String.valueOf(result.message())
+                                                    .endsWith("the approval key was rotated"))),
                     "a transfer within its approval is accepted",
                     describeResult);
             forbiddenIds.add(id);
@@ -225,13 +233,25 @@ final class ApprovalTraffic {
         issuer = null;
         ended.mayHaveEnded = true;
         if (random.drawChance(0.5)) {
-            sendAsAdmin(new Request.RotateApprovalKey(), reply -> {
-                getAuthorizations().recordEnd(ended.id, ((Reply.Position) reply).position());
-                issuer = new Issuer(ended.token, issuerCount++);
-            });
+            rotateKey(ended);
             return;
         }
         sendAsAdmin(new Request.RevokeToken(ended.token.token().id()), _ -> replaceEndedIssuer(ended));
+    }
+
+    private void rotateKey(Issuer ended) {
+        pendingCount++;
+        workload.getAdmin().sendRequest(new Request.RotateApprovalKey(), reply -> {
+            pendingCount--;
+            if (reply == null
+                    || (reply instanceof Reply.Failure failure && failure.code().isRetryable())) {
+                hasUnansweredRotation = true;
+                scheduleTask(drawRetryDelay(), () -> rotateKey(ended));
+            } else {
+                getAuthorizations().recordEnd(ended.id, ((Reply.Position) reply).position());
+                issuer = new Issuer(ended.token, issuerCount++);
+            }
+        });
     }
 
     /** Some new tokens expire within seconds. A gateway with a wrong clock may refuse to create one. */
@@ -260,11 +280,16 @@ final class ApprovalTraffic {
 
     private void waitForExpiry(Issuer expiring) {
         sendAsAdmin(new Request.ListTokens(), reply -> {
-            if (((Reply.Tokens) reply).tokens().contains(expiring.token.token())) {
-                scheduleTask(drawRetryDelay(), () -> waitForExpiry(expiring));
-            } else {
+            Reply.TokenInfo token = expiring.token.token();
+            if (!((Reply.Tokens) reply).tokens().contains(token)) {
                 context.getStatistics().addCount("tokens_expired", 1);
                 replaceEndedIssuer(expiring);
+            } else if (!context.getClockCheck().isLogTimeGuaranteed()
+                    && context.getClockCheck().getTrueEpochMillis() > token.expiresAtMillis() + 20_000) {
+                // A token expires by the log's time, which two wrong clocks can keep behind.
+                sendAsAdmin(new Request.RevokeToken(token.id()), _ -> replaceEndedIssuer(expiring));
+            } else {
+                scheduleTask(drawRetryDelay(), () -> waitForExpiry(expiring));
             }
         });
     }

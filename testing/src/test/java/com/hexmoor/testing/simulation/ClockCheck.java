@@ -42,9 +42,14 @@ final class ClockCheck {
         }
     }
 
+    /** Returns false once two sequencers have had a wrong clock, after which the log's time can be a day behind. */
+    boolean isLogTimeGuaranteed() {
+        return wrongSequencers.size() <= 1;
+    }
+
     /** Checks the time of an operation that was submitted at the true time submissionMillis, and answered now. */
     void checkBatchTime(long batchMillis, long submissionMillis) {
-        if (wrongSequencers.size() > 1) {
+        if (!isLogTimeGuaranteed()) {
             return;
         }
         long nowMillis = getTrueEpochMillis();
