@@ -37,14 +37,23 @@ final class PrefixCheck {
         recordCounts = new byte[positionCount];
     }
 
-    /** Returns null if the prefix through startPosition continues through maxPosition. Throws LostHistoryException. */
+    /**
+     * Returns null if the prefix through startPosition continues through maxPosition. Throws LostHistoryException.
+     *
+     * @param knownLedgersPosition no ledger other than ledgers exists through this position, so a gap until there is damage
+     */
     static @Nullable PrefixEnd findEnd(
-            List<LedgerSource> ledgers, TokenTable tokens, long startPosition, long maxPosition, ItemMapper mapper) {
+            List<LedgerSource> ledgers,
+            TokenTable tokens,
+            long startPosition,
+            long maxPosition,
+            long knownLedgersPosition,
+            ItemMapper mapper) {
         for (long position = startPosition; position < maxPosition; position += WINDOW_POSITION_COUNT) {
             long throughPosition = Math.min(maxPosition, position + WINDOW_POSITION_COUNT);
             var window = new PrefixCheck(tokens, position, (int) (throughPosition - position));
             mapper.mapItems(ledgers, ledger -> window.addLedger(ledger, throughPosition));
-            PrefixEnd end = window.findFirstDefect();
+            PrefixEnd end = window.findFirstDefect(knownLedgersPosition);
             if (end != null) {
                 return end;
             }
@@ -88,9 +97,13 @@ final class PrefixCheck {
         participantCounts[index] = (byte) participantCount;
     }
 
-    private synchronized @Nullable PrefixEnd findFirstDefect() {
+    private synchronized @Nullable PrefixEnd findFirstDefect(long knownLedgersPosition) {
         for (int index = 0; index < checksums.length; index++) {
             long position = afterPosition + index;
+            if (recordCounts[index] == 0 && position < knownLedgersPosition) {
+                return new PrefixEnd(
+                        position, "no ledger's archived history has a record of position " + (position + 1), true);
+            }
             if (recordCounts[index] == 0) {
                 return new PrefixEnd(
                         position, "the next operation is of a ledger whose history the archive lacks", false);

@@ -217,8 +217,15 @@ public final class Restore {
 
     /** Returns null if the records in (committedPosition, maxPosition] pass every check. */
     private @Nullable PrefixEnd findPrefixEnd(List<LedgerSource> ledgers, long committedPosition, long maxPosition) {
+        long knownLedgersPosition =
+                ledgers.size() == allLedgers.size() ? backup.manifest().getPosition() : 0;
         PrefixEnd end = PrefixCheck.findEnd(
-                ledgers, Manifests.decodeTokens(backup.manifest()), committedPosition, maxPosition, mapper);
+                ledgers,
+                Manifests.decodeTokens(backup.manifest()),
+                committedPosition,
+                maxPosition,
+                knownLedgersPosition,
+                mapper);
         PrefixEnd recomputedEnd =
                 Recomputation.findEnd(backup, ledgers, end == null ? maxPosition : end.position(), options.scratch());
         return recomputedEnd == null ? end : recomputedEnd;

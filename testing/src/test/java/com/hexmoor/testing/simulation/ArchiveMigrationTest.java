@@ -8,13 +8,17 @@ import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.backup.ItemMapper;
 import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
+import com.hexmoor.server.ledger.history.HistoryRecord;
+import com.hexmoor.server.ledger.history.TailObjects;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
@@ -22,6 +26,7 @@ import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeBuilder;
+import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.schema.LedgerRoot;
 import com.hexmoor.server.schema.Manifest;
@@ -194,6 +199,56 @@ class ArchiveMigrationTest {
                 .hasMessageContaining("ledger USD ends at position")
                 .hasMessageContaining("--accept-data-loss");
         assertThat(restoreArchive(archive, true)).isPositive().isLessThan(intactPosition);
+    }
+
+    @Test
+    void restorePassesAMissingRecordOfOneLedgerOnlyWithConsent() throws IOException {
+        var target = new SimulatedArchive(new SplittableRandom(1));
+        Backup intact = LegacyArchive.convert(loadArchive("format-v3-release"), target, ItemMapper::mapSerially);
+        var reader = new ObjectReader(intact.stores());
+        LedgerRoot root = intact.manifest().getRoots(0);
+        LedgerTree tree = LedgerTree.load(ObjectRef.fromProto(root.getRoot()), reader::readAll);
+        TreeEntry tail = tree.streamEntries(EntryKind.TAIL).findFirst().orElseThrow();
+        byte[] records = reader.readAll(tail.objects().getFirst());
+        long missingPosition = findSingleLedgerPosition(records);
+        var altered = new ByteWriter();
+        TailObjects.copyRecords(records, 0, missingPosition - 1, altered);
+        TailObjects.copyRecords(records, missingPosition, Long.MAX_VALUE, altered);
+        LedgerTree alteredTree = tree.toBuilder()
+                .put(TailObjects.storeTail(
+                        target, "USD", tail.afterPosition(), tail.lastPosition(), altered.toByteArray()))
+                .build(tree.getEnd(), 0, tree);
+        alteredTree.writeNodes(target);
+        var backup = new Backup(
+                intact.manifest().toBuilder()
+                        .setRoots(
+                                0,
+                                root.toBuilder().setRoot(alteredTree.getRoot().toProto()))
+                        .build(),
+                intact.stores(),
+                List.of());
+
+        assertThatThrownBy(() -> Restore.copyStartObjects(backup, target, SimulatedRestores.createOptions(false)))
+                .hasMessageContaining("has a record of position " + missingPosition)
+                .hasMessageContaining("--accept-data-loss");
+        assertThat(Restore.copyStartObjects(backup, target, SimulatedRestores.createOptions(true))
+                        .position())
+                .isEqualTo(missingPosition - 1);
+    }
+
+    private static long findSingleLedgerPosition(byte[] records) {
+        var record = new HistoryRecord();
+        var operation = new Operation();
+        for (int offset = 0; offset < records.length; ) {
+            offset = record.parse(records, offset);
+            if (!record.isMark()) {
+                record.decodeOperation(operation);
+                if (operation.participantCount == 1) {
+                    return record.position;
+                }
+            }
+        }
+        throw new AssertionError("each record has several ledgers");
     }
 
     /** Changes the batch times in the first block of the segment, and corrects its checksum. */
