@@ -45,9 +45,11 @@ record ClusterView(
         return layout.nodes().stream().filter(node -> !layout.isRemoved(node.index()));
     }
 
+    /** Returns whether every node of site has been silent for about repair_delay_millis. */
     boolean isSiteDown(int site) {
         return streamNodes()
-                .noneMatch(node -> node.site() == site && getHealth(node).isLive());
+                .filter(node -> node.site() == site)
+                .allMatch(node -> getHealth(node).liveness().compareTo(NodeHealth.Liveness.FAILING) >= 0);
     }
 
     boolean isDrained(NodeConfig node) {

@@ -103,9 +103,15 @@ class RepairPlannerTest {
         addSpare("away", 0);
         setLiveness(Liveness.FAILED, "sequencer-2");
         assertThat(planSteps()).isEmpty();
-        layout.nodes().stream()
-                .filter(node -> node.site() == 2)
-                .forEach(node -> setLiveness(Liveness.FAILED, node.id()));
+        String[] otherIds = layout.nodes().stream()
+                .filter(node -> node.site() == 2 && node.role() != Role.SEQUENCER)
+                .map(NodeConfig::id)
+                .toArray(String[]::new);
+        for (Liveness liveness : List.of(Liveness.UNCONFIRMED, Liveness.SILENT)) {
+            setLiveness(liveness, otherIds);
+            assertThat(planSteps()).isEmpty();
+        }
+        setLiveness(Liveness.FAILING, otherIds);
         assertThat(planSteps()).contains("replace sequencer-2 with away");
     }
 
