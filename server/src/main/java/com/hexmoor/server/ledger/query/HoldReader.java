@@ -109,7 +109,7 @@ final class HoldReader {
     }
 
     private static boolean opensAccount(Operation operation, long account) {
-        return operation.type == Operation.OPEN_ACCOUNT && operation.account == account;
+        return operation.opensAccount() && operation.account == account;
     }
 
     /** Returns a leg by which operation reserves or resolves a hold on account, or -1. */
