@@ -343,6 +343,38 @@ class AdmissionControlTest {
         assertThat(client.submitOperation(createOpening(USD, 2002, 0)).code()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedGatewayKeepsTheUsedShareOfTheQuota(boolean losesPower) {
+        fixture.reportAccountQuota(600);
+        fixture.runForMillis(500);
+        var scope = new ScopeRange(USD, 0, Long.MAX_VALUE);
+        String secret =
+                fixture.createToken("greedy", TokenRole.MEMBER_ADMIN, scope).secret();
+        FrameClient member = fixture.connectClient(1, secret);
+        int account = 1;
+        while (member.submitOperation(createOpening(USD, account, 0)).code() == null) {
+            account++;
+        }
+
+        SimulatedMachine gateway = fixture.findMachines(Role.GATEWAY).get(1);
+        if (losesPower) {
+            fixture.runForMillis(300);
+            gateway.losePower();
+        } else {
+            gateway.shutDown();
+            fixture.runForMillis(1000);
+        }
+        gateway.start(GatewayNode::new);
+        fixture.runForMillis(2000);
+
+        assertThat(account).isGreaterThan(100);
+        assertThat(fixture.connectClient(1, secret)
+                        .submitOperation(createOpening(USD, account, 0))
+                        .message())
+                .contains("its share");
+    }
+
     @Test
     void followsTheMostFavourableFreshView() {
         var unavailable = new ClusterHealth.Ledger(false, 0, false, List.of(), List.of());

@@ -41,7 +41,7 @@ public final class AdmissionControl {
     /** Ledgers share their node's heap, so one count covers the openings of all of them. */
     private final UnreportedUsage openings;
 
-    private final OpeningShares openingShares = new OpeningShares();
+    private final OpeningShares openingShares;
 
     private final RefusalCause noLeader;
     private final RefusalCause leaderNotAccepting;
@@ -83,6 +83,7 @@ public final class AdmissionControl {
         this.window = window;
         secondReplica = new SecondReplicaLimit(settings);
         openings = new UnreportedUsage(sequencer);
+        openingShares = new OpeningShares(runtime);
         lastUpdateNanos = runtime.getNanoTime();
         long limit = settings.maxOperationsInFlight();
         noLeader = createCause("no_leader", ErrorCode.SEQUENCER_UNAVAILABLE, "the gateway reaches no sequencer leader");
@@ -189,7 +190,9 @@ public final class AdmissionControl {
         }
         if (operation.opensAccount()) {
             openings.addUnits(1);
-            openingShares.addOpenings(submission.connection().getToken(), submission.hasCountedOpenings() ? 1 : 0);
+            if (submission.hasCountedOpenings()) {
+                openingShares.addOpenings(submission.connection().getToken(), 1);
+            }
         } else if (operation.participantCount > 1 || gates[operation.participants[0]].mayHaveUndecided()) {
             chargeHeap(operation);
         }
@@ -248,6 +251,11 @@ public final class AdmissionControl {
 
     public long getOperationsInFlight() {
         return operationsInFlight;
+    }
+
+    /** Returns whether a stop would lose no result and no count of openings. */
+    public boolean isDrained() {
+        return operationsInFlight == 0 && !openingShares.hasUnsavedCounts();
     }
 
     /** Returns a clock that stops while there is no leader or this gateway is paused, since that is no overload. */
@@ -314,6 +322,7 @@ public final class AdmissionControl {
             return;
         }
         lastUpdateNanos = nowNanos;
+        openingShares.saveIfDue(nowNanos);
         relayOutageNanos += elapsedNanos;
         if (sequencer.isAcceptingChunks()) {
             serviceNanos += elapsedNanos;
