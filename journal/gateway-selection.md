@@ -71,4 +71,7 @@ With three replicas of a ledger paused under `tight-makers` at 200,000/s, 7,039 
 The fault's burst of work slows the probes, so a client moves. It closed the previous connection after 500 ms, before the standbys took over, and ignored its outcomes for operations that
 waited for a retry. It also ignored its refusals, so those operations stayed unknown. The connection now stays open until each of its operations has a result, and both kinds count.
 One further run on the busy machine had four moves and no timeout, although it held only half of the offered rate.
+The Python client had the same fault in another form: each attempt asked the gateway for a timeout of 2 s, so a later outcome reached nobody. One attempt at a time now
+gets the rest of the call's timeout, and stays open during the retries. It also stayed with a gateway that refused as `overloaded` because it was stopping.
+
 An operation on a connection that fails, or that a second move closes, still ends as `timeout` while its ledger is unavailable.

@@ -1,5 +1,6 @@
 package com.hexmoor.cli.accounts;
 
+import com.hexmoor.cli.command.Arguments;
 import com.hexmoor.cli.command.ClientCommand;
 import com.hexmoor.cli.command.CutoffOptions;
 import com.hexmoor.cli.io.Progress;
@@ -7,8 +8,14 @@ import com.hexmoor.cli.io.StandardOutput;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.model.Account;
+import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountPage;
+import com.hexmoor.protocol.model.AccountState;
+import com.hexmoor.protocol.model.AccountUpdate;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.TransferId;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
@@ -17,12 +24,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "accounts",
-        description = "Import and export accounts as CSV.",
-        subcommands = {AccountsCommand.Import.class, AccountsCommand.Export.class})
+        description = "Import and export accounts as CSV, or update one.",
+        subcommands = {AccountsCommand.Import.class, AccountsCommand.Export.class, AccountsCommand.Update.class})
 public final class AccountsCommand {
     @Command(
             name = "import",
@@ -39,6 +47,50 @@ public final class AccountsCommand {
         @Override
         protected void runCommand(HexmoorClient client) throws IOException {
             getTextOutput().println(AccountFile.importFile(file, client, getDiagnostics()));
+        }
+    }
+
+    @Command(
+            name = "update",
+            description = "Change an account's state or overdraft limit, and print the result as JSON.")
+    static final class Update extends ClientCommand {
+        @Parameters(paramLabel = "LEDGER:ACCOUNT", description = "An account, such as USD:1001.")
+        String account = "";
+
+        @Option(names = "--state", paramLabel = "STATE", description = "open, frozen, blocked or closed.")
+        @Nullable
+        String state;
+
+        @Option(names = "--overdraft-limit", paramLabel = "AMOUNT", description = "The new limit, in minor units.")
+        @Nullable
+        Long overdraftLimit;
+
+        @Option(names = "--id", paramLabel = "ID", description = "The update's id, for a retry (default: a new one).")
+        @Nullable
+        String id;
+
+        Update() {
+            super(DEFAULT_TIMEOUT_MILLIS);
+        }
+
+        @Override
+        protected void runCommand(HexmoorClient client) throws IOException {
+            checkOption(state != null || overdraftLimit != null, "--state or --overdraft-limit is required");
+            AccountKey key = Arguments.parseAccount(account);
+            Result result = HexmoorClient.await(client.submit(new AccountUpdate(
+                    id == null ? TransferId.create() : TransferId.parse(id),
+                    key.ledger(),
+                    key.account(),
+                    overdraftLimit,
+                    state == null ? null : AccountState.parse(state))));
+            try (JsonOutput out = openJsonOutput()) {
+                out.writeResult(result);
+                out.writeNewline();
+            }
+            if (!result.isCommitted()) {
+                throw new IllegalStateException(result.status() + ", " + result.code()
+                        + (result.message() == null ? "" : ": " + result.message()));
+            }
         }
     }
 

@@ -17,7 +17,7 @@ public final class Arguments {
 
     private Arguments() {}
 
-    static AccountKey parseAccount(String text) {
+    public static AccountKey parseAccount(String text) {
         Matcher matcher = ACCOUNT_RANGE.matcher(text);
         if (!matcher.matches() || matcher.group(2) == null || matcher.group(3) != null) {
             throw new IllegalArgumentException("expected an account such as USD:1001, but found " + Texts.quote(text));

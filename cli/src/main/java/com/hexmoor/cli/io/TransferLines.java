@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads transfers from JSON Lines. Blank lines are skipped, and a bad line becomes a refusal that names it. */
 public final class TransferLines implements Closeable {
-    static final int MAX_LINE_CHARACTERS = 1 << 16;
+    /** Fits a wide transfer whose accounts and amounts all have 19 digits. */
+    static final int MAX_LINE_CHARACTERS = 1 << 17;
 
     private final Reader reader;
     private final boolean isPaced;
