@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.HoldStatus;
 import com.hexmoor.server.rpc.FairBudget;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.scheduling.HoldChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,10 +75,22 @@ public final class OpenHolds {
         return new DuePage(due, part);
     }
 
-    /** Writes nothing if there is no open hold, so it must end its section. The order of the parts differs among replicas. */
+    /**
+     * Writes nothing if there is no open hold, so it must end its section. The order of the parts differs among replicas.
+     *
+     * @throws CorruptDataException if the parts do not match {@link #getHash}
+     */
     public void encode(ByteWriter out) {
+        long recomputedHash = 0;
         for (int part = parts.findNextPart(HoldParts.NONE); part != HoldParts.NONE; part = parts.findNextPart(part)) {
-            parts.readChange(part).encode(out.writeVarint(parts.getAccount(part)));
+            HoldChange change = parts.readChange(part);
+            long account = parts.getAccount(part);
+            recomputedHash += change.computeHash(account);
+            change.encode(out.writeVarint(account));
+        }
+        if (recomputedHash != hash) {
+            throw new CorruptDataException(
+                    "open holds have hash=%016x, expected=%016x".formatted(recomputedHash, hash));
         }
     }
 

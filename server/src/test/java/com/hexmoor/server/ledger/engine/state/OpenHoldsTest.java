@@ -1,14 +1,18 @@
 package com.hexmoor.server.ledger.engine.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.scheduling.HoldChange;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +57,19 @@ class OpenHoldsTest {
                 .isEqualTo(expected.stream()
                         .mapToLong(part -> part.change.computeHash(part.account))
                         .sum());
+    }
+
+    @Test
+    void alteredPartIsNotEncoded() throws ReflectiveOperationException {
+        var holds = new OpenHolds();
+        holds.applyChange(1, new HoldChange(5, 1000, 100, true, 0));
+        Field field = OpenHolds.class.getDeclaredField("parts");
+        field.setAccessible(true);
+        var parts = (HoldParts) field.get(holds);
+        parts.removePart(parts.findPart(1, 5));
+        parts.addPart(1, new HoldChange(5, 1000, 101, true, 0));
+
+        assertThatThrownBy(() -> holds.encode(new ByteWriter())).isInstanceOf(CorruptDataException.class);
     }
 
     private static void checkReads(OpenHolds holds, List<Part> open, SplittableRandom random) {
