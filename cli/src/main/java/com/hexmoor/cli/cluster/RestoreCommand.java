@@ -251,7 +251,11 @@ public final class RestoreCommand implements Callable<Integer> {
                 selectDestination(fence, isOnOneMachine(old.findActiveNodes()), isOnOneMachine(draftNodes));
         Settings settings = createSettings(old, destination, files);
         var draft = new ClusterConfig(id, old.ledgers(), old.nodes(), tokenHash, settings);
-        Archives.prepareStore(draft, files.directory());
+        Path missingDirectory = Archives.prepareStore(draft, files.directory());
+        if (missingDirectory != null) {
+            throw new IllegalArgumentException("the new archive_url needs the writable directory "
+                    + missingDirectory.getParent() + "; mount its volume, or create that directory");
+        }
         Archive target = openTarget(draft, files);
         printProgress("copying the latest state of the ledgers to the new cluster's archive, "
                 + settings.get(SettingKeys.ARCHIVE_URL));

@@ -106,6 +106,17 @@ class RestoreCommandTest {
     }
 
     @Test
+    void missingBaseOfTheNewArchiveIsNamed() {
+        Path base = directory.resolve("absent/store");
+        List<String> options = List.of(
+                "--from", directory.resolve("old").toUri().toString(),
+                "--hosts", directory.resolve("hosts").toString(),
+                "--set", "archive_url=" + base.toUri());
+
+        assertThat(runCommand(1, "first", options)).contains("the writable directory " + base + ";");
+    }
+
+    @Test
     void positionLimitsTheRestore() throws IOException {
         assertThat(runRestore(0, "old", "first", "--position", "1234")).contains("restored at position 1234\n");
         assertThat(runRestore(0, "first", "second")).contains("restored at position 1234\n");
