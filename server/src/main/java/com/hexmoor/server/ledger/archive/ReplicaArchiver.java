@@ -111,6 +111,7 @@ public final class ReplicaArchiver {
         var decided = new DecidedPrefix(Math.min(decidedPosition, context.history.getEndPosition()), decidedMark);
         if (roots != null && !roots.equals(lastRoots)) {
             lastRoots = roots;
+            context.setManifestNumber(roots.manifestNumber());
             context.history.getRetainedOutcomes().setRestorablePosition(roots.restorablePosition());
             context.objects.setDeletionCheck(() -> roots.allowsLocalDeletion(context.objects.getStore()));
             context.objects.setWriteCheck(() -> roots.findStoreId(context.objects.getStore()) != StoreId.NONE);

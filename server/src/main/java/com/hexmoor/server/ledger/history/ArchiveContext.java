@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.history;
 
 import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.tree.LedgerObjects;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -10,6 +11,7 @@ import java.util.function.Function;
 
 /** What the jobs that maintain one replica's archive have in common. A failed task is counted, and its job tries again. */
 public final class ArchiveContext {
+    private static final long PUBLICATION_TIMEOUT_NANOS = 10_000_000_000L;
     private static final long LOG_INTERVAL_NANOS = 60_000_000_000L;
     private static final int POLLS_PER_INTERVAL = 16;
 
@@ -27,6 +29,9 @@ public final class ArchiveContext {
     long damagedObjectCount;
 
     private long nextLogNanos;
+    private long manifestNumber;
+    /** Until then a failure is expected, because the first manifest may not be published yet. */
+    private long publicationDeadlineNanos;
 
     ArchiveContext(NodeRuntime runtime, int ledger, History history, LedgerObjects objects, SegmentObjects segments) {
         this.runtime = runtime;
@@ -39,6 +44,15 @@ public final class ArchiveContext {
         intervalNanos = runtime.getCluster().settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS) * 1_000_000;
     }
 
+    /** Takes the number of the announced manifest. The leader announces the first one before it has published it. */
+    public void setManifestNumber(long number) {
+        if (number != manifestNumber) {
+            manifestNumber = number;
+            publicationDeadlineNanos =
+                    number == Manifests.FIRST_NUMBER ? runtime.getNanoTime() + PUBLICATION_TIMEOUT_NANOS : 0;
+        }
+    }
+
     /** The jitter keeps the replicas from retrying at the same time. */
     public long drawPollDeadline() {
         long pollNanos = intervalNanos / POLLS_PER_INTERVAL;
@@ -49,7 +63,9 @@ public final class ArchiveContext {
     public <T> void compute(
             BackgroundQueue queue, Function<HistoryScanner, T> task, Consumer<T> onCompleted, Runnable onFailed) {
         history.scan(queue, task, onCompleted, cause -> {
-            reportFailure("archive_failed", String.valueOf(cause.getMessage()));
+            if (runtime.getNanoTime() >= publicationDeadlineNanos) {
+                reportFailure("archive_failed", String.valueOf(cause.getMessage()));
+            }
             onFailed.run();
         });
     }
