@@ -75,6 +75,12 @@ Five sequencers at 2,000/s on a busy shared machine, with `bin/audit` recording.
 
 In the simulator, a sequencer that is elected within a second of its own start admits nothing for the rest of that second, because it waits for the replicas' next reports. That is so for three too.
 
+## The order of concurrent changes
+
+A random test of the repair planner found three of five voters in one zone in 8 of 2,000 runs: growth to five had promoted a zone's new sequencer and its replacement before another zone's learner.
+A learner now waits if it would give its zone a majority. `SequencerPlacementTest` then visited every state that commands and steps reach, and found a second case:
+removing a learner during a replacement could leave a group of three with two voters in one zone, whose leaving voter then never left. That removal is now refused.
+
 ## Early commit
 
 A follower of three commits with its own copy and the leader's. Sending every acknowledgement to every voter would keep that half round trip for five, at 12 more messages a batch; it was not built.

@@ -20,4 +20,4 @@ The simulator confirms this with one FX transfer, and one EUR transfer that spen
 **Fix.** When a replica deletes a segment that some ledger has not archived yet, it keeps the outcomes that it shares with each other ledger in memory: the last 10 s for each (`RetainedOutcomes`). A lost ledger's stay, because no later ones follow.
 Keeping the segment instead would pin every later one, since deletion removes a prefix. Digests for these transfers would cost ordered ids 20 B each for good.
 
-**Test.** `ReturnedLedgerTest.freshTransferCommitsDuringAnArchiveOutage` failed before.  The class's other tests are the three controls.
+**Test.** `ReturnedLedgerTest.freshTransferCommitsDuringAnArchiveOutage` failed before.  Three more are the controls, and the case in which the other ledger restarts is expected to fail.

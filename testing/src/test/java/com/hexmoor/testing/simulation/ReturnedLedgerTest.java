@@ -10,6 +10,7 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
@@ -22,17 +23,25 @@ class ReturnedLedgerTest {
     private static final long CUSTOMER = 5_000_000;
     private static final long FIRST_ID = 1L << 40;
 
-    /** The part of the trigger that a case omits. */
+    /** The part of the trigger that a case omits or adds. */
     private enum Control {
         NONE,
         ARCHIVE_ONLINE,
         SEGMENTS_LOCAL,
-        OUTCOME_SYNCED
+        OUTCOME_SYNCED,
+        OTHER_LEDGER_RESTARTED
     }
 
     @Test
     void freshTransferCommitsDuringAnArchiveOutage() {
         checkFreshTransfer(Control.NONE);
+    }
+
+    /** The outcomes of a deleted segment are retained only in memory. */
+    @Test
+    @ExpectedFailure(OUTAGE_PROMISE)
+    void freshTransferCommitsDuringAnArchiveOutageAfterTheOtherLedgerRestarts() {
+        checkFreshTransfer(Control.OTHER_LEDGER_RESTARTED);
     }
 
     @Test
@@ -74,6 +83,12 @@ class ReturnedLedgerTest {
         replicas.forEach(machine -> machine.setTaskDelayNanos(normalDelayNanos));
         cluster.commitTransfers("USD", 3000);
         cluster.runFor(30);
+        if (control == Control.OTHER_LEDGER_RESTARTED) {
+            for (SimulatedMachine replica : cluster.replicas) {
+                cluster.restartMachine(replica, _ -> {});
+                cluster.waitUntilReady(replica);
+            }
+        }
         cluster.context
                 .findMachines(node -> node.role() == Role.RELAY)
                 .forEach(relay -> cluster.restartMachine(relay, _ -> {}));
