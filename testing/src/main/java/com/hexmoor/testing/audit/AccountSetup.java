@@ -4,7 +4,10 @@ import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.OperationBatch;
 import com.hexmoor.client.ResultListener;
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,15 @@ final class AccountSetup implements ResultListener {
         });
         setup.sendBatch();
         setup.acquirePermits(MAX_IN_FLIGHT);
+    }
+
+    /** Opens new accounts, and throws {@link HexmoorException} unless all of them commit. */
+    static void openAccounts(HexmoorClient client, List<? extends LedgerOperation> openings) {
+        for (Result result : client.submitAll(openings).join()) {
+            if (!result.isCommitted()) {
+                throw new HexmoorException(result.code(), "cannot open an account: " + result);
+            }
+        }
     }
 
     @Override

@@ -6,7 +6,6 @@ import static com.hexmoor.testing.history.ExchangeGenerator.PAYER;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.client.LogReader;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.AccessToken;
 import com.hexmoor.protocol.model.AccountRange;
@@ -18,24 +17,29 @@ import com.hexmoor.protocol.model.Status;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.testing.history.AuthorizationHistory;
 import com.hexmoor.testing.history.ExchangeGenerator;
-import com.hexmoor.testing.history.PromiseViolation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Exchanges money under approvals, with scoped tokens alone, and checks the results against the published order. */
-final class ApprovalLoad implements AutoCloseable {
+/** Exchanges money under approvals, with scoped tokens alone, while the approval key rotates, and checks the results against the published order. */
+final class ApprovalLoad implements MemberLoad {
     private static final Duration QUOTE_INTERVAL = Duration.ofMillis(20);
 
-    private record Call(ExchangeGenerator.Exchange exchange, String approval, CompletableFuture<Result> result) {}
+    private static final int QUOTES_PER_KEY = 100;
+
+    private record Call(
+            ExchangeGenerator.Exchange exchange, String approval, long sentNanos, CompletableFuture<Result> result) {}
 
     private final HexmoorClient admin;
     private final ExchangeGenerator generator;
@@ -43,7 +47,16 @@ final class ApprovalLoad implements AutoCloseable {
     private final AccessToken makerToken;
     private final HexmoorClient maker;
     private final HexmoorClient payer;
-    private final long firstPosition;
+    private final HttpGateways http;
+    private final int gatewayCount;
+    private final long callTimeoutNanos;
+    /** The calls that a rotation overlapped or preceded, and that may therefore be forbidden. */
+    private final BitSet endedCallIndexes = new BitSet();
+
+    private List<Result> retries = List.of();
+    private int keyNumber;
+    private int unansweredRotationCount;
+
     private final List<Call> calls = new ArrayList<>();
     private final CompletableFuture<Void> loadEnd;
     private volatile boolean isStopping;
@@ -51,44 +64,62 @@ final class ApprovalLoad implements AutoCloseable {
     /** Opens the accounts, creates the tokens and starts the load. */
     ApprovalLoad(HexmoorClient admin, ClientConfig config, ClientOptions options) {
         this.admin = admin;
+        http = new HttpGateways(config, options.timeout());
+        gatewayCount = config.httpEndpoints().size();
+        callTimeoutNanos = options.timeout().toNanos();
         var random = new SplittableRandom();
         generator = new ExchangeGenerator(random, admin.getLedgers().getCodes(), random.nextLong(1L << 59, 1L << 60));
         generator.recordScopes(authorizations);
-        for (Result result : admin.submitAll(generator.createOpenings()).join()) {
-            if (!result.isCommitted()) {
-                throw new HexmoorException(result.code(), "cannot open an account: " + result);
-            }
-        }
+        AccountSetup.openAccounts(admin, generator.createOpenings());
         makerToken = createToken(MAKER);
         maker = connectMember(config, makerToken, options.withPreferredGateway(0));
         payer = connectMember(
                 config,
                 createToken(PAYER),
                 options.withPreferredGateway(config.endpoints().size() - 1));
-        firstPosition = admin.getHighestPosition();
+
         loadEnd = CompletableFuture.runAsync(
                 this::runLoad,
                 task -> Thread.ofPlatform().name("audit-approvals").daemon().start(task));
     }
 
-    void stopLoad() {
-        isStopping = true;
-        loadEnd.join();
+    @Override
+    public Promise getPromise() {
+        return Promise.APPROVALS;
     }
 
-    /** On a recovered cluster, revokes the maker's token, retries every transfer, and reads the log. */
-    void checkCalls(AuditReport report) {
-        stopLoad();
+    @Override
+    public void requestStop() {
+        isStopping = true;
+    }
+
+    /** Revokes the maker's token, and retries every transfer. */
+    @Override
+    public void finishCalls(AuditReport report, Duration recoveryTimeout) {
+        loadEnd.join();
         calls.forEach(call -> call.result.join());
         HexmoorClient.await(admin.revokeToken(makerToken.id()));
         long endPosition = HexmoorClient.await(admin.readPosition());
-        authorizations.recordEnd(makerToken.id(), endPosition);
-        List<Result> retries = payer.withTimeout(Audit.CONNECT_TIMEOUT)
+        authorizations.recordEnd(getIssuerId(), endPosition);
+        retries = payer.withTimeout(Audit.CONNECT_TIMEOUT)
                 .submitAll(calls.stream()
                         .map(call -> call.exchange.transfer().withApprovals(call.approval))
                         .toList())
                 .join();
-        Map<TransferId, Result> logged = readFirstResults(report);
+        report.addNote("retries with ended approvals="
+                + retries.stream().collect(Collectors.groupingBy(Result::status, Collectors.counting())));
+    }
+
+    @Override
+    public void checkLog(List<LogEntry> log, AuditReport report) {
+        var logged = new HashMap<TransferId, Result>();
+        for (LogEntry entry : log) {
+            if (entry.principal().equals(PAYER)) {
+                logged.putIfAbsent(entry.operation().id(), entry.result());
+                authorizations.checkEntry(entry);
+            }
+        }
+        assignUnansweredRotations();
         for (int index = 0; index < calls.size(); index++) {
             Call call = calls.get(index);
             Result first = call.result.join();
@@ -97,7 +128,8 @@ final class ApprovalLoad implements AutoCloseable {
             boolean isFirstCorrect = first.status().isFinal()
                     ? isSameResult(expected, first)
                     : first.code().isRetryable()
-                            || (first.code() == ResultCode.FORBIDDEN && !call.exchange.isAllowed());
+                            || (first.code() == ResultCode.FORBIDDEN
+                                    && (!call.exchange.isAllowed() || endedCallIndexes.get(index)));
             // The client reports a refusal as unknown if it has resent the operation.
             boolean isRetryCorrect = expected == null
                     ? retry.code() == ResultCode.FORBIDDEN || retry.status() == Status.UNKNOWN
@@ -117,34 +149,58 @@ final class ApprovalLoad implements AutoCloseable {
     @Override
     public void close() {
         try (maker;
-                payer) {
-            stopLoad();
+                payer;
+                http) {
+            requestStop();
+            loadEnd.exceptionally(_ -> null).join();
         }
+    }
+
+    /** A rotation without an answer can commit at any later time, so each one explains the refusals of one call timeout. */
+    private void assignUnansweredRotations() {
+        long explainedUntilNanos = Long.MIN_VALUE;
+        for (int index = 0; index < calls.size(); index++) {
+            Call call = calls.get(index);
+            if (call.exchange.isAllowed()
+                    && call.result.join().code() == ResultCode.FORBIDDEN
+                    && !endedCallIndexes.get(index)) {
+                if (call.sentNanos > explainedUntilNanos && unansweredRotationCount-- > 0) {
+                    explainedUntilNanos = call.sentNanos + callTimeoutNanos;
+                }
+                endedCallIndexes.set(index, call.sentNanos <= explainedUntilNanos);
+            }
+        }
+    }
+
+    /** Sends the rotation once, through HTTP. */
+    private void rotateKey() {
+        IntStream.range(0, calls.size())
+                .filter(index -> !calls.get(index).result.isDone())
+                .forEach(endedCallIndexes::set);
+        try {
+            int gateway = ThreadLocalRandom.current().nextInt(gatewayCount);
+            long position = HexmoorClient.await(http.sendRequest(
+                    gateway, "DELETE", "/v1/approvals/key?", null, json -> HttpGateways.parseLong(json, "position")));
+            authorizations.recordEnd(getIssuerId(), position);
+            keyNumber++;
+        } catch (HexmoorException e) {
+            if (!e.getCode().isRetryable()) {
+                throw e;
+            }
+            unansweredRotationCount++;
+        }
+    }
+
+    private String getIssuerId() {
+        return "key-" + keyNumber;
     }
 
     private static boolean isSameResult(@Nullable Result expected, Result actual) {
         return expected != null && expected.code() == actual.code() && expected.position() == actual.position();
     }
 
-    private Map<TransferId, Result> readFirstResults(AuditReport report) {
-        var results = new HashMap<TransferId, Result>();
-        LogReader log = admin.openLogReader(firstPosition, HexmoorClient.await(admin.readPosition()));
-        while (log.readNext()) {
-            if (log.getPrincipalName().equals(PAYER)) {
-                LogEntry entry = log.createEntry();
-                results.putIfAbsent(entry.operation().id(), entry.result());
-                try {
-                    authorizations.checkEntry(entry);
-                } catch (PromiseViolation violation) {
-                    report.addViolation(Promise.APPROVALS, String.valueOf(violation.getMessage()));
-                }
-            }
-        }
-        return results;
-    }
-
     private void runLoad() {
-        while (!isStopping) {
+        for (int quoteCount = 1; !isStopping; quoteCount++) {
             LockSupport.parkNanos(QUOTE_INTERVAL.toNanos());
             ExchangeGenerator.Quote quote = generator.createQuote(Instant.ofEpochMilli(System.currentTimeMillis()));
             String approval;
@@ -156,10 +212,19 @@ final class ApprovalLoad implements AutoCloseable {
                 }
                 throw e;
             }
+            String issuerId = getIssuerId();
+            if (quoteCount % QUOTES_PER_KEY == 0) {
+                rotateKey();
+                endedCallIndexes.set(
+                        calls.size(), calls.size() + quote.exchanges().size());
+            }
             for (ExchangeGenerator.Exchange exchange : quote.exchanges()) {
-                authorizations.recordApproval(exchange.transfer().id(), MAKER, makerToken.id(), quote.terms());
+                authorizations.recordApproval(exchange.transfer().id(), MAKER, issuerId, quote.terms());
                 calls.add(new Call(
-                        exchange, approval, payer.submit(exchange.transfer().withApprovals(approval))));
+                        exchange,
+                        approval,
+                        System.nanoTime(),
+                        payer.submit(exchange.transfer().withApprovals(approval))));
             }
         }
     }

@@ -4,9 +4,14 @@ import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.testing.history.PromiseViolation;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +60,9 @@ public final class Audit implements AutoCloseable {
     private final LoadGenerator load;
     private final CompletableFuture<Void> loadEnd;
     private final ClientConfig config;
-    private @Nullable ApprovalLoad approvals;
-    private @Nullable HoldLoad holds;
-    private @Nullable EventFollowers events;
-    private @Nullable DelegationLoad delegation;
+    private final long firstPosition;
+    private final List<MemberLoad> memberLoads = new ArrayList<>();
+    private @Nullable AccessLoad access;
 
     /** Opens the accounts and starts the load. Every gateway must be reachable. */
     public Audit(ClientConfig config, Options options, PrintWriter diagnostics) {
@@ -73,7 +77,8 @@ public final class Audit implements AutoCloseable {
                 new SplittableRandom().nextLong(),
                 options.upgradeTime().isZero());
         AccountSetup.openAccounts(client, workload);
-        ClientOptions callOptions = ClientOptions.DEFAULTS.withTimeout(options.callTimeout());
+        firstPosition = client.getHighestPosition();
+        ClientOptions callOptions = getCallOptions();
         submitter = new Submitter(config, callOptions, workload, recording);
         startMillis = System.currentTimeMillis();
         reader = new ReadSender(config, callOptions, workload, recording, startMillis, options.upgradeTime());
@@ -84,23 +89,29 @@ public final class Audit implements AutoCloseable {
 
     /** Adds exchanges under approvals to the load. They need release 3.0.0, and {@link #finish} revokes one of their tokens. */
     public void startApprovals() {
-        approvals = new ApprovalLoad(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()));
+        memberLoads.add(new ApprovalLoad(client, config, getCallOptions()));
     }
 
     /** Adds scoped tokens that follow their events. They need release 3.0.0. */
     public void startEvents() {
-        events =
-                new EventFollowers(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()), workload);
+        memberLoads.add(new EventFollowers(client, config, getCallOptions(), workload));
     }
 
     /** Adds a member_admin, and net settlements by its expiring tokens. They need release 3.0.0. */
     public void startDelegation() {
-        delegation = new DelegationLoad(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()));
+        memberLoads.add(new DelegationLoad(client, config, getCallOptions()));
+    }
+
+    /** Adds scoped tokens that are created, used and revoked. They need release 3.0.0. */
+    public void startAccess() {
+        access = new AccessLoad(client, config, getCallOptions());
+        memberLoads.add(access);
     }
 
     /** Adds holds, their resolutions and reads of their accounts to the load. They need release 3.0.0. */
     public void startHolds() {
-        holds = new HoldLoad(client, config, ClientOptions.DEFAULTS.withTimeout(options.callTimeout()));
+        var holds = new HoldLoad(client, config, getCallOptions(), recording::getSeenPosition);
+        memberLoads.add(holds);
         reader.setHoldAccounts(holds.listAccounts().stream()
                 .map(key -> new Request.AccountKey(client.getLedgers().getIndex(key.ledger()), key.account()))
                 .toList());
@@ -124,18 +135,7 @@ public final class Audit implements AutoCloseable {
                 .retryUntilFinal(FinalRetries.selectKeys(recording), report);
         submitter.close();
         reader.close();
-        if (holds != null) {
-            holds.checkCalls(report, options.recoveryTimeout());
-        }
-        if (approvals != null) {
-            checkApprovals(approvals, report);
-        }
-        if (delegation != null) {
-            delegation.checkCalls(report);
-        }
-        if (events != null) {
-            events.checkEvents(report, options.recoveryTimeout());
-        }
+        checkMemberLoads(report);
         report.addNote(recording.describeCounts());
         recording.reportCalls(report);
         new FinalCheck(client, options.recoveryTimeout(), report, diagnostics)
@@ -149,44 +149,67 @@ public final class Audit implements AutoCloseable {
      */
     public AuditReport checkRestoredCluster(ClientConfig restoredConfig) {
         AuditReport report = new AuditReport();
-        ClientOptions callOptions = ClientOptions.DEFAULTS.withTimeout(options.callTimeout());
+        ClientOptions callOptions = getCallOptions();
         try (var restored = HexmoorClient.connect(restoredConfig, callOptions.withTimeout(CONNECT_TIMEOUT))) {
-            long restoredPosition = HexmoorClient.await(restored.readPosition());
-            report.addNote("restored position=" + restoredPosition + " of " + recording.getSeenPosition());
+            long startPosition = HexmoorClient.await(restored.readPosition());
             Recording calls = recordRestoredCalls(restoredConfig, callOptions, report);
             restore.expectResults(calls, workload);
             new FinalCheck(restored, options.recoveryTimeout(), report, diagnostics)
-                    .checkRestore(calls, restore, restoredPosition);
+                    .checkRestore(calls, restore, startPosition);
+            long restoredPosition = restore.getRestoredPosition();
+            report.addNote("restored position=" + restoredPosition + " of " + recording.getSeenPosition());
+            if (access != null) {
+                access.checkRestoredTokens(restored, restoredPosition, report);
+            }
+            RestoreChecker.checkMarks(submitter.listHistoryMarks(), restoredPosition, restored::checkHistory, report);
         }
         return report;
     }
 
     @Override
     public void close() {
-        ApprovalLoad approvalLoad = approvals;
-        EventFollowers eventFollowers = events;
-        DelegationLoad delegationLoad = delegation;
-        HoldLoad holdLoad = holds;
         try (client;
-                holdLoad;
                 submitter;
-                reader;
-                approvalLoad;
-                delegationLoad;
-                eventFollowers) {
+                reader) {
             stopLoad();
+            memberLoads.forEach(MemberLoad::close);
         }
     }
 
-    private static void checkApprovals(ApprovalLoad approvalLoad, AuditReport report) {
+    private ClientOptions getCallOptions() {
+        return ClientOptions.DEFAULTS.withTimeout(options.callTimeout());
+    }
+
+    private void checkMemberLoads(AuditReport report) {
+        var finishedLoads = new ArrayList<MemberLoad>();
+        for (MemberLoad member : memberLoads) {
+            runCheck(member.getPromise(), report, () -> {
+                member.finishCalls(report, options.recoveryTimeout());
+                finishedLoads.add(member);
+            });
+        }
+        if (!finishedLoads.isEmpty()) {
+            runCheck(Promise.STABLE_RECORDS, report, () -> {
+                List<LogEntry> log = MemberLoad.readEntries(client, firstPosition);
+                finishedLoads.forEach(
+                        member -> runCheck(member.getPromise(), report, () -> member.checkLog(log, report)));
+            });
+        }
+    }
+
+    private void runCheck(Promise promise, AuditReport report, Runnable check) {
+        diagnostics
+                .printf("%tT checking %s%n", LocalTime.now(ZoneOffset.UTC), promise)
+                .flush();
         try {
-            approvalLoad.checkCalls(report);
-        } catch (HexmoorException e) {
-            report.addViolation(Promise.RECOVERY, "the approved transfers cannot be checked: " + e.getMessage());
+            check.run();
+        } catch (PromiseViolation | RuntimeException e) {
+            report.addFailure(promise, e);
         }
     }
 
     private void stopLoad() {
+        memberLoads.forEach(MemberLoad::requestStop);
         load.requestStop();
         loadEnd.join();
     }

@@ -84,8 +84,9 @@ public final class AuditCommand implements Callable<Integer> {
             if (upgradeSecond == 0) {
                 audit.startApprovals();
                 audit.startHolds();
-                audit.startEvents();
                 audit.startDelegation();
+                audit.startAccess();
+                audit.startEvents();
             }
             diagnostics.println("load started");
             Thread.sleep(Duration.ofSeconds(durationSeconds));

@@ -1,6 +1,7 @@
 package com.hexmoor.testing.audit;
 
 import com.hexmoor.cli.verify.Mismatches;
+import com.hexmoor.protocol.model.HexmoorException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 
 /** The number of checks and the violations of each promise. Not thread-safe. */
 public final class AuditReport {
@@ -43,6 +45,14 @@ public final class AuditReport {
 
     void addViolation(Promise promise, String description) {
         getViolations(promise).addMismatch(description);
+    }
+
+    /** Counts a retryable failure, which has outlasted its timeout, against RECOVERY, and any other against promise. */
+    void addFailure(Promise promise, Throwable error) {
+        Throwable cause = error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+        boolean isOutage =
+                cause instanceof HexmoorException failure && failure.getCode().isRetryable();
+        addViolation(isOutage ? Promise.RECOVERY : promise, "while checking " + promise + ": " + cause);
     }
 
     Mismatches getViolations(Promise promise) {

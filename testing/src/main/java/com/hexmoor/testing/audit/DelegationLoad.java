@@ -3,7 +3,6 @@ package com.hexmoor.testing.audit;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.client.LogReader;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.AccessToken;
 import com.hexmoor.protocol.model.AccountOpening;
@@ -22,11 +21,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 
@@ -34,7 +31,7 @@ import java.util.stream.LongStream;
  * A member_admin with a range on every ledger. It opens accounts, and creates tokens that submit net settlements until after their expiry.
  * Both also attempt what they may not do.
  */
-final class DelegationLoad implements AutoCloseable {
+final class DelegationLoad implements MemberLoad {
     private static final String PRINCIPAL = "audit-scheme";
     private static final int MEMBER_COUNT = 300;
     private static final long SCOPE_WIDTH = 1 << 20;
@@ -61,7 +58,7 @@ final class DelegationLoad implements AutoCloseable {
     private final List<AccountRange> scope =
             List.of(new AccountRange("*", firstAccount, firstAccount + SCOPE_WIDTH - 1));
     private final List<String> ledgers;
-    private final long firstPosition;
+
     private final List<Call> calls = new ArrayList<>();
     private final ArrayDeque<AccessToken> usedTokens = new ArrayDeque<>();
     private final CompletableFuture<Void> loadEnd;
@@ -79,35 +76,38 @@ final class DelegationLoad implements AutoCloseable {
                 .flatMap(ledger -> LongStream.range(firstAccount, nextAccount)
                         .mapToObj(account -> new AccountOpening(ledger, account, 1000, 0)))
                 .toList();
-        for (Result result : admin.submitAll(openings).join()) {
-            if (!result.isCommitted()) {
-                throw new HexmoorException(result.code(), "cannot open an account: " + result);
-            }
-        }
+        AccountSetup.openAccounts(admin, openings);
         member = connectMember(
                 HexmoorClient.await(admin.createToken(PRINCIPAL, TokenRole.MEMBER_ADMIN, scope)),
                 Audit.CONNECT_TIMEOUT);
-        firstPosition = admin.getHighestPosition();
+
         loadEnd = CompletableFuture.runAsync(
                 this::runLoad,
                 task -> Thread.ofPlatform().name("audit-delegation").daemon().start(task));
     }
 
-    /** On a recovering cluster, compares every result with the log. */
-    void checkCalls(AuditReport report) {
+    @Override
+    public Promise getPromise() {
+        return Promise.DELEGATION;
+    }
+
+    @Override
+    public void requestStop() {
         isStopping = true;
-        Map<LedgerOperation, Result> logged;
-        try {
-            loadEnd.join();
-            calls.forEach(call -> call.result.join());
-            logged = readFirstResults();
-        } catch (CompletionException e) {
-            report.addViolation(Promise.DELEGATION, String.valueOf(e.getMessage()));
-            return;
-        } catch (HexmoorException e) {
-            report.addViolation(Promise.RECOVERY, "the delegated operations cannot be checked: " + e.getMessage());
-            return;
-        }
+    }
+
+    @Override
+    public void finishCalls(AuditReport report, Duration recoveryTimeout) {
+        loadEnd.join();
+        calls.forEach(call -> call.result.join());
+    }
+
+    @Override
+    public void checkLog(List<LogEntry> log, AuditReport report) {
+        var logged = new HashMap<LedgerOperation, Result>();
+        log.stream()
+                .filter(entry -> entry.principal().equals(PRINCIPAL))
+                .forEach(entry -> logged.putIfAbsent(entry.submittedOperation(), entry.result()));
         int settlementCount = 0;
         for (Call call : calls) {
             Result result = call.result.join();
@@ -140,18 +140,6 @@ final class DelegationLoad implements AutoCloseable {
     public void close() {
         isStopping = true;
         member.close();
-    }
-
-    private Map<LedgerOperation, Result> readFirstResults() {
-        var results = new HashMap<LedgerOperation, Result>();
-        LogReader log = admin.openLogReader(firstPosition, HexmoorClient.await(admin.readPosition()));
-        while (log.readNext()) {
-            if (log.getPrincipalName().equals(PRINCIPAL)) {
-                LogEntry entry = log.createEntry();
-                results.putIfAbsent(entry.submittedOperation(), entry.result());
-            }
-        }
-        return results;
     }
 
     private void runLoad() {

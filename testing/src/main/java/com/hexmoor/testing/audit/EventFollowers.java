@@ -3,7 +3,6 @@ package com.hexmoor.testing.audit;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.client.LogReader;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.AccessToken;
 import com.hexmoor.protocol.model.AccountRange;
@@ -11,35 +10,42 @@ import com.hexmoor.protocol.model.EventPage;
 import com.hexmoor.protocol.model.EventQuery;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.testing.history.EventStream;
 import com.hexmoor.testing.history.ExchangeGenerator;
-import com.hexmoor.testing.history.PromiseViolation;
+import com.hexmoor.testing.history.HoldGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 
-/** Scoped tokens that follow their events during the load, and the check of their pages against the published order. */
-final class EventFollowers implements AutoCloseable {
+/** Scoped tokens that follow their events, and the check of their pages against the published order. Each page has a random limit, and a third of them come from a random gateway through HTTP. */
+final class EventFollowers implements MemberLoad {
+    /** It starts after the load, so its events come from the history and the archive. It is also the resolver of most holds. */
+    private static final String LATE_PRINCIPAL = HoldGenerator.PAYEE;
+
     private static final Duration MAX_WAIT = Duration.ofMillis(500);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     private final HexmoorClient admin;
-    private final long firstPosition;
+    private final HttpGateways http;
+    private final int gatewayCount;
+
     private final List<Follower> followers = new ArrayList<>();
     private volatile boolean isStopping;
 
     /** Creates the tokens and starts to follow. */
     EventFollowers(HexmoorClient admin, ClientConfig config, ClientOptions options, AuditWorkload workload) {
         this.admin = admin;
-        firstPosition = HexmoorClient.await(admin.readPosition()) + 1;
+        http = new HttpGateways(config, options.timeout());
+        gatewayCount = config.httpEndpoints().size();
+        long firstPosition = HexmoorClient.await(admin.readPosition()) + 1;
         LedgerCodes ledgers = admin.getLedgers();
-        List<AccountRange> rareAccounts = List.of(new AccountRange("*", 1L << 59, Long.MAX_VALUE));
+        List<AccountRange> rareAccounts = List.of(new AccountRange("*", FIRST_ACCOUNT, Long.MAX_VALUE));
         List<AccountRange> witnessAccounts = workload.listWitnessAccounts(0).stream()
                 .skip(1)
                 .limit(2)
@@ -53,7 +59,8 @@ final class EventFollowers implements AutoCloseable {
                         TokenRole.READ,
                         rareAccounts,
                         firstPosition,
-                        List.of(ledgers.getCode(0))));
+                        List.of(ledgers.getCode(0))),
+                new EventStream.Reader(LATE_PRINCIPAL, TokenRole.READ, rareAccounts, firstPosition, List.of()));
         for (EventStream.Reader reader : readers) {
             AccessToken token =
                     HexmoorClient.await(admin.createToken(reader.principal(), reader.role(), reader.scope()));
@@ -62,28 +69,34 @@ final class EventFollowers implements AutoCloseable {
                     options.withTimeout(Audit.CONNECT_TIMEOUT)
                             .withPreferredGateway(
                                     followers.size() % config.endpoints().size()));
-            followers.add(new Follower(client.withTimeout(options.timeout()), reader));
+            followers.add(new Follower(client.withTimeout(options.timeout()), http.withToken(token.secret()), reader));
         }
     }
 
-    /** On a recovering cluster, lets each follower catch up within recoveryTimeout, and checks its pages. */
-    void checkEvents(AuditReport report, Duration recoveryTimeout) {
+    @Override
+    public Promise getPromise() {
+        return Promise.EVENTS;
+    }
+
+    @Override
+    public void requestStop() {
         isStopping = true;
+    }
+
+    /** Lets each follower catch up, with at most recoveryTimeout between events. */
+    @Override
+    public void finishCalls(AuditReport report, Duration recoveryTimeout) {
         for (Follower follower : followers) {
-            try {
-                follower.loopEnd.join();
-                follower.catchUp(recoveryTimeout);
-                long lastPosition = HexmoorClient.await(admin.readPosition());
-                LogReader log = admin.openLogReader(firstPosition, lastPosition);
-                follower.stream.checkEvents(Stream.generate(() -> log.readNext() ? log.createEntry() : null)
-                        .takeWhile(Objects::nonNull)
-                        .iterator());
-            } catch (PromiseViolation | CompletionException violation) {
-                report.addViolation(Promise.EVENTS, String.valueOf(violation.getMessage()));
-            } catch (HexmoorException e) {
-                report.addViolation(Promise.RECOVERY, "the events cannot be checked: " + e.getMessage());
-            }
+            follower.loopEnd.join();
+            follower.catchUp(recoveryTimeout);
+        }
+    }
+
+    @Override
+    public void checkLog(List<LogEntry> log, AuditReport report) {
+        for (Follower follower : followers) {
             report.addChecks(Promise.EVENTS, follower.stream.getEventCount());
+            follower.stream.checkEvents(log.iterator());
         }
     }
 
@@ -91,16 +104,19 @@ final class EventFollowers implements AutoCloseable {
     public void close() {
         isStopping = true;
         followers.forEach(follower -> follower.client.close());
+        http.close();
     }
 
     private final class Follower {
         final HexmoorClient client;
+        final HttpGateways memberHttp;
         final EventStream stream;
         final CompletableFuture<Void> loopEnd;
         private EventQuery query;
 
-        Follower(HexmoorClient client, EventStream.Reader reader) {
+        Follower(HexmoorClient client, HttpGateways memberHttp, EventStream.Reader reader) {
             this.client = client;
+            this.memberHttp = memberHttp;
             stream = new EventStream(reader);
             query = new EventQuery(null, reader.fromPosition(), reader.ledgers(), EventQuery.DEFAULT_LIMIT, MAX_WAIT);
             loopEnd = CompletableFuture.runAsync(
@@ -112,15 +128,17 @@ final class EventFollowers implements AutoCloseable {
             long minPosition = HexmoorClient.await(admin.readPosition());
             long deadlineNanos = System.nanoTime() + timeout.toNanos();
             query = query.withMaxWait(Duration.ZERO);
-            while (!readPage(minPosition)) {
-                if (System.nanoTime() - deadlineNanos > 0) {
+            for (int eventCount = stream.getEventCount(); !readPage(minPosition); eventCount = stream.getEventCount()) {
+                if (stream.getEventCount() > eventCount) {
+                    deadlineNanos = System.nanoTime() + timeout.toNanos();
+                } else if (System.nanoTime() - deadlineNanos > 0) {
                     throw new HexmoorException(ResultCode.TIMEOUT, stream.getReader() + " has not caught up");
                 }
             }
         }
 
         private void followEvents() {
-            while (!isStopping) {
+            while (!isStopping && !stream.getReader().principal().equals(LATE_PRINCIPAL)) {
                 readPage(0);
             }
         }
@@ -128,8 +146,16 @@ final class EventFollowers implements AutoCloseable {
         /** Returns whether the reader has caught up. */
         private boolean readPage(long minPosition) {
             try {
-                EventPage page = HexmoorClient.await(client.readEvents(query));
-                stream.recordPage(minPosition, page);
+                ThreadLocalRandom random = ThreadLocalRandom.current();
+                query = query.withLimit(random.nextBoolean() ? random.nextInt(1, 20) : EventQuery.DEFAULT_LIMIT);
+                EventPage page;
+                if (random.nextInt(3) == 0) {
+                    page = HexmoorClient.await(HttpEvents.readEvents(memberHttp, random.nextInt(gatewayCount), query));
+                    stream.recordPageWithoutEntries(minPosition, page);
+                } else {
+                    page = HexmoorClient.await(client.readEvents(query));
+                    stream.recordPage(minPosition, page);
+                }
                 query = query.withCursor(page.nextCursor());
                 return page.caughtUp();
             } catch (HexmoorException e) {

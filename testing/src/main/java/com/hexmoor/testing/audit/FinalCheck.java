@@ -10,6 +10,7 @@ import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.model.HexmoorException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -56,10 +57,10 @@ final class FinalCheck {
         checkReplicas();
     }
 
-    void checkRestore(Recording calls, RestoreChecker restore, long restoredPosition) {
+    void checkRestore(Recording calls, RestoreChecker restore, long startPosition) {
         var reads = new ObservationChecker(calls.listObservations(), executor, report);
         boolean isComplete = replayOrder(record -> {
-            if (record.position <= restoredPosition) {
+            if (record.position <= startPosition) {
                 restore.compareRestored(record, report);
             }
             restore.compareResults(record, report);
@@ -74,13 +75,13 @@ final class FinalCheck {
 
     /** Returns whether the whole published order was read. */
     private boolean replayOrder(Consumer<LogRecord> onRecord) {
-        var order = new OrderVerifier(client, 0, executor, report.getViolations(Promise.SERIAL_ORDER), onRecord);
+        // The replay cannot continue after a failed page, so each page gets the recovery timeout.
+        HexmoorClient logClient = client.withTimeout(Collections.max(List.of(CALL_TIMEOUT, recoveryTimeout)));
+        var order = new OrderVerifier(logClient, 0, executor, report.getViolations(Promise.SERIAL_ORDER), onRecord);
         try {
             long endPosition = callWithRetries(() -> HexmoorClient.await(client.readPosition()));
-            report.addChecks(Promise.SERIAL_ORDER, callWithRetries(() -> {
-                order.verifyThrough(endPosition, diagnostics);
-                return endPosition;
-            }));
+            order.verifyThrough(endPosition, diagnostics);
+            report.addChecks(Promise.SERIAL_ORDER, endPosition);
         } catch (HexmoorException e) {
             report.addViolation(Promise.RECOVERY, "the published order cannot be read: " + e.getMessage());
             return false;
@@ -123,13 +124,11 @@ final class FinalCheck {
     private <T> T callWithRetries(Supplier<T> call) {
         long deadlineNanos = System.nanoTime() + recoveryTimeout.toNanos();
         while (true) {
-            long startPosition = executor.getLastPosition();
+
             try {
                 return call.get();
             } catch (HexmoorException e) {
-                if (executor.getLastPosition() > startPosition) {
-                    deadlineNanos = System.nanoTime() + recoveryTimeout.toNanos();
-                }
+
                 if (!e.getCode().isRetryable() || System.nanoTime() - deadlineNanos > 0) {
                     throw e;
                 }

@@ -7,7 +7,6 @@ import static com.hexmoor.testing.history.PromiseViolation.require;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.client.LogReader;
 import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.AccountKey;
@@ -20,6 +19,7 @@ import com.hexmoor.protocol.model.HoldInfo;
 import com.hexmoor.protocol.model.HoldPage;
 import com.hexmoor.protocol.model.HoldResolution;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Resolution;
 import com.hexmoor.protocol.model.ResolutionResult;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
@@ -48,23 +48,33 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
  * Holds of members with scoped tokens, whose resolutions race with each other and with the expiry. Each attempt goes to a random gateway, through HTTP
- * or the client library, and is repeated until it has an answer. Each payment has its own virtual thread.
+ * or the client library, and is repeated until it has an answer. Each payment has its own virtual thread. Holds that stay open are resolved
+ * later, several in one request, so some are open during every fault.
  */
-final class HoldLoad implements AutoCloseable {
+final class HoldLoad implements MemberLoad {
     private static final Duration PAYMENT_INTERVAL = Duration.ofMillis(10);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
     private static final int MAX_PENDING_PAYMENTS = 200;
+    private static final int MAX_RESOLUTIONS_PER_REQUEST = 20;
+    private static final int MIN_OPEN_HOLDS = 200;
     private static final int MAX_LEDGERS = 4;
     private static final long OPENING_BALANCE = 50_000;
 
     /** One principal's connections. It has a client for each gateway. */
     private record Member(List<HexmoorClient> clients, HttpGateways http) {}
 
+    private record OpenHold(Hold hold, long position) {}
+
     private final HexmoorClient admin;
+    private final LongSupplier seenPosition;
+    /** Guarded by itself. */
+    private final List<OpenHold> openHolds = new ArrayList<>();
+
     private final HoldGenerator generator;
     private final HoldHistory history;
     private final AuthorizationHistory authorizations = new AuthorizationHistory();
@@ -74,14 +84,15 @@ final class HoldLoad implements AutoCloseable {
     private final Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
     private final Semaphore paymentPermits = new Semaphore(MAX_PENDING_PAYMENTS);
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final long firstPosition;
+
     private final CompletableFuture<Void> loadEnd;
     private volatile boolean isStopping;
     private volatile long deadlineMillis = Long.MAX_VALUE;
 
-    /** Opens the accounts, creates the tokens and starts the load. */
-    HoldLoad(HexmoorClient admin, ClientConfig config, ClientOptions options) {
+    /** Opens the accounts, creates the tokens and starts the load. A read must reflect the seenPosition from before it was sent. */
+    HoldLoad(HexmoorClient admin, ClientConfig config, ClientOptions options, LongSupplier seenPosition) {
         this.admin = admin;
+        this.seenPosition = seenPosition;
         var random = new SplittableRandom();
         List<String> ledgers =
                 admin.getLedgers().getCodes().stream().limit(MAX_LEDGERS).toList();
@@ -90,11 +101,7 @@ final class HoldLoad implements AutoCloseable {
         List<AccountOpening> openings = generator.listAccounts().stream()
                 .map(key -> new AccountOpening(key.ledger(), key.account(), OPENING_BALANCE, 0))
                 .toList();
-        for (Result result : admin.submitAll(openings).join()) {
-            if (!result.isCommitted()) {
-                throw new HexmoorException(result.code(), "cannot open an account: " + result);
-            }
-        }
+        AccountSetup.openAccounts(admin, openings);
         membersByPrincipal.put(admin.getPrincipal(), connectMember(config, options));
         for (String principal : List.of(PAYER, PAYEE)) {
             List<AccountKey> accounts = generator.listAccounts(principal);
@@ -106,7 +113,7 @@ final class HoldLoad implements AutoCloseable {
                     .secret();
             membersByPrincipal.put(principal, connectMember(config.withToken(Objects.requireNonNull(secret)), options));
         }
-        firstPosition = admin.getHighestPosition();
+
         loadEnd = CompletableFuture.runAsync(this::runLoad, threads);
     }
 
@@ -114,25 +121,22 @@ final class HoldLoad implements AutoCloseable {
         return generator.listAccounts();
     }
 
-    /** On a recovering cluster, lets every payment finish within recoveryTimeout, and checks all answers against the log. */
-    void checkCalls(AuditReport report, Duration recoveryTimeout) {
+    @Override
+    public Promise getPromise() {
+        return Promise.HOLDS;
+    }
+
+    @Override
+    public void requestStop() {
+        isStopping = true;
+    }
+
+    /** Lets every payment finish within recoveryTimeout, and then resolves the holds that are still open. */
+    @Override
+    public void finishCalls(AuditReport report, Duration recoveryTimeout) {
         finishPayments(recoveryTimeout);
-        for (RuntimeException failure : failures) {
-            boolean isOutage =
-                    failure instanceof HexmoorException cause && cause.getCode().isRetryable();
-            report.addViolation(
-                    isOutage ? Promise.RECOVERY : Promise.HOLDS, "a payment with a hold failed: " + failure);
-        }
-        try {
-            List<LogEntry> log = readLog();
-            checkLog(log);
-            report.addChecks(Promise.HOLDS, holdsById.size());
-            report.addNote(describeLog(log));
-        } catch (PromiseViolation violation) {
-            report.addViolation(Promise.HOLDS, String.valueOf(violation.getMessage()));
-        } catch (HexmoorException e) {
-            report.addViolation(Promise.RECOVERY, "the holds cannot be checked: " + e.getMessage());
-        }
+        startTask(() -> resolveOpenHolds(0)).join();
+        failures.forEach(failure -> report.addFailure(Promise.HOLDS, failure));
     }
 
     @Override
@@ -187,7 +191,7 @@ final class HoldLoad implements AutoCloseable {
                 .map(attempt -> startTask(() -> {
                     LockSupport.parkNanos(
                             (long) Math.pow(1e9, ThreadLocalRandom.current().nextDouble()));
-                    resolveHold(attempt);
+                    resolveHolds(List.of(attempt));
                 }))
                 .toList();
         if (ThreadLocalRandom.current().nextInt(10) == 0) {
@@ -195,12 +199,42 @@ final class HoldLoad implements AutoCloseable {
         }
         races.forEach(CompletableFuture::join);
         boolean isShort = HoldGenerator.isShort(hold.until(), Instant.ofEpochMilli(System.currentTimeMillis()));
-        while (readHold(hold, result.position()).state() == HoldState.HELD && isShort) {
+        while (readHold(hold, result.position()).state() == HoldState.HELD) {
+            if (!isShort) {
+                synchronized (openHolds) {
+                    openHolds.add(new OpenHold(hold, result.position()));
+                }
+                resolveOpenHolds(MIN_OPEN_HOLDS + MAX_RESOLUTIONS_PER_REQUEST);
+                break;
+            }
             pauseForRetry(ResultCode.TIMEOUT, "the hold at position=" + result.position() + " has not expired");
         }
         if (ThreadLocalRandom.current().nextInt(4) == 0) {
             submitHold(hold);
-            attempts.forEach(this::resolveHold);
+            attempts.forEach(attempt -> resolveHolds(List.of(attempt)));
+        }
+    }
+
+    /** Resolves random open holds until at most remainingCount are left. */
+    private void resolveOpenHolds(int remainingCount) {
+        while (true) {
+            var attempts = new ArrayList<HoldGenerator.Attempt>();
+            synchronized (openHolds) {
+                if (openHolds.size() <= remainingCount) {
+                    return;
+                }
+                while (!openHolds.isEmpty() && attempts.size() < MAX_RESOLUTIONS_PER_REQUEST) {
+                    OpenHold open = openHolds.remove(ThreadLocalRandom.current().nextInt(openHolds.size()));
+                    attempts.add(new HoldGenerator.Attempt(
+                            HoldGenerator.getResolver(open.hold),
+                            generator.createResolution(open.hold, open.position),
+                            true));
+                }
+            }
+            attempts.stream()
+                    .collect(Collectors.groupingBy(HoldGenerator.Attempt::principal))
+                    .values()
+                    .forEach(this::resolveHolds);
         }
     }
 
@@ -233,35 +267,55 @@ final class HoldLoad implements AutoCloseable {
         return hold.transfer().withApprovals(approval).withHold(hold.until(), hold.resolver());
     }
 
-    private void resolveHold(HoldGenerator.Attempt attempt) {
-        history.recordRequest(attempt.principal(), attempt.resolution());
-        while (true) {
-            ResolutionResult answer = callWithRetries(
-                    attempt.principal(),
-                    client -> client.resolveHold(attempt.resolution()),
-                    http -> http.resolveHold(attempt.resolution()));
-            ResultCode code = answer.result().code();
-            if (code.isRetryable()) {
-                pauseForRetry(code, attempt + " got " + answer);
-                continue;
+    /** Sends attempts, which have one principal and different holds, in one request, and repeats those without an answer. */
+    private void resolveHolds(List<HoldGenerator.Attempt> attempts) {
+        attempts.forEach(attempt -> history.recordRequest(attempt.principal(), attempt.resolution()));
+        for (List<HoldGenerator.Attempt> pending = attempts; !pending.isEmpty(); ) {
+            List<Resolution> resolutions =
+                    pending.stream().map(HoldGenerator.Attempt::resolution).toList();
+            List<ResolutionResult> answers = callWithRetries(
+                    pending.getFirst().principal(),
+                    client -> client.resolveHolds(resolutions),
+                    http -> http.resolveHolds(resolutions));
+            var unanswered = new ArrayList<HoldGenerator.Attempt>();
+            for (int index = 0; index < pending.size(); index++) {
+                if (answers.get(index).result().code().isRetryable()) {
+                    unanswered.add(pending.get(index));
+                } else {
+                    recordAnswer(pending.get(index), answers.get(index));
+                }
             }
-            require(
-                    attempt.isAllowed()
-                            ? code.getStatus().isFinal()
-                            : code == ResultCode.FORBIDDEN || code == ResultCode.NOT_FOUND,
-                    "the resolver, and only the resolver, resolves a hold",
-                    () -> attempt + " got " + answer);
-            if (attempt.isAllowed()) {
-                history.recordResult(attempt.resolution(), answer);
+            if (!unanswered.isEmpty()) {
+                pauseForRetry(ResultCode.TIMEOUT, pending + " got " + answers);
             }
-            return;
+            pending = unanswered;
+        }
+    }
+
+    private void recordAnswer(HoldGenerator.Attempt attempt, ResolutionResult answer) {
+        ResultCode code = answer.result().code();
+        require(
+                attempt.isAllowed()
+                        ? code.getStatus().isFinal()
+                        : code == ResultCode.FORBIDDEN || code == ResultCode.NOT_FOUND,
+                "the resolver, and only the resolver, resolves a hold",
+                () -> attempt + " got " + answer);
+        if (attempt.isAllowed()) {
+            history.recordResult(attempt.resolution(), answer);
         }
     }
 
     private HoldInfo readHold(Hold hold, long position) {
         String ledger = generator.drawLedger(hold);
+        long minPosition = Math.max(position, seenPosition.getAsLong());
         HoldInfo info = callWithRetries(
                 PAYER, client -> client.readHold(ledger, position), http -> http.readHold(ledger, position));
+        requireFreshRead(info, info.position(), minPosition);
+        require(
+                generator.needsApproval(hold)
+                        || info.heldLegs().equals(hold.transfer().legs()),
+                "the submitter of a hold sees all its legs",
+                info::toString);
         history.recordHold(info);
         return info;
     }
@@ -275,12 +329,21 @@ final class HoldLoad implements AutoCloseable {
                 .orElseThrow()
                 .position();
         for (long afterPosition : List.of(0L, recentPosition)) {
+            long minPosition = seenPosition.getAsLong();
             HoldPage page = callWithRetries(
                     PAYER,
                     client -> client.listHolds(key.ledger(), key.account(), afterPosition, limit),
                     http -> http.listHolds(key, afterPosition, limit));
+            requireFreshRead(page, page.position(), minPosition);
             history.recordPage(key, afterPosition, limit, page);
         }
+    }
+
+    private static void requireFreshRead(Object reply, long position, long minPosition) {
+        require(
+                position >= minPosition,
+                "a read of holds never goes backwards",
+                () -> reply + " is before minPosition=" + minPosition);
     }
 
     private <T> T callWithRetries(
@@ -316,21 +379,14 @@ final class HoldLoad implements AutoCloseable {
         return Objects.requireNonNull(membersByPrincipal.get(principal));
     }
 
-    /** Returns the entries of this load's holds and their resolutions. */
-    private List<LogEntry> readLog() {
-        var entries = new ArrayList<LogEntry>();
-        LogReader log = admin.openLogReader(firstPosition, HexmoorClient.await(admin.readPosition()));
-        while (log.readNext()) {
-            LogEntry entry = log.createEntry();
-            TransferId id = entry.operation().id();
-            if (id != null && holdsById.containsKey(id)) {
-                entries.add(entry);
-            }
-        }
-        return entries;
-    }
-
-    private void checkLog(List<LogEntry> log) {
+    @Override
+    public void checkLog(List<LogEntry> allEntries, AuditReport report) {
+        List<LogEntry> log = allEntries.stream()
+                .filter(entry -> entry.operation().id() != null
+                        && holdsById.containsKey(entry.operation().id()))
+                .toList();
+        report.addChecks(Promise.HOLDS, holdsById.size());
+        report.addNote(describeLog(log));
         history.checkLog(log);
         log.forEach(authorizations::checkEntry);
         Map<Long, LogEntry> entriesByPosition =

@@ -4,8 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Status;
+import com.hexmoor.protocol.model.TransferId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -13,12 +17,16 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +36,16 @@ final class HttpGateways implements AutoCloseable {
     /** Bounds the connections to a paused gateway. */
     private static final int MAX_REQUESTS_PER_GATEWAY = 64;
 
+    private static final String HISTORY_HEADER = "Hexmoor-History";
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final ClientConfig config;
     private final Duration timeout;
     private final HttpClient client;
     private final List<Semaphore> permits;
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService threads;
+    /** The mark with the highest position that a response has had. Each request presents it. */
+    private final AtomicReference<HistoryMark> historyMark;
 
     HttpGateways(ClientConfig config, Duration timeout) {
         this.config = config;
@@ -47,6 +58,40 @@ final class HttpGateways implements AutoCloseable {
         permits = config.httpEndpoints().stream()
                 .map(_ -> new Semaphore(MAX_REQUESTS_PER_GATEWAY))
                 .toList();
+        threads = Executors.newVirtualThreadPerTaskExecutor();
+        historyMark = new AtomicReference<>(HistoryMark.NONE);
+    }
+
+    private HttpGateways(HttpGateways shared, String token) {
+        config = shared.config.withToken(token);
+        timeout = shared.timeout;
+        client = shared.client;
+        permits = shared.permits;
+        threads = shared.threads;
+        historyMark = shared.historyMark;
+    }
+
+    /** Returns a view with another token, which needs no close. */
+    HttpGateways withToken(String token) {
+        return new HttpGateways(this, token);
+    }
+
+    static Result parseResult(JsonNode json) {
+        return new Result(
+                json.hasNonNull("id") ? TransferId.parse(json.required("id").asText()) : null,
+                parseResultCode(json),
+                json.path("position").asLong(),
+                json.has("time") ? Instant.parse(json.required("time").asText()) : null,
+                json.path("leg").asInt(-1),
+                json.path("condition").asInt(-1),
+                json.path("duplicate").asBoolean(),
+                null,
+                json.path("original_position").asLong(),
+                json.has("original_status") ? parseStatus(json.required("original_status")) : null);
+    }
+
+    static Status parseStatus(JsonNode status) {
+        return Status.valueOf(status.asText().toUpperCase(Locale.ROOT));
     }
 
     static long parseLong(JsonNode json, String field) {
@@ -92,12 +137,12 @@ final class HttpGateways implements AutoCloseable {
      */
     <T> CompletableFuture<T> sendRequest(
             int gateway, String target, @Nullable JsonNode body, Function<JsonNode, T> parser) {
-        return sendRequest(gateway, "POST", target, body, parser);
+        return sendRequest(gateway, body == null ? "GET" : "POST", target, body, parser);
     }
 
-    /** Sends body, if it is not null, with the HTTP method bodyMethod. */
+    /** Sends body, if it is not null, with the HTTP method. */
     <T> CompletableFuture<T> sendRequest(
-            int gateway, String bodyMethod, String target, @Nullable JsonNode body, Function<JsonNode, T> parser) {
+            int gateway, String method, String target, @Nullable JsonNode body, Function<JsonNode, T> parser) {
         if (!permits.get(gateway).tryAcquire()) {
             return CompletableFuture.failedFuture(
                     new HexmoorException(ResultCode.GATEWAY_UNAVAILABLE, "too many requests to gateway=" + gateway));
@@ -105,9 +150,15 @@ final class HttpGateways implements AutoCloseable {
         URI uri = URI.create(config.httpEndpoints().get(gateway) + target + "timeout_ms=" + timeout.toMillis());
         HttpRequest.Builder request = HttpRequest.newBuilder(uri)
                 .header("Authorization", "Bearer " + config.token())
-                .timeout(timeout.multipliedBy(2));
-        if (body != null) {
-            request.method(bodyMethod, HttpRequest.BodyPublishers.ofString(body.toString()));
+                .timeout(timeout.multipliedBy(2))
+                .method(
+                        method,
+                        body == null
+                                ? HttpRequest.BodyPublishers.noBody()
+                                : HttpRequest.BodyPublishers.ofString(body.toString()));
+        HistoryMark mark = historyMark.get();
+        if (mark.position() > 0) {
+            request.header(HISTORY_HEADER, mark.toString());
         }
         return CompletableFuture.supplyAsync(() -> parser.apply(fetchResponse(gateway, request.build())), threads);
     }
@@ -129,6 +180,11 @@ final class HttpGateways implements AutoCloseable {
         } finally {
             permits.get(gateway).release();
         }
+        response.headers()
+                .firstValue(HISTORY_HEADER)
+                .map(HistoryMark::parse)
+                .ifPresent(mark -> historyMark.accumulateAndGet(
+                        mark, BinaryOperator.maxBy(Comparator.comparingLong(HistoryMark::position))));
         try {
             JsonNode document = JSON.readTree(response.body());
             if (response.statusCode() != 200) {

@@ -15,6 +15,7 @@ import com.hexmoor.protocol.model.ResolutionResult;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.TransferId;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,22 +33,30 @@ record HttpHolds(HttpGateways gateways, int gateway) {
                 gateway,
                 "/v1/transfers?",
                 body,
-                response -> parseResult(response.required("results").required(0)));
+                response ->
+                        HttpGateways.parseResult(response.required("results").required(0)));
     }
 
-    CompletableFuture<ResolutionResult> resolveHold(Resolution resolution) {
+    CompletableFuture<List<ResolutionResult>> resolveHolds(List<Resolution> resolutions) {
         ObjectNode body = JsonNodeFactory.instance.objectNode();
-        body.putArray("resolutions")
-                .addObject()
-                .put("ledger", resolution.ledger())
-                .put("hold", resolution.hold())
-                .put("transfer_id", resolution.transferId().toString())
-                .put("action", resolution.action().name().toLowerCase(Locale.ROOT))
-                .put("amount", resolution.amount() == 0 ? null : resolution.amount());
-        return gateways.sendRequest(gateway, "/v1/resolutions?", body, response -> {
-            JsonNode json = response.required("results").required(0);
-            return new ResolutionResult(parseResult(json), json.has("hold_state") ? parseState(json) : null);
-        });
+        for (Resolution resolution : resolutions) {
+            body.withArrayProperty("resolutions")
+                    .addObject()
+                    .put("ledger", resolution.ledger())
+                    .put("hold", resolution.hold())
+                    .put("transfer_id", resolution.transferId().toString())
+                    .put("action", resolution.action().name().toLowerCase(Locale.ROOT))
+                    .put("amount", resolution.amount() == 0 ? null : resolution.amount());
+        }
+        return gateways.sendRequest(
+                gateway,
+                "/v1/resolutions?",
+                body,
+                response -> response.required("results")
+                        .valueStream()
+                        .map(json -> new ResolutionResult(
+                                HttpGateways.parseResult(json), json.has("hold_state") ? parseState(json) : null))
+                        .toList());
     }
 
     CompletableFuture<HoldInfo> readHold(String ledger, long position) {
@@ -83,18 +92,6 @@ record HttpHolds(HttpGateways gateways, int gateway) {
                                         parseLong(entry, "hold"), parseUntil(entry), parseLong(entry, "amount")))
                                 .toList(),
                         json.has("next_cursor")));
-    }
-
-    private static Result parseResult(JsonNode json) {
-        return new Result(
-                TransferId.parse(json.required("id").asText()),
-                HttpGateways.parseResultCode(json),
-                json.path("position").asLong(),
-                json.has("time") ? Instant.parse(json.required("time").asText()) : null,
-                json.path("leg").asInt(-1),
-                json.path("condition").asInt(-1),
-                json.path("duplicate").asBoolean(),
-                null);
     }
 
     private static HoldState parseState(JsonNode json) {

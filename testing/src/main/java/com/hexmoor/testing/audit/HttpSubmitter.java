@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.Condition;
 import com.hexmoor.protocol.model.HexmoorException;
@@ -12,12 +13,14 @@ import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.OperationMapper;
+import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Sends and records transfers and account updates through HTTP. One thread submits. */
 final class HttpSubmitter {
@@ -65,18 +68,47 @@ final class HttpSubmitter {
     }
 
     private void submitUpdate(int key, AccountUpdate update, int gateway) {
+        long submission = recording.addBatch(new int[] {key}, Recording.LIBRARY_CONNECTION);
+        recordFailure(submission, 1, sendUpdate(gateways, gateway, update, response -> {
+            recordResult(submission, response);
+            recording.countCalls("HTTP update answered", 1);
+            return response;
+        }));
+    }
+
+    /** Sends a transfer, an opening or an update, and does not record it. */
+    static CompletableFuture<Result> submitOperation(HttpGateways gateways, int gateway, LedgerOperation operation) {
+        if (operation instanceof AccountUpdate update) {
+            return sendUpdate(gateways, gateway, update, HttpGateways::parseResult);
+        }
+        ObjectNode body = JsonNodeFactory.instance.objectNode();
+        String collection = operation instanceof AccountOpening ? "accounts" : "transfers";
+        ObjectNode json = body.putArray(collection).addObject();
+        if (operation instanceof AccountOpening opening) {
+            json.put("ledger", opening.ledger())
+                    .put("account", opening.account())
+                    .put("opening_balance", opening.openingBalance())
+                    .put("overdraft_limit", opening.overdraftLimit());
+        } else {
+            fillJson((Transfer) operation, json);
+        }
+        return gateways.sendRequest(
+                gateway,
+                "/v1/" + collection + "?",
+                body,
+                response ->
+                        HttpGateways.parseResult(response.required("results").required(0)));
+    }
+
+    private static <T> CompletableFuture<T> sendUpdate(
+            HttpGateways gateways, int gateway, AccountUpdate update, Function<JsonNode, T> parser) {
         ObjectNode body = JsonNodeFactory.instance
                 .objectNode()
                 .put("id", update.id().toString())
                 .put("overdraft_limit", update.overdraftLimit())
                 .put("state", Objects.toString(update.state(), null));
         String target = "/v1/ledgers/" + update.ledger() + "/accounts/" + update.account() + "?";
-        long submission = recording.addBatch(new int[] {key}, Recording.LIBRARY_CONNECTION);
-        recordFailure(submission, 1, gateways.sendRequest(gateway, "PATCH", target, body, response -> {
-            recordResult(submission, response);
-            recording.countCalls("HTTP update answered", 1);
-            return response;
-        }));
+        return gateways.sendRequest(gateway, "PATCH", target, body, parser);
     }
 
     /** Gives count submissions the error of call, if it fails. */

@@ -25,6 +25,7 @@ import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /** Converts the HTTP API's log entries to records. It shares no code with the gateway's writer. */
@@ -94,10 +95,11 @@ final class LogEntryParser {
         System.arraycopy(code, 0, operation.text, 0, code.length);
     }
 
-    private static LedgerOperation parseOperation(JsonNode json) {
+    static LedgerOperation parseOperation(JsonNode json) {
         return switch (json.required("type").asText()) {
             case "transfer" -> parseTransfer(json, "legs");
             case "hold" -> parseHold(json, json.required("hold"), List.of());
+            case "post_hold", "void_hold", "expire_hold" -> parseResolution(json);
             case "open_account" ->
                 new AccountOpening(
                         json.required("ledger").asText(),
@@ -158,6 +160,11 @@ final class LogEntryParser {
                         terms.path("resolver").textValue());
     }
 
+    /** An expiry is rounded up to the microsecond. */
+    private static Instant parseExpiry(JsonNode time) {
+        return Instant.parse(time.asText()).plusNanos(999).truncatedTo(ChronoUnit.MICROS);
+    }
+
     private static Transfer parseTransfer(JsonNode json, String legsField) {
         List<Leg> legs = parseLegs(json.required(legsField));
         List<Condition> conditions = json.path("conditions")
@@ -173,9 +180,7 @@ final class LogEntryParser {
                         legs,
                         conditions,
                         json.path("reference").textValue(),
-                        json.has("expires_at")
-                                ? Instant.parse(json.required("expires_at").asText())
-                                : null)
+                        json.has("expires_at") ? parseExpiry(json.required("expires_at")) : null)
                 .withData(json.path("data").textValue())
                 .withOverride(json.path("override").asBoolean());
     }

@@ -21,9 +21,13 @@ public enum Promise {
     VALID_RESPONSES("a valid call gets its answer or a retryable error", "calls"),
     APPROVALS("each debit is within a scope or an approval, and a retry outlasts the approval", "transfers"),
     DELEGATION("a token acts only within its role, its scope and its expiry", "operations"),
+    ACCESS("a token works on every gateway, within its role and scope, as its principal", "calls"),
+    REVOCATION("a revoked token sequences nothing, reads nothing after the lease, and stays revoked", "tokens"),
+    CONFLICT_ORIGINALS("an id_conflict describes the first use of the id by its principal", "conflicts"),
     EVENTS("a cursor gives each event of its token once, in each ledger's order, and nothing else", "events"),
     HOLDS("exactly one resolution of a hold takes effect, and every due hold expires", "holds"),
     RESTORED_PREFIX("a restored cluster has a prefix of the published order", "positions"),
+    HISTORY_MARKS("a history mark is refused exactly if its history is lost", "marks"),
     REPLICAS_AGREE("every replica's accounts equal serial execution", "replicas"),
     RECOVERY("after the faults, every retry is final and every replica answers", "retries");
 

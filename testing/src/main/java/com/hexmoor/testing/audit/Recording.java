@@ -81,6 +81,9 @@ final class Recording implements ResultListener {
     @Override
     public synchronized void onFailure(long submission, ResultCode code, String message) {
         results.set(submission, code == ResultCode.TIMEOUT ? UNKNOWN : REFUSED);
+        if (!code.isRetryable()) {
+            invalidResponses.add("submission " + submission + ": " + code + ": " + message);
+        }
         countResult(code);
     }
 
@@ -111,7 +114,7 @@ final class Recording implements ResultListener {
         }
         ResultCode code = failure.getCode();
         countCalls(call + " " + code, 1);
-        if (!code.isRetryable() && code != ResultCode.GATEWAY_UNAVAILABLE) {
+        if (!code.isRetryable()) {
             invalidResponses.add(call + ": " + code + ": " + failure.getMessage());
         }
         return failure;

@@ -2,10 +2,18 @@ package com.hexmoor.testing.audit;
 
 import com.hexmoor.cli.verify.Fingerprints;
 import com.hexmoor.cli.verify.LogRecord;
+import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.HistoryMark;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.ResultCode;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Checks that a restored cluster's published order starts with that of the original cluster, and holds its results. */
 final class RestoreChecker {
@@ -15,11 +23,47 @@ final class RestoreChecker {
     private final PriorityQueue<RetryResult> results =
             new PriorityQueue<>(Comparator.comparingLong(RetryResult::position));
 
-    void acceptOriginal(LogRecord record) {
-        hashesByPosition.set(record.position, hashRecord(record));
+    private long lastOriginalTimeMillis;
+    private long restoredPosition;
+
+    /** Presents marks of the original cluster through checkHistory. Exactly those after restoredPosition must be refused. */
+    static void checkMarks(
+            List<HistoryMark> marks,
+            long restoredPosition,
+            Function<HistoryMark, CompletableFuture<Void>> checkHistory,
+            AuditReport report) {
+        for (HistoryMark mark : marks) {
+            ResultCode failure = null;
+            try {
+                HexmoorClient.await(checkHistory.apply(mark));
+            } catch (HexmoorException e) {
+                failure = e.getCode();
+            }
+            report.addChecks(Promise.HISTORY_MARKS, 1);
+            if (failure != (mark.position() > restoredPosition ? ResultCode.HISTORY_LOST : null)) {
+                report.addViolation(
+                        Promise.HISTORY_MARKS,
+                        "mark=" + mark + " got failure=" + failure + " at restoredPosition=" + restoredPosition);
+            }
+        }
     }
 
+    void acceptOriginal(LogRecord record) {
+        hashesByPosition.set(record.position, hashRecord(record));
+        lastOriginalTimeMillis = record.timeMillis;
+    }
+
+    /** Returns the last position that {@link #compareRestored} has compared. */
+    long getRestoredPosition() {
+        return restoredPosition;
+    }
+
+    /** Takes the records from before the first call to the restored cluster, which may have submitted expiries by itself. */
     void compareRestored(LogRecord record, AuditReport report) {
+        if (record.operation.type == OperationKind.EXPIRE_HOLD && record.timeMillis > lastOriginalTimeMillis) {
+            return;
+        }
+        restoredPosition = record.position;
         report.addChecks(Promise.RESTORED_PREFIX, 1);
         if (hashesByPosition.get(record.position) != hashRecord(record)) {
             report.addViolation(Promise.RESTORED_PREFIX, "position " + record.position + " differs after the restore");

@@ -7,9 +7,12 @@ import com.hexmoor.client.OperationBatch;
 import com.hexmoor.client.ResendObserver;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.frame.SubmitFrame;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import javax.net.ssl.SSLSocketFactory;
 
@@ -21,6 +24,7 @@ final class Submitter implements AutoCloseable {
     private static final double RETRY_SHARE = 0.01;
     private static final double CONFLICT_SHARE = 0.003;
     private static final double HTTP_SHARE = 0.05;
+    private static final int BATCHES_PER_MARK = 20;
     /** Large enough that a call never blocks the load. */
     private static final long MAX_PENDING_BYTES = 1L << 30;
 
@@ -37,6 +41,7 @@ final class Submitter implements AutoCloseable {
     private final Operation operation = new Operation();
     private final OperationBatch batch = new OperationBatch();
     private final ByteWriter frame = new ByteWriter();
+    private final Set<HistoryMark> historyMarks = new HashSet<>();
     private int nextKey;
     private int connectionCount;
 
@@ -95,6 +100,9 @@ final class Submitter implements AutoCloseable {
                 retriesRefusals(gateway)
                         ? Recording.FIRST_RETRYING_CONNECTION - gateway
                         : Recording.LIBRARY_CONNECTION);
+        if (random.nextInt(BATCHES_PER_MARK) == 0) {
+            historyMarks.add(libraryClients.get(gateway).getHistoryMark());
+        }
         batch.clear();
         for (int index = 0; index < keys.length; index++) {
             workload.fillOperation(keys[index], operation);
@@ -102,6 +110,11 @@ final class Submitter implements AutoCloseable {
         }
         libraryClients.get(gateway).submitBatch(batch, recording);
         return firstSubmission;
+    }
+
+    /** Returns a sample of the marks that the library clients have had. */
+    List<HistoryMark> listHistoryMarks() {
+        return List.copyOf(historyMarks);
     }
 
     /** No result is recorded after this returns. */

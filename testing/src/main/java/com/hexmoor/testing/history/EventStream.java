@@ -22,6 +22,7 @@ import com.hexmoor.protocol.model.Transfer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,8 @@ public final class EventStream {
     /** For each position that a caught-up page had to cover, the number of events through the first such page. */
     private final TreeMap<Long, Integer> eventCountsByCoveredPosition = new TreeMap<>();
 
+    private final Set<Long> positionsWithoutEntry = new HashSet<>();
+
     public EventStream(Reader reader) {
         this.reader = reader;
     }
@@ -76,6 +79,12 @@ public final class EventStream {
         if (page.caughtUp()) {
             eventCountsByCoveredPosition.putIfAbsent(minPosition, events.size());
         }
+    }
+
+    /** Records a page from a protocol that does not give {@link Event#entry}. */
+    public void recordPageWithoutEntries(long minPosition, EventPage page) {
+        page.events().forEach(event -> positionsWithoutEntry.add(event.position()));
+        recordPage(minPosition, page);
     }
 
     /** Throws {@link PromiseViolation} unless the pages match log, the published order from the reader's first position or earlier. */
@@ -154,8 +163,9 @@ public final class EventStream {
                         resolution.isOverdue());
             default -> null;
         };
+        LogEntry visibleEntry = positionsWithoutEntry.contains(entry.position()) ? null : entry;
         return redacted == null
-                ? new Event(entry.position(), time, entry.principal(), entry.operation(), status, entry)
+                ? new Event(entry.position(), time, entry.principal(), entry.operation(), status, visibleEntry)
                 : new Event(entry.position(), time, entry.principal(), redacted, status, null);
     }
 

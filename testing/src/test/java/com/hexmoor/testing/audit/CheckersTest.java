@@ -14,6 +14,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -297,6 +299,26 @@ class CheckersTest {
     void findsAPermanentErrorForAValidCall() {
         recording.addFailure("ReadStatement", new HexmoorException(ResultCode.INVALID_REQUEST, "invalid cursor"));
         assertViolations(Promise.VALID_RESPONSES);
+    }
+
+    @Test
+    void findsAPermanentRefusalOfAValidSubmission() {
+        recording.onFailure(submitKey(9000), ResultCode.HISTORY_LOST, "");
+        assertViolations(Promise.VALID_RESPONSES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, false, false", "6, true, false", "5, true, true", "6, false, true"})
+    void comparesAHistoryMarkWithTheRestoredPosition(long position, boolean isRefused, boolean isViolation) {
+        var report = new AuditReport();
+        RestoreChecker.checkMarks(
+                List.of(new HistoryMark(position, 1)),
+                5,
+                _ -> isRefused
+                        ? CompletableFuture.failedFuture(new HexmoorException(ResultCode.HISTORY_LOST, ""))
+                        : CompletableFuture.completedFuture(null),
+                report);
+        assertThat(report.listViolatedPromises()).isEqualTo(isViolation ? List.of(Promise.HISTORY_MARKS) : List.of());
     }
 
     @Test

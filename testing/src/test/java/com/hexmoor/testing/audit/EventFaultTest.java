@@ -24,6 +24,7 @@ class EventFaultTest {
                 audit.startApprovals();
                 audit.startEvents();
                 audit.startDelegation();
+                audit.startAccess();
                 List<String> gateways = cluster.listNodes(node -> node.role() == Role.GATEWAY);
                 List<String> replicas = cluster.listNodes(node -> node.role() == Role.LEDGER);
                 for (int index = 0; index < gateways.size(); index++) {
@@ -35,6 +36,7 @@ class EventFaultTest {
                 AuditReport report = cluster.checkGuarantees(audit);
                 assertThat(report.getCheckCount(Promise.EVENTS)).isPositive();
                 assertThat(report.getCheckCount(Promise.DELEGATION)).isPositive();
+                assertThat(report.getCheckCount(Promise.ACCESS)).isPositive();
             }
         }
     }
