@@ -85,6 +85,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [http-api](http-api.md) | HTTP as an adapter over the Java client |
 | [token-lease](token-lease.md) | Revocation on an isolated gateway |
 | [token-table-size](token-table-size.md) | A token table for 15,000 members |
+| [opening-shares](opening-shares.md) | A member's share of the account quota survives a restart |
 | [client-failover](client-failover.md) | Retries that keep their order |
 | [gateway-selection](gateway-selection.md) | Leaving a slow gateway |
 | [python-client](python-client.md) | The Python client's protocol and retry rule |

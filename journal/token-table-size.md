@@ -29,6 +29,12 @@ The CPU times are from one thread on a machine with three times more work than c
 overtake the leader's update, so a gateway keeps its last 64 tables. If it lacks the base, it closes the link, because later replies assume the new table.
 
 **Names stay.** A principal without tokens cannot be dropped: records store its number, and under a new number its retries would pay twice. Its name now takes no
-room from the tokens, and is not sent with each change.
+room from the tokens, and is not sent with each change. Three ways to drop it were considered, and none was built.
+
+| Option | Why not |
+|---|---|
+| Drop only the names that no record has | It needs a replicated mark of each principal's first operation, also in the records that a restore takes after the last manifest. A member that has paid would still stay. |
+| Derive the number from the name | Each record grows by 7 bytes or more, and the log still needs the name for its entries |
+| Move the names without tokens to the archive | It would work, for 12 bytes a name. Every creation of a principal, and every read of old entries, would then need the archive. A cluster without one would keep the names anyway. |
 
 **Cost.** Each manifest in the archive still has the whole table, 1.8 MB here, and so does its log entry after a change.

@@ -21,6 +21,17 @@ Two traps:
 Wide and overriding transfers have a tag of their own, so the fast path's decoder is unchanged. `Operation` grows its arrays at the 65th leg, and a history block its buffer at the first such record.
 An override behind an undecided update keeps its flag in the entry's unused maximum, which checkpoints and hashes already cover.
 
-The first plan admitted one wide transfer at a time on each ledger. It proved unnecessary: the admission window and the heap allowance already charge by the leg.
+The first plan admitted one wide transfer at a time on each ledger. It is not built, because the admission window and the heap allowance already charge by the leg.
+A flood confirms that. One principal kept 200,000 legs in flight on one ledger for 10 s, while another sent a transfer every 10 ms there. The floods alternated on a
+local cluster of 13 processes, on a machine with two to three times more work than cores, after one round of warm-up. No transfer failed.
 
-`HoldExecutionTest` compares these with the serial executor while results arrive in any order, across checkpoints. The time of a wide transfer is not measured.
+| Flood | Legs/s | Ledger nodes' CPU for a leg, ns | The other's p50 / p99, ms |
+|---|---|---|---|
+| None | | | 7 / 20 |
+| Two legs | 1.4 and 2.1 million | 1,561 and 1,699 | 25 / 64 and 15 / 34 |
+| 1,024 legs on distinct accounts | 3.9 and 4.5 million | 620 and 585 | 14 / 34 twice |
+| 1,024 legs on two accounts | 6.1 and 8.6 million | 408 and 373 | 13 / 32 and 10 / 27 |
+
+So a wide transfer takes 0.6 ms of CPU on its four copies together, and a flood of them delays others no more than a flood of plain transfers. No reader of events ran.
+
+`HoldExecutionTest` compares these with the serial executor while results arrive in any order, across checkpoints.
