@@ -264,7 +264,7 @@ final class AccessLoad implements MemberLoad {
     /** A fifth of the ids repeat an earlier one of the principal, which makes a conflict. */
     private TransferId createId(AccessToken token) {
         long count = ++idCounts[PRINCIPALS.indexOf(token.principal())];
-        long age = random.nextInt(5) == 0 ? (long) Math.pow(count, random.nextDouble()) : 0;
+        long age = random.nextInt(5) == 0 ? (long) Math.pow((double) count, random.nextDouble()) : 0;
         return new TransferId(firstAccount, count - age);
     }
 

@@ -49,7 +49,6 @@ final class DelegationLoad implements MemberLoad {
 
     private record Call(LedgerOperation operation, Expectation expectation, CompletableFuture<Result> result) {}
 
-    private final HexmoorClient admin;
     private final HexmoorClient member;
     private final ClientConfig config;
     private final ClientOptions options;
@@ -68,7 +67,7 @@ final class DelegationLoad implements MemberLoad {
 
     /** Funds the settlement accounts, creates the member_admin and starts the load. */
     DelegationLoad(HexmoorClient admin, ClientConfig config, ClientOptions options) {
-        this.admin = admin;
+
         this.config = config;
         this.options = options;
         ledgers = admin.getLedgers().getCodes();

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -156,7 +157,7 @@ final class HttpGateways implements AutoCloseable {
                         body == null
                                 ? HttpRequest.BodyPublishers.noBody()
                                 : HttpRequest.BodyPublishers.ofString(body.toString()));
-        HistoryMark mark = historyMark.get();
+        HistoryMark mark = Objects.requireNonNull(historyMark.get());
         if (mark.position() > 0) {
             request.header(HISTORY_HEADER, mark.toString());
         }

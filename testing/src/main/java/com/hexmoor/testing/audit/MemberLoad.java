@@ -20,11 +20,11 @@ interface MemberLoad extends AutoCloseable {
         LogReader log = admin.openLogReader(firstPosition, HexmoorClient.await(admin.readPosition()));
         while (log.readNext()) {
             log.getRecord().decodeOperation(operation);
-            boolean hasMemberAccount =
-                    operation.type == Operation.OPEN_ACCOUNT || operation.type == Operation.UPDATE_ACCOUNT
-                            ? operation.account >= FIRST_ACCOUNT
-                            : Arrays.stream(operation.legAccounts, 0, operation.legCount)
-                                    .anyMatch(account -> account >= FIRST_ACCOUNT);
+            boolean hasNoLegs = operation.type == Operation.OPEN_ACCOUNT || operation.type == Operation.UPDATE_ACCOUNT;
+            boolean hasMemberAccount = hasNoLegs
+                    ? operation.account >= FIRST_ACCOUNT
+                    : Arrays.stream(operation.legAccounts, 0, operation.legCount)
+                            .anyMatch(account -> account >= FIRST_ACCOUNT);
             if (hasMemberAccount || !log.getPrincipalName().equals(admin.getPrincipal())) {
                 entries.add(log.createEntry());
             }
