@@ -89,6 +89,13 @@ class DivergedReplicaTest {
     void replicasThatReceiveAWrongOutcomeOutvoteItsSender() {
         executeOnDivergedReplica(OVERDRAFT);
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
+        requireSurvivorRebuilt();
+    }
+
+    @Test
+    void survivorThatDiffersFromItsShadowCorrectsItself() {
+        executeOnLastCopy(OVERDRAFT);
+        healthy.forEach(machine -> machine.start(NodeFactory::createNode));
         requireSurvivorCorrected();
     }
 
@@ -99,7 +106,7 @@ class DivergedReplicaTest {
         requireOnlyDivergedCorrected();
 
         healthy.getLast().start(NodeFactory::createNode);
-        requireSurvivorCorrected();
+        requireSurvivorRebuilt();
     }
 
     @Test
@@ -142,7 +149,7 @@ class DivergedReplicaTest {
     void wrongOutcomeOnAnotherLedgerDestroysNoCorrectState() {
         executeOnDivergedReplica(FX_OVERDRAFT);
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
-        requireSurvivorCorrected();
+        requireSurvivorRebuilt();
     }
 
     @Test
@@ -159,7 +166,7 @@ class DivergedReplicaTest {
 
     /** timeoutNanos starts 6 s after the submission. */
     private void requireNoOverdraft(long timeoutNanos) {
-        Call call = executeOnDivergedReplica(FX_OVERDRAFT);
+        Call call = executeOnLastCopy(FX_OVERDRAFT);
         cluster.started.requireFinished(timeoutNanos);
         assertThat(call.getLastResult().code()).as(OVERDRAFT_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
     }
@@ -167,17 +174,18 @@ class DivergedReplicaTest {
     @Test
     void ledgerResumesAfterAnotherHasStoredItsWrongOutcome() {
         isTotalConserved = false;
+        executeOnLastCopy(FX_OVERDRAFT);
         requireResumption();
         cluster.auditCluster();
     }
 
     @Test
     void ledgerWithAConservedTotalResumesAfterItsWrongOutcome() {
+        executeOnDivergedReplica(FX_OVERDRAFT);
         requireResumption();
     }
 
     private void requireResumption() {
-        executeOnDivergedReplica(FX_OVERDRAFT);
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
         cluster.runFor(60);
         assertThat(healthy)
@@ -238,7 +246,8 @@ class DivergedReplicaTest {
         SimulatedMachine copy = healthy.getLast();
         cluster.restartWithEmptyDisk(copy);
         cluster.waitUntilReady(copy);
-        assertThat(cluster.findEvents(copy, "snapshot_installed")).isNotEmpty();
+        assertThat(cluster.findEvents(copy, "snapshot_installed")).hasSize(1);
+        assertThat(hasRebuilt(copy)).as("the copy has found the wrong outcome").isTrue();
         assertThat(getBalance(copy)).isEqualTo(BALANCE);
 
         healthy.getFirst().start(NodeFactory::createNode);
@@ -269,7 +278,7 @@ class DivergedReplicaTest {
         healthy.getLast().start(NodeFactory::createNode);
         cluster.runFor(30);
         healthy.getFirst().start(NodeFactory::createNode);
-        requireSurvivorCorrected();
+        requireSurvivorRebuilt();
     }
 
     @Test
@@ -287,7 +296,7 @@ class DivergedReplicaTest {
                 .forEach(relay -> cluster.restartMachine(relay, _ -> {}));
 
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
-        requireSurvivorCorrected();
+        requireSurvivorRebuilt();
     }
 
     @Test
@@ -305,7 +314,7 @@ class DivergedReplicaTest {
 
     @Test
     void namedNodeAnswersFromItsOwnAccountsAtAnOldPosition() {
-        executeOnDivergedReplica(PAYMENT);
+        executeOnLastCopy(PAYMENT);
         assertThat(readOldBalance(""))
                 .as("the balance from the archive's checkpoint")
                 .isEqualTo(BALANCE);
@@ -325,8 +334,15 @@ class DivergedReplicaTest {
         return page.accounts().getFirst().balance();
     }
 
+    /** Like {@link #executeOnLastCopy} without a shadow, so that the replica is still wrong when a sibling returns. */
+    private void executeOnDivergedReplica(Transfer transfer) {
+        ReplicaMemory.disableShadow(diverged);
+        executeOnLastCopy(transfer);
+        assertThat(getBalance(diverged)).isGreaterThan(ERROR_AMOUNT / 2);
+    }
+
     /** The other replicas stop just before the transfer is sequenced. It then leaves the relays' windows. */
-    private Call executeOnDivergedReplica(Transfer transfer) {
+    private Call executeOnLastCopy(Transfer transfer) {
         alterAfterPause();
         long position = diverged.getStatus().position();
         Call call = submitOperation(transfer);
@@ -369,6 +385,12 @@ class DivergedReplicaTest {
         assertThat(healthy).as("the correct replicas keep their state").noneMatch(this::hasRebuilt);
         // Each of the three relays may report the same hash.
         assertThat(cluster.findEvents(diverged, "replica_rebuilding")).hasSizeBetween(1, 3);
+    }
+
+    private void requireSurvivorRebuilt() {
+        requireOnlyDivergedRebuilds();
+        requireCorrectBalances();
+        cluster.auditCluster();
     }
 
     /** A survivor that has stored nothing wrong needs no rebuild, because it computes its state again when its shadow differs. */

@@ -176,18 +176,21 @@ class DivergencePropagationTest {
 
     private static DamageCluster startWithDivergedSurvivor() {
         DamageCluster cluster = startWithStandby();
+        ReplicaMemory.disableShadow(cluster.replicas.getFirst());
         cluster.replicas.subList(1, 4).forEach(SimulatedMachine::pause);
         // The relays still have the paused replicas' hashes at the current position.
         cluster.submitTransfers("EUR", 1);
         alterBalance(cluster.replicas.getFirst(), 1);
-        cluster.commitTransfers("USD", 1);
+        cluster.submitTransfers("USD", 1);
+        cluster.runFor(5);
         cluster.replicas.subList(1, 4).forEach(SimulatedMachine::crash);
-        cluster.commitTransfers("EUR", 2000);
+        cluster.commitIndependentTransfers("EUR", 2000);
+        assertThat(getBalance(cluster.replicas.getFirst())).isEqualTo(Divergence.OPENING_BALANCE + 1);
         return cluster;
     }
 
     private static void copySnapshot(DamageCluster cluster, SimulatedMachine copy) {
-        cluster.commitTransfers("EUR", 1);
+        cluster.commitIndependentTransfers("EUR", 1);
         cluster.restartWithEmptyDisk(copy);
         cluster.runFor(10);
         assertThat(cluster.findEvents(copy, "snapshot_installed")).isNotEmpty();

@@ -13,12 +13,15 @@ import com.hexmoor.server.simulation.SimulatedArchive;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A tail has a duplicate and a conflict, and the archive has lost objects that their id checks need. */
 class LostOriginalRestoreTest {
+    private static final String ID_DIRECTORY = "ledgers/USD/ids/";
+
     private final DamageCluster old = new DamageCluster(RestoredBackupTest.SETTINGS);
     private final SimulatedArchive oldArchive = old.context.getCluster().getArchive();
 
@@ -47,22 +50,33 @@ class LostOriginalRestoreTest {
     @CsvSource({"true, false", "false, true", "true, true"})
     void ledgerLoadsWithoutTheOriginalsObjects(boolean isSegmentLost, boolean areIdFilesLost) {
         Map<String, byte[]> objects = Map.copyOf(oldArchive.getObjects());
+        TreeEntry segment =
+                Objects.requireNonNull(SimulatedRestores.loadTree(oldArchive, 0).findSegmentAt(originalPosition));
+        String segmentKey = segment.objects().getFirst().key();
         if (isSegmentLost) {
-            TreeEntry segment = Objects.requireNonNull(
-                    SimulatedRestores.loadTree(oldArchive, 0).findSegmentAt(originalPosition));
-            oldArchive.delete(segment.objects().getFirst().key());
+            oldArchive.delete(segmentKey);
         }
         if (areIdFilesLost) {
             deleteIdFiles();
         }
         SimulationContext restored = startRestoredCluster();
+        assertThat(listLostKeys(restored))
+                .filteredOn(key -> !areIdFilesLost || !key.startsWith(ID_DIRECTORY))
+                .isEqualTo(isSegmentLost ? List.of(segmentKey) : List.of());
 
         oldArchive.getObjects().putAll(objects);
         requireSameLogAndProgress(restored);
     }
 
+    /** Returns the keys that the copy of the older history would report. The store of restored stays unchanged. */
+    private List<String> listLostKeys(SimulationContext restored) {
+        var target = new SimulatedArchive(new SplittableRandom(1));
+        target.getObjects().putAll(restored.getCluster().getArchive().getObjects());
+        return SimulatedRestores.copyHistory(oldArchive, target);
+    }
+
     private void deleteIdFiles() {
-        assertThat(oldArchive.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/USD/ids/")))
+        assertThat(oldArchive.getObjects().keySet().removeIf(key -> key.startsWith(ID_DIRECTORY)))
                 .isTrue();
     }
 

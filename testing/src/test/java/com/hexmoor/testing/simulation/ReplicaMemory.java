@@ -9,11 +9,13 @@ import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.lifecycle.Replica;
 import com.hexmoor.server.ledger.lifecycle.ReplicaHost;
 import com.hexmoor.server.ledger.shadow.HostingNode;
+import com.hexmoor.server.ledger.shadow.ShadowHost;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.Entry;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.Rank;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.lang.reflect.Field;
 import java.util.Objects;
 import java.util.Optional;
 import org.assertj.core.util.introspection.FieldSupport;
@@ -40,6 +42,19 @@ record ReplicaMemory(Replica replica) {
                                 machine.getRunningProcess().getNode()),
                         ledger)
                 : Optional.empty();
+    }
+
+    /** Keeps machine's present process from starting a shadow, as too small a heap does. A shadow would correct a diverged last copy. */
+    static void disableShadow(SimulatedMachine machine) {
+        ShadowHost host = FIELDS.fieldValue(
+                "shadow", ShadowHost.class, machine.getRunningProcess().getNode());
+        try {
+            Field nextUpdateNanos = ShadowHost.class.getDeclaredField("nextUpdateNanos");
+            nextUpdateNanos.setAccessible(true);
+            nextUpdateNanos.setLong(host, Long.MAX_VALUE);
+        } catch (ReflectiveOperationException cause) {
+            throw new LinkageError("ShadowHost has no writable field nextUpdateNanos", cause);
+        }
     }
 
     private static Optional<ReplicaMemory> findInNode(@Nullable HostingNode node, int ledger) {
