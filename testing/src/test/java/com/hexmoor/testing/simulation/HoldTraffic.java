@@ -81,6 +81,7 @@ final class HoldTraffic {
     private Workload workload;
     private final boolean isEnabled;
     private int pendingCount;
+    private int pendingOpeningCount;
     private boolean needsTokens;
 
     /** It has its own random source, so that a run without holds is unchanged. */
@@ -98,12 +99,13 @@ final class HoldTraffic {
         if (!isEnabled) {
             return;
         }
+        pendingOpeningCount = generator.listAccounts().size();
         generator
                 .listAccounts()
                 .forEach(key -> submitOperation(
                         ADMIN,
                         new AccountOpening(key.ledger(), key.account(), random.drawInt(0, 3) * 500L, 0),
-                        _ -> {}));
+                        _ -> pendingOpeningCount--));
         createToken(PAYER);
         createToken(PAYEE);
         context.setHoldTraffic(this);
@@ -395,6 +397,7 @@ final class HoldTraffic {
     /** Retries until the request is answered. */
     private void sendRequest(String principal, Request request, Consumer<Reply> onReply) {
         pendingCount++;
+        boolean mayPrecedeOpening = pendingOpeningCount > 0 && request instanceof Request.ListHolds;
         getConnection(principal).sendRequest(request, TIMEOUT_MILLIS, reply -> {
             pendingCount--;
             context.getScheduler().trace(() -> "client " + principal + " " + request + " -> " + reply);
@@ -403,7 +406,9 @@ final class HoldTraffic {
                 return;
             }
             require(
-                    reply == null || ((Reply.Failure) reply).code().isRetryable(),
+                    !(reply instanceof Reply.Failure failure)
+                            || failure.code().isRetryable()
+                            || (mayPrecedeOpening && failure.code() == ErrorCode.NOT_FOUND),
                     "a valid request is accepted",
                     () -> request + " got " + reply);
             scheduleTask(drawRetryDelay(), () -> sendRequest(principal, request, onReply));
