@@ -1,5 +1,6 @@
 package com.hexmoor.cli.command;
 
+import com.hexmoor.cli.io.TextFiles;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.json.JsonOutput;
@@ -9,6 +10,7 @@ import com.hexmoor.protocol.model.EventQuery;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
 import java.io.IOException;
+import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -82,8 +84,14 @@ public final class EventsCommand extends FollowingCommand {
         checkOption(firstPosition == null || cursor == null, "--from and --cursor exclude each other");
         String firstCursor = cursor;
         if (cursorFile != null && Files.exists(cursorFile)) {
-            firstCursor = Files.readString(cursorFile).strip();
+            try (Reader reader = TextFiles.openReader(cursorFile)) {
+                firstCursor = reader.readAllAsString().strip();
+            }
         }
+        checkOption(
+                cursorFile == null
+                        || Files.isDirectory(cursorFile.toAbsolutePath().getParent()),
+                "the directory of --cursor-file does not exist");
         checkOption(firstCursor == null || !firstCursor.isEmpty(), "the cursor in --cursor or --cursor-file is empty");
         return new EventQuery(
                 firstCursor,
