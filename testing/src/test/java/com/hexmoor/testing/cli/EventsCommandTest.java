@@ -37,6 +37,9 @@ class EventsCommandTest {
         runEvents("--cursor", "abc", "--from", 1).assertFailure("exclude each other");
         runEvents("--ledgers", "XYZ").assertFailure("XYZ");
         runEvents("--cursor-file", Files.createFile(directory.resolve("empty"))).assertFailure("is empty");
+        runEvents("--cursor-file", Files.writeString(directory.resolve("mark"), "\uFEFF\r\n"))
+                .assertFailure("is empty");
+        runEvents("--cursor-file", directory.resolve("absent/cursor")).assertFailure("the directory of --cursor-file");
     }
 
     private static CommandRun runEvents(Object... options) {

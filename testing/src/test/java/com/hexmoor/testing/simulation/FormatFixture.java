@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.migration.MigrationContext;
 import com.hexmoor.migration.NodeMigration;
@@ -29,6 +30,7 @@ import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -85,17 +87,21 @@ record FormatFixture(Path directory) {
                         .<LedgerOperation>mapToObj(number -> new AccountOpening("USD", number, number, 7))
                         .toList());
         context.requireProgress("accounts open", TIMEOUT_NANOS, workload::isFinished, workload::describeUnfinished);
+        Version4Content content = Version4Content.create(context, workload);
+        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(getClientFile(), content);
+        content.submitOperations(context, 0);
         for (int round = 0; round < 6; round++) {
             // The last rounds change few accounts, so their checkpoints are increments.
             workload.scheduleTraffic(round < 4 ? 70 : 3, SECOND / 10);
             context.getScheduler().runFor(SECOND);
         }
         context.requireProgress("traffic finishes", TIMEOUT_NANOS, workload::isFinished, workload::describeUnfinished);
+        content.submitOperations(context, 1);
         // The first statement writes the history's summary files.
         new FinalAudit(context, workload.getAdmin()).sendRequests(createStatementRequests());
 
         context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::pause);
-        List<String> ledgers = context.getLedgers().getCodes();
+        List<String> ledgers = workload.getAccounts().getLedgers();
         workload.submitOperations(
                 workload.getAdmin(),
                 Stream.<LedgerOperation>generate(() ->
@@ -204,6 +210,14 @@ record FormatFixture(Path directory) {
             }
         }
         return contents;
+    }
+
+    Version4Content readVersion4Content() throws IOException {
+        return new ObjectMapper().readValue(getClientFile(), Version4Content.class);
+    }
+
+    private File getClientFile() {
+        return directory.resolve("client-values.json").toFile();
     }
 
     Path getOrderFile() {

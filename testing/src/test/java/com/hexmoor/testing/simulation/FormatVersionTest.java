@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.HoldResolution;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
@@ -26,6 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Opens the committed files of each released format. A failure means that an upgrade would lose or rebuild data. */
 class FormatVersionTest {
     private static final Path FIXTURES = Path.of(System.getProperty("hexmoor.checkout"), "testing/src/test/fixtures");
+
+    /** The simulated wall clock starts again where the fixture's did, and must pass the last batch's time. */
+    private static final long FIXTURE_AGE_NANOS = 60 * SECOND;
 
     @Test
     void readsVersion1() throws IOException {
@@ -77,7 +81,26 @@ class FormatVersionTest {
         var fixture =
                 new FormatFixture(name == null ? temporaryDirectory : Files.createDirectory(FIXTURES.resolve(name)));
         fixture.writeFiles();
+        verifyVersion4(fixture);
+    }
+
+    private static void verifyVersion4(FormatFixture fixture) throws IOException {
         verifyFixture(fixture);
+        Version4Content content = fixture.readVersion4Content();
+
+        SimulationContext restarted = fixture.loadFiles();
+        restarted.getScheduler().runFor(FIXTURE_AGE_NANOS);
+        List<LogEntry> order = FormatFixture.startAndReadOrder(restarted);
+        Version4Content.verifyLayout(restarted);
+        content.verifyCluster(restarted, order);
+
+        SimulationContext stopped = fixture.loadFiles();
+        stopped.getScheduler().runFor(FIXTURE_AGE_NANOS);
+        SimulationContext restored =
+                SimulatedRestores.restoreCluster(stopped, stopped.getCluster().getArchive());
+        List<LogEntry> restoredOrder = FormatFixture.startAndReadOrder(restored);
+        assertThat(restoredOrder).isEqualTo(order.subList(0, order.size() - FormatFixture.UNDECIDED_COUNT));
+        content.verifyCluster(restored, restoredOrder);
     }
 
     private static void verifyFixture(FormatFixture fixture) throws IOException {
@@ -90,14 +113,14 @@ class FormatVersionTest {
 
     /** Starts the stopped cluster of context, repeats every operation of order, and audits the result. */
     static void verifyCluster(SimulationContext context, List<LogEntry> order) {
-        // The simulated wall clock starts again where the fixture's did, and must pass the last batch's time.
-        context.getScheduler().runFor(60 * SECOND);
+        context.getScheduler().runFor(FIXTURE_AGE_NANOS);
         verifyReplicasAlone(context);
 
         // The audit requires each published operation to have been submitted before any client saw its position.
         listSubmitted(order)
                 .forEach(entry -> context.getHistory()
                         .recordSubmission(ClientHistory.UNORDERED, entry.principal(), entry.submittedOperation()));
+        Version4Content.recordApprovals(context, order);
         new Supervisor(context).restoreAll();
         var workload = new Workload(context);
 
@@ -135,7 +158,9 @@ class FormatVersionTest {
     }
 
     private static Stream<LogEntry> listSubmitted(List<LogEntry> order) {
-        return order.stream().filter(entry -> !(entry.operation() instanceof LedgerCreation));
+        return order.stream()
+                .filter(entry -> !(entry.operation() instanceof LedgerCreation))
+                .filter(entry -> !(entry.submittedOperation() instanceof HoldResolution));
     }
 
     /** With no peer to copy from, each USD replica must recover its undecided transfers from its own files. */
