@@ -50,7 +50,7 @@ Two standbys stay the default, because a shadow alone [missed](last-copy.md) the
 | Each duty cycle compared each ledger's committed roots field by field. | An unchanged reply keeps its instance. | 1% of all CPU at 60,000/s before; absent from later profiles |
 | Every checkpoint read the whole unsealed segment for its digest. | The scan continues where the last one ended. | It took 3.3 to 3.8%. All of certified state now takes 4.0 to 4.6%. |
 
-## The held targets at 200,000/s
+## Latency and faults at 200,000/s
 
 Each is one verified run of `bin/scenario` with 1 million accounts. `tight-makers` ran for 60 s with a p50 of 6.7 ms and a p99 of 30 ms, and every replica equalled the replay.
 

@@ -11,7 +11,7 @@ again at the same position, and `status` reported no problem. An election withou
 |---|---|
 | Wait if both other logs end before the candidate's commit index | Not built. One emptied disk beside one lagging sequencer looks the same, and that case is within the fault model, so it must need no operator. |
 | Wait if two voters have empty logs | Not built. A sequencer that crashed between its first vote and its first entry has lost nothing, and one that was emptied and then received a few entries has. |
-| A marker file from a start on an empty disk until the sequencer is trusted, or votes in a new log's first election | Chosen. It survives restarts and a partial catch-up. `LostMajorityTest` covers it, and the drill on real processes no longer pays twice. |
+| A marker file from a start on an empty disk until the sequencer is trusted, or votes in a new log's first election | Chosen. It survives restarts and a partial catch-up. `LostMajorityTest` covers it, and the run on real processes no longer pays twice. |
 
 The consent could not be a request with an admin token, because no token is verified without a leader. A setting would stay in place for the next loss. So the waiting
 candidate creates a file, `recover` renames it, and the election or a restart deletes it. Consent cannot be given in advance.

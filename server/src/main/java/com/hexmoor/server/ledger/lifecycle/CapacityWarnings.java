@@ -66,7 +66,7 @@ public final class CapacityWarnings {
         Predicate<LedgerFigures> awaitsConfirmation = ledger -> ledger.confirmationWaitNanos > MAX_ARCHIVE_LAG_NANOS;
         addWarning(
                 warnings,
-                "uploaded segments wait for a second replica's confirmation, so the disk grows; records copied from a sibling may need all three replicas to run and agree",
+                "uploaded segments wait for a second replica's confirmation, so the disk grows",
                 ledgers,
                 awaitsConfirmation);
         addWarning(
