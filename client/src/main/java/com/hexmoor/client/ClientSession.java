@@ -107,6 +107,15 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         return !calls.isEmpty() || !firstConnection.isDone() || connector.needsTicks();
     }
 
+    /** Returns whether the only unanswered call is a read of events that has been sent. */
+    boolean awaitsOnlyEvents() {
+        if (calls.hasBatches() || calls.getRequests().size() != 1) {
+            return false;
+        }
+        PendingRequest pending = calls.getRequests().iterator().next();
+        return pending.isInFlight && pending.request instanceof Request.ReadEvents;
+    }
+
     void addBatch(PendingBatch batch) {
         nowNanos = clock.getAsLong();
         disconnectIfIdleAndStalled();

@@ -26,12 +26,16 @@ final class Dispatcher {
     /** How far an operation's deadline may be from that of the batch which it joins. */
     private static final long MAX_DEADLINE_SKEW_NANOS = TimeUnit.MILLISECONDS.toNanos(GatewayConnector.TICK_MILLIS);
 
+    /** A gateway has an in-process client for each of thousands of waiting readers, and enforces their deadlines itself. */
+    private static final long SLOW_TICK_MILLIS = 1000;
+
     private static final int TYPICAL_OPERATION_BYTES = 64;
     private static final Future<?> NO_PREREQUISITE = CompletableFuture.completedFuture(true);
     private static final Refusal DEFERRED = new Refusal(
             ResultCode.SEQUENCER_UNAVAILABLE, "the deadline passed before a sequencer confirmed the list of ledgers");
 
     private final EventExecutor executor;
+    private final boolean isInProcess;
     private final MemoryBudget budget;
     private final ClientSession session;
     private final ConflictLookups conflicts = new ConflictLookups(this);
@@ -45,10 +49,12 @@ final class Dispatcher {
     // Executor only.
     private final DeferredBatches deferred = new DeferredBatches(this::addDeferredBatch);
     private boolean isTickScheduled;
+    private boolean isSlowTickScheduled;
     private boolean isSessionClosed;
 
     Dispatcher(GatewayTransport transport, EventExecutor executor, String token, ClientOptions options) {
         this.executor = executor;
+        isInProcess = transport.isInProcess();
         int firstGateway = options.preferredGateway() == ClientOptions.RANDOM_GATEWAY
                 ? ThreadLocalRandom.current().nextInt()
                 : options.preferredGateway();
@@ -292,9 +298,22 @@ final class Dispatcher {
     }
 
     private void scheduleTick() {
-        if (!isTickScheduled && session.hasPendingCalls()) {
+        if (isTickScheduled || !session.hasPendingCalls()) {
+            return;
+        }
+        if (!isInProcess || !session.awaitsOnlyEvents()) {
             isTickScheduled = true;
             executor.schedule(this::runTick, GatewayConnector.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        } else if (!isSlowTickScheduled) {
+            isSlowTickScheduled = true;
+            executor.schedule(this::runSlowTick, SLOW_TICK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void runSlowTick() {
+        isSlowTickScheduled = false;
+        if (!isTickScheduled) {
+            runTick();
         }
     }
 

@@ -15,6 +15,11 @@ public interface GatewayTransport {
     /** Offers the cluster's gateways, as host:port. The transport may append those that it lacks to its own. */
     default void addGateways(List<String> advertisedEndpoints) {}
 
+    /** Returns whether the gateway is in this process, so that a connection cannot fail silently. */
+    default boolean isInProcess() {
+        return false;
+    }
+
     /** Starts a connection. Frames may be sent at once. The listener is never called from inside this method. */
     Connection connect(int gatewayIndex, Listener listener);
 

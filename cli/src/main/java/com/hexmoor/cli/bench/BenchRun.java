@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** One instance's part of a benchmark: opening the accounts, the load, and the verification. */
 final class BenchRun {
     private static final double RATE_PER_THREAD = 500_000;
-    private static final double PAYMENTS_PER_PAYEE_THREAD = 50_000;
+    private static final double PAYMENTS_PER_PAYEE_THREAD = 25_000;
     private static final int DEFAULT_MEMBER_COUNT = 100;
 
     /** How long the members' tokens outlast the load, if the run ends without revoking them. */

@@ -32,6 +32,7 @@ import com.hexmoor.server.gateway.read.TokenAdministration;
 import com.hexmoor.server.gateway.retry.RetryLookups;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.gateway.sequencing.TokenExpiry;
+import com.hexmoor.server.gateway.submission.HoldDeadlines;
 import com.hexmoor.server.gateway.submission.OutcomeListener;
 import com.hexmoor.server.gateway.submission.OutcomeTracker;
 import com.hexmoor.server.gateway.submission.RetryFilter;
@@ -138,7 +139,18 @@ public final class GatewayNode implements Node {
                 eventService::readEvents);
         var approvals = new ApprovalFilter(runtime, sequencer, admission, output, requests::runRequest);
         submissions = new SubmissionHandler(
-                runtime, settings, sequencer, admission, window, tracker, retries, approvals, probes, output, ticks);
+                runtime,
+                settings,
+                sequencer,
+                admission,
+                window,
+                tracker,
+                retries,
+                approvals,
+                probes,
+                new HoldDeadlines(runtime, sequencer, eventService::estimateDelayNanos),
+                output,
+                ticks);
         queues = new SubmissionQueues(runtime, settings, admission, submissions, output);
         connections = new ClientConnections(
                 runtime,
@@ -219,7 +231,7 @@ public final class GatewayNode implements Node {
         deadlineNanos = Math.min(deadlineNanos, Math.min(lookups.doWork(nowNanos), retries.doWork(nowNanos)));
         deadlineNanos = Math.min(deadlineNanos, tracker.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, balanceReads.doWork(nowNanos));
-        deadlineNanos = Math.min(deadlineNanos, eventService.doWork(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, eventService.doWork(nowNanos, queues.isCongested(nowNanos)));
         deadlineNanos = Math.min(deadlineNanos, queryService.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, output.doWork(nowNanos));
         return Math.min(Math.min(deadlineNanos, expiryNanos), timers.getNextDeadline());
@@ -275,8 +287,8 @@ public final class GatewayNode implements Node {
 
     private void drainWork(long deadlineNanos, Runnable onStopped) {
         long nowNanos = runtime.getNanoTime();
-        boolean isDrained = nowNanos >= deadlineNanos
-                || (queues.isEmpty() && admission.getOperationsInFlight() == 0 && requests.isIdle());
+        boolean isDrained =
+                nowNanos >= deadlineNanos || (queues.isEmpty() && admission.isDrained() && requests.isIdle());
         // One more interval after the last result lets the transport deliver it.
         timers.scheduleAt(
                 nowNanos + DRAIN_POLL_NANOS, isDrained ? onStopped : () -> drainWork(deadlineNanos, onStopped));

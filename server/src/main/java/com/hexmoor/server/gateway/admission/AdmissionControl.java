@@ -141,7 +141,8 @@ public final class AdmissionControl {
     /** Returns why operation cannot be admitted now, or null. isCleared says that a probe found that it would not wait. */
     public @Nullable RefusalCause checkOperation(ClientConnection connection, Operation operation, boolean isCleared) {
         RefusalCause cause = isShuttingDown ? shuttingDown : checkAvailability(operation);
-        if (cause == null && connection.fences != null) {
+        // A resolution has no order among the connection's operations, so a refused hold does not fence it.
+        if (cause == null && connection.fences != null && !operation.resolvesHold()) {
             cause = connection.fences.findCause(operation);
         }
         if (cause == null) {
@@ -452,7 +453,7 @@ public final class AdmissionControl {
             return cause;
         }
 
-        if (!window.hasRoom(principal, tightest.costLimit)) {
+        if (!window.hasRoom(principal, tightest.costLimit, operation.resolvesHold())) {
             return isSequencerSlow ? sequencerBacklogged : tightest.backlogged;
         }
         return sequencer.getUnplacedBytes() >= settings.maxUnplacedBytes() ? sequencerBacklogged : null;

@@ -31,6 +31,9 @@ public final class AdmissionWindow {
     /** The window grows in steps of its initial size, so a smaller one would admit operations one at a time. */
     private static final int MIN_INITIAL_COST = 32;
 
+    /** Resolutions may fill the window to this multiple, so under overload they are admitted while new holds wait. */
+    private static final int RESOLUTION_LIMIT_FACTOR = 2;
+
     private static final long CHARGE_INTERVAL_NANOS = 50_000_000;
 
     /** An operation that takes this much longer than the backlog explains waits for a stalled ledger, at no cost. */
@@ -118,8 +121,10 @@ public final class AdmissionWindow {
     }
 
     /** Returns whether the window has room, or principal holds less than an equal share of it or of a small reserve. */
-    boolean hasRoom(PrincipalUsage principal, double limit) {
-        return principal.costInFlight < principalLimit
+    boolean hasRoom(PrincipalUsage principal, double ledgerLimit, boolean isResolution) {
+        double factor = isResolution ? RESOLUTION_LIMIT_FACTOR : 1;
+        double limit = factor * ledgerLimit;
+        return principal.costInFlight < factor * principalLimit
                 && (costInFlight < limit
                         || (double) principal.costInFlight * activePrincipalCount < Math.max(limit, initialCost / 8));
     }

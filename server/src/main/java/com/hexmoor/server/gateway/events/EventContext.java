@@ -25,7 +25,7 @@ record EventContext(
         Timers timers,
         BackgroundQueue chunkQueue,
         FairBudget<Long> budget,
-        FairQueue<Long, EventRead> turns,
+        FairQueue<Long, EventTurn> turns,
         PagePacer pacer,
         EventMetrics metrics) {
     /** A smaller part takes less time on the node thread than its handoff would. */

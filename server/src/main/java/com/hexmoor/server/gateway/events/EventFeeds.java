@@ -31,6 +31,10 @@ final class EventFeeds {
         return feeds.get(ledger);
     }
 
+    long getDelayNanos(int ledger, long nowNanos) {
+        return ledger < feeds.size() ? getFeed(ledger).getDelayNanos(nowNanos) : 0;
+    }
+
     long getRingBytes() {
         return ringBytes;
     }

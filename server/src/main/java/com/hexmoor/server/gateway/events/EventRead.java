@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One unanswered read of events. It runs in turns, each of which either replies, or advances the cursor past positions without
  * events. A read that does not wait for events first lets its feeds reach targetPosition, so that it sees earlier results.
  */
-final class EventRead {
+final class EventRead implements EventTurn {
     private static final int OBJECT_BYTES = 1024;
     private static final int BYTES_PER_LEDGER = 64;
 
@@ -57,7 +57,7 @@ final class EventRead {
     /** Whether only the timer may start the first turn. */
     private boolean isPaced;
 
-    private FairQueue.@Nullable Entry<Long, EventRead> turn;
+    private FairQueue.@Nullable Entry<Long, EventTurn> turn;
     private Timers.@Nullable Timer timer;
 
     EventRead(
@@ -127,8 +127,8 @@ final class EventRead {
         }
     }
 
-    /** Runs the turn that the queue has started, and returns the number of records that it decoded. */
-    int runTurn(EventPageWriter.Scratch scratch, long nowNanos) {
+    @Override
+    public int runTurn(EventPageWriter.Scratch scratch, long nowNanos) {
         removeTurn();
         if (failIfUnauthorized()) {
             return 0;

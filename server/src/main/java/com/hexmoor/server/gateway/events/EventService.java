@@ -21,6 +21,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ public final class EventService {
 
     private static final int WORK_PER_TURN = 32;
 
+    /** No principal has this number. */
+    private static final long ROUND_MARKER_OWNER = -1;
+
     private final EventContext context;
     private final ReadPositions positions;
     private final EventFeeds feeds;
@@ -48,6 +52,12 @@ public final class EventService {
     private final Map<String, Subscription> subscriptionsByTokenHash = new LinkedHashMap<>();
     private long nextSweepNanos;
     private long nextExpiryNanos;
+    private long lastWorkNanos;
+
+    /** How long the last round of turns took; 0 if no read waits for one. */
+    private long roundNanos;
+
+    private FairQueue.@Nullable Entry<Long, EventTurn> roundMarker;
 
     public EventService(
             NodeRuntime runtime,
@@ -130,10 +140,14 @@ public final class EventService {
         removeSubscriptions(_ -> true);
     }
 
-    /** Runs the reads that have work, and returns when to call again. */
-    public long doWork(long nowNanos) {
+    /** Runs the reads that have work, and returns when to call again. isCongested tells whether operations wait for admission. */
+    public long doWork(long nowNanos, boolean isCongested) {
         if (subscriptionsByTokenHash.isEmpty()) {
             return Long.MAX_VALUE;
+        }
+        lastWorkNanos = nowNanos;
+        if (isCongested) {
+            context.pacer().recordCongestion();
         }
         if (nowNanos >= nextSweepNanos) {
             nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
@@ -145,13 +159,40 @@ public final class EventService {
                     subscription.reads.isEmpty() && nowNanos - subscription.lastUseNanos >= SUBSCRIPTION_IDLE_NANOS);
         }
         for (int work = 0; work < MAX_WORK_PER_CALL; ) {
-            FairQueue.Entry<Long, EventRead> turn = context.turns().startNextTask();
+            FairQueue.Entry<Long, EventTurn> turn = context.turns().startNextTask();
             if (turn == null) {
+                roundNanos = 0;
                 return nextSweepNanos;
             }
             work += WORK_PER_TURN + turn.getTask().runTurn(scratch, nowNanos);
         }
+        startRoundMeasurement(nowNanos);
         return nowNanos;
+    }
+
+    /** Returns how long overload now delays the events of ledger. A slow reader, or one with many reads, adds nothing to it. */
+    public long estimateDelayNanos(int ledger) {
+        return subscriptionsByTokenHash.isEmpty()
+                ? 0
+                : feeds.getDelayNanos(ledger, lastWorkNanos)
+                        + roundNanos
+                        + context.pacer().getIntervalNanos(lastWorkNanos);
+    }
+
+    /** Queues a turn without work, which runs once every waiting principal has had one. */
+    private void startRoundMeasurement(long startNanos) {
+        if (roundMarker == null) {
+            roundMarker = context.turns()
+                    .addTask(
+                            ROUND_MARKER_OWNER,
+                            (_, nowNanos) -> {
+                                context.turns().removeEntry(Objects.requireNonNull(roundMarker));
+                                roundMarker = null;
+                                roundNanos = nowNanos - startNanos;
+                                return 0;
+                            },
+                            1);
+        }
     }
 
     /** A read that waits for events needs no leader. Any other reflects every result that preceded it. */

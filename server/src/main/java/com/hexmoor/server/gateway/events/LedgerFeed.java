@@ -40,6 +40,11 @@ final class LedgerFeed {
     private long startPosition;
 
     private long endPosition;
+
+    /** The duration of the last query whose records were already committed at its start, and until when that counts as the delay. */
+    private long delayNanos;
+
+    private long delayEndNanos;
     private boolean hasAnswer;
     private boolean isUnavailable;
     private boolean isClosed;
@@ -65,6 +70,11 @@ final class LedgerFeed {
     /** Returns whether the last query has failed, other than by waiting on an idle log. */
     boolean isUnavailable() {
         return isUnavailable;
+    }
+
+    /** Returns how late new records now arrive. A feed that waits for a lost ledger has no answers, and so no delay. */
+    long getDelayNanos(long nowNanos) {
+        return nowNanos < delayEndNanos ? delayNanos : 0;
     }
 
     /** Returns whether the ledger is readable and has decided every operation before the ring, so that a read of its history waits for none. */
@@ -127,6 +137,8 @@ final class LedgerFeed {
             return;
         }
         boolean isBehind = endPosition < context.sequencer().getHistory().getCommittedPosition();
+        long startNanos = context.runtime().getNanoTime();
+        delayNanos = isBehind ? delayNanos : 0;
         context.queries()
                 .readEvents(
                         ledger,
@@ -136,14 +148,16 @@ final class LedgerFeed {
                                 AccountRanges.ALL.toScope(ledger, 0),
                                 List.of(),
                                 MAX_PART_BYTES),
-                        new QueryCaller(
-                                TokenTable.SYSTEM_PRINCIPAL,
-                                context.runtime().getNanoTime() + QUERY_TIMEOUT_NANOS,
-                                () -> isClosed),
+                        new QueryCaller(TokenTable.SYSTEM_PRINCIPAL, startNanos + QUERY_TIMEOUT_NANOS, () -> isClosed),
                         reply -> {
                             if (reply instanceof Reply.Records part) {
                                 boolean isFull = part.page().getByteCount() >= MAX_PART_BYTES;
-                                context.buildChunk(ledger, endPosition, part, chunk -> appendChunk(chunk, isFull));
+                                context.buildChunk(ledger, endPosition, part, chunk -> {
+                                    long nowNanos = context.runtime().getNanoTime();
+                                    delayNanos = isBehind ? nowNanos - startNanos : 0;
+                                    delayEndNanos = nowNanos + 2 * delayNanos;
+                                    appendChunk(chunk, isFull);
+                                });
                             } else {
                                 onFailure(isBehind || ((Reply.Failure) reply).code() != ErrorCode.TIMEOUT);
                             }

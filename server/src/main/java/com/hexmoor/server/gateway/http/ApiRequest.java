@@ -34,6 +34,9 @@ public record ApiRequest(
     /** A smaller document takes less time on the I/O thread than its handoff to a worker would. */
     private static final int MAX_INLINE_BYTES = 2048;
 
+    /** The same for writing, which costs less for each byte: 64 elements take about 100 us. */
+    private static final int MAX_INLINE_ELEMENT_COUNT = 64;
+
     /** The typical size of a page's element, in JSON or as objects. */
     static final int ELEMENT_BYTES = 256;
 
@@ -52,7 +55,7 @@ public record ApiRequest(
                             body.reset();
                             return handler.apply(bytes);
                         },
-                        selectExecutor(body.size())))
+                        selectExecutor(body.size() <= MAX_INLINE_BYTES)))
                 .thenCompose(Function.identity());
     }
 
@@ -68,7 +71,7 @@ public record ApiRequest(
             int elementCount, CompletableFuture<T> call, ValueWriter<T> writer) {
         return call.thenApplyAsync(
                 value -> JsonResponses.createObject(value, writer, exchange::reserveJsonChunk),
-                selectExecutor((long) ELEMENT_BYTES * elementCount));
+                selectExecutor(elementCount <= MAX_INLINE_ELEMENT_COUNT));
     }
 
     /** Reserves the result of call as soon as it arrives, because it may then wait for a worker. */
@@ -79,8 +82,8 @@ public record ApiRequest(
         });
     }
 
-    private Executor selectExecutor(long byteCount) {
-        return byteCount <= MAX_INLINE_BYTES ? Runnable::run : exchange::runOnWorker;
+    private Executor selectExecutor(boolean isInline) {
+        return isInline ? Runnable::run : exchange::runOnWorker;
     }
 
     public static HexmoorException createInvalid(String message) {

@@ -59,6 +59,11 @@ final class ClientPool {
         }
 
         @Override
+        public boolean isInProcess() {
+            return true;
+        }
+
+        @Override
         public Connection connect(int gatewayIndex, Listener listener) {
             ClientConnector.Connection link = connector.connect(executor, new ClientConnector.Listener() {
                 @Override

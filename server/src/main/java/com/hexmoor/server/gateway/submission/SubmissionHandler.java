@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.RecordPayload;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.SubmitFrame;
@@ -50,6 +51,7 @@ public final class SubmissionHandler {
     private final RetryFilter retries;
     private final ApprovalFilter approvals;
     private final WaitProbes probes;
+    private final HoldDeadlines holdDeadlines;
     private final ClientOutput output;
     private final Histogram gatewayDurations;
     private final Tick tick;
@@ -79,6 +81,7 @@ public final class SubmissionHandler {
             RetryFilter retries,
             ApprovalFilter approvals,
             WaitProbes probes,
+            HoldDeadlines holdDeadlines,
             ClientOutput output,
             TickIntervals ticks) {
         this.runtime = runtime;
@@ -89,6 +92,7 @@ public final class SubmissionHandler {
         this.retries = retries;
         this.approvals = approvals;
         this.probes = probes;
+        this.holdDeadlines = holdDeadlines;
         this.output = output;
         onClusterChanged();
         gatewayDurations = Histogram.forStage(runtime, "gateway");
@@ -105,9 +109,16 @@ public final class SubmissionHandler {
     /**
      * Admits or refuses up to maxCount items of frame. If mayWait, it stops at one for which the window has no room.
      *
+     * @param backlogNanos how long frame has been queued, without waits for lookups and for a leader
      * @return whether it refused such an item
      */
-    boolean handleItems(ClientConnection connection, QueuedFrame frame, int maxCount, boolean mayWait, long nowNanos) {
+    boolean handleItems(
+            ClientConnection connection,
+            QueuedFrame frame,
+            int maxCount,
+            boolean mayWait,
+            long backlogNanos,
+            long nowNanos) {
         var submission = new Submission(
                 connection,
                 frame.firstOperationNumber,
@@ -155,6 +166,10 @@ public final class SubmissionHandler {
                 break;
             }
             RefusalCause cause = admission.checkOperation(connection, operation, probes.isCleared(frame, nowNanos));
+            if (operation.getHoldEffect() == HoldEffect.RESERVE && (cause == null || cause.allowsWaiting())) {
+                RefusalCause delayCause = holdDeadlines.checkHold(operation, backlogNanos);
+                cause = delayCause == null ? cause : delayCause;
+            }
             if (cause == null) {
                 Submission admitted =
                         OpeningShares.isCounted(token, operation) ? submission.copyForCountedOpenings() : submission;

@@ -28,6 +28,7 @@ public final class SubmissionQueues {
     private static final int MAX_OPERATIONS_PER_CALL = 8192;
 
     private static final long RETRY_INTERVAL_NANOS = 1_000_000;
+    private static final long CONGESTION_NANOS = 10_000_000;
 
     private final NodeRuntime runtime;
     private final GatewaySettings settings;
@@ -47,6 +48,7 @@ public final class SubmissionQueues {
     private long queuedBytes;
     private long queuedOperationCount;
     private long nextRetryNanos;
+    private long congestionEndNanos;
 
     public SubmissionQueues(
             NodeRuntime runtime,
@@ -71,6 +73,11 @@ public final class SubmissionQueues {
 
     public boolean isEmpty() {
         return scheduledConnectionCount == 0;
+    }
+
+    /** Returns whether an operation has just waited longer than the target delay for the window, which precedes refusals. */
+    public boolean isCongested(long nowNanos) {
+        return nowNanos < congestionEndNanos;
     }
 
     /** Handles a SUBMIT frame after its type byte. A frame with broken framing has no effect. */
@@ -168,15 +175,18 @@ public final class SubmissionQueues {
         QueuedFrame frame = connection.queuedFrames.getFirst();
         int firstIndex = frame.nextItemIndex;
         frame.extraWork = 0;
+        long backlogNanos = getBacklogClockNanos(connection) - frame.arrivalBacklogNanos;
+        if (backlogNanos > settings.targetDelayMillis() * GatewaySettings.NANOS_PER_MILLI) {
+            congestionEndNanos = nowNanos + CONGESTION_NANOS;
+        }
         if (!connection.isOpen() || connection.isRevoked) {
             frame.nextItemIndex = frame.itemCount;
         } else if (frame.discardedCount > 0) {
             handler.refuseDiscardedItems(connection, frame);
-        } else if (isQueueLong(connection)
-                && getBacklogClockNanos(connection) - frame.arrivalBacklogNanos > 2 * settings.overloadGraceNanos()) {
+        } else if (isQueueLong(connection) && backlogNanos > 2 * settings.overloadGraceNanos()) {
             // The rest of the frame is refused at once, because even refusing operations one by one does not keep up.
             handler.refuseItems(connection, frame, gatewayBacklogged);
-        } else if (handler.handleItems(connection, frame, TURN_OPERATIONS, mayWait, nowNanos)) {
+        } else if (handler.handleItems(connection, frame, TURN_OPERATIONS, mayWait, backlogNanos, nowNanos)) {
             connection.getUsage().overloadEndNanos = nowNanos + settings.overloadGraceNanos();
         }
         updateLookupWait(connection, frame.awaitsLookup());

@@ -9,12 +9,29 @@ class PagePacerTest {
 
     private final PagePacer pacer = new PagePacer();
     private long nowNanos;
+    private boolean isCongested;
 
     @Test
-    void intervalExistsOnlyAboveTheTargetRate() {
-        assertThat(recordPages(PagePacer.TARGET_PAGES_PER_SECOND / 2)).isZero();
+    void intervalGrowsOnlyAboveTheTargetRate() {
+        assertThat(recordPages(PagePacer.TARGET_PAGES_PER_SECOND / 2)).isEqualTo(PagePacer.MIN_INTERVAL_NANOS);
         assertThat(recordPages(PagePacer.TARGET_PAGES_PER_SECOND * 2)).isEqualTo(PagePacer.MAX_INTERVAL_NANOS);
-        assertThat(recordPages(1)).isZero();
+        assertThat(recordPages(1)).isEqualTo(PagePacer.MIN_INTERVAL_NANOS);
+    }
+
+    @Test
+    void congestionLengthensTheIntervalOnlyAboveItsOwnRate() {
+        isCongested = true;
+        assertThat(recordPages(PagePacer.CONGESTED_PAGES_PER_SECOND / 2)).isEqualTo(PagePacer.MIN_INTERVAL_NANOS);
+        assertThat(recordPages(PagePacer.CONGESTED_PAGES_PER_SECOND * 2))
+                .isEqualTo(PagePacer.MAX_CONGESTED_INTERVAL_NANOS);
+        assertThat(pacer.getIntervalNanos(nowNanos)).isEqualTo(PagePacer.MAX_CONGESTED_INTERVAL_NANOS);
+        assertThat(pacer.getIntervalNanos(nowNanos + 2 * SECOND)).isZero();
+
+        isCongested = false;
+        for (int round = 0; round < 3; round++) {
+            recordPages(PagePacer.TARGET_PAGES_PER_SECOND * 2);
+        }
+        assertThat(recordPages(PagePacer.TARGET_PAGES_PER_SECOND * 2)).isEqualTo(PagePacer.MAX_INTERVAL_NANOS);
     }
 
     /** Returns the interval after two seconds. */
@@ -22,6 +39,9 @@ class PagePacerTest {
         long intervalNanos = 0;
         for (long page = 0; page < 2 * pagesPerSecond; page++) {
             nowNanos += SECOND / pagesPerSecond;
+            if (isCongested) {
+                pacer.recordCongestion();
+            }
             intervalNanos = pacer.recordPage(nowNanos) - nowNanos;
         }
         return intervalNanos;
