@@ -233,7 +233,7 @@ public final class SettingKeys {
     public static final Setting.Derived<Long> BATCH_INTERVAL_MICROS = register(new Setting.Derived<>(
             "batch_interval_micros",
             SettingType.ofLong(0, MAX_INT),
-            "1000, or 200 for each relay of a zone; 2000 on average",
+            "1000, or 200 for each relay of a zone; 2000 to 5000 on average, by load",
             DEVELOPER,
             "The shortest time between batches that are not full."));
 

@@ -301,7 +301,7 @@ public final class Proposer {
             } else {
                 clockRounds.startRound();
             }
-            schedule.recordBatch(nowNanos);
+            schedule.recordBatch(nowNanos, intervalBytes);
             intervalBytes = 0;
         }
         return Long.MAX_VALUE;

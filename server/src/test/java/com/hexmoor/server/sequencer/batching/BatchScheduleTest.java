@@ -34,9 +34,30 @@ class BatchScheduleTest {
     void fullBatchesLeaveNoDebt() {
         BatchSchedule schedule = createSchedule(Map.of());
         for (int index = 0; index < 1000; index++) {
-            schedule.recordBatch(SECOND);
+            schedule.recordBatch(SECOND, 0);
         }
         assertThat(schedule.getDueNanos(0)).isEqualTo(SECOND + 2 * MILLISECOND);
+    }
+
+    @Test
+    void meanIntervalFollowsTheByteRate() {
+        BatchSchedule schedule = createSchedule(Map.of());
+        assertThat(measureIntervalMillis(schedule, SECOND, 16_000_000)).isEqualTo(2);
+        assertThat(measureIntervalMillis(schedule, 3 * SECOND, 32_000_000)).isEqualTo(4);
+        assertThat(measureIntervalMillis(schedule, 5 * SECOND, 100_000_000)).isEqualTo(5);
+        assertThat(measureIntervalMillis(schedule, 7 * SECOND, 1_000_000)).isEqualTo(2);
+        assertThat(measureIntervalMillis(createSchedule(Map.of("batch_interval_micros", "1000")), SECOND, 100_000_000))
+                .isEqualTo(1);
+    }
+
+    /** Returns the last interval of one second of traffic. */
+    private static long measureIntervalMillis(BatchSchedule schedule, long startNanos, long bytesPerSecond) {
+        long intervalNanos = 0;
+        for (long nowNanos = startNanos; nowNanos < startNanos + SECOND; nowNanos += intervalNanos) {
+            schedule.recordBatch(nowNanos, bytesPerSecond * intervalNanos / SECOND);
+            intervalNanos = schedule.getDueNanos(0) - nowNanos;
+        }
+        return Math.round((double) intervalNanos / MILLISECOND);
     }
 
     private static BatchSchedule createSchedule(Map<String, String> settings) {
@@ -49,7 +70,7 @@ class BatchScheduleTest {
         for (long nowNanos = SECOND;
                 nowNanos < SECOND + durationNanos;
                 nowNanos = schedule.getDueNanos(uncommittedCount)) {
-            schedule.recordBatch(nowNanos);
+            schedule.recordBatch(nowNanos, 0);
             batchCount++;
         }
         return batchCount;
