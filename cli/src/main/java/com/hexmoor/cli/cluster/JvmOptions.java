@@ -18,6 +18,12 @@ final class JvmOptions {
     /** A smaller heap would gain too little room for accounts to make up for 64-bit references. */
     private static final long MIN_UNCOMPRESSED_HEAP_BYTES = 36 * 1024 * MEBIBYTE;
 
+    /** The most of a node's share of a host's memory that its heap takes at the start. */
+    private static final double RESERVED_MEMORY_FRACTION = 0.75;
+
+    /** The same in a local cluster, where a page becomes resident only when it is first used. */
+    private static final double LOCAL_INITIAL_MEMORY_FRACTION = 0.15;
+
     private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
     /** A sequencer, relay or gateway counts like a replica with this share of all traffic. */
@@ -54,8 +60,11 @@ final class JvmOptions {
         long heapMebibytes =
                 cluster.settings().getLong(SettingKeys.HEAP_MEBIBYTES, selectHeapBytes(node, share) / MEBIBYTE);
         // A local cluster shares its machine with other programs, and a heap above the node's share is only a limit.
-        boolean reservesHeap =
-                isDedicated || (!node.isLoopback() && heapMebibytes * MEBIBYTE <= 0.75 * memoryBytes * share);
+        boolean reservesHeap = isDedicated || !node.isLoopback();
+        double initialFraction = reservesHeap ? RESERVED_MEMORY_FRACTION : LOCAL_INITIAL_MEMORY_FRACTION;
+        long initialMebibytes = isDedicated
+                ? heapMebibytes
+                : Math.min(heapMebibytes, (long) (initialFraction * memoryBytes * share / MEBIBYTE));
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:+ExitOnOutOfMemoryError",
@@ -66,9 +75,12 @@ final class JvmOptions {
                 "-XX:SweeperThreshold=75",
                 // Less inlining saves compilation, which a cold node takes from its transfers.
                 "-XX:InlineSmallCode=1000"));
-        options.addAll(selectCollector(node, heapMebibytes, reservesHeap));
+        options.addAll(selectCollector(node, heapMebibytes, initialMebibytes, reservesHeap));
         if (IS_LINUX) {
             options.add("-XX:+UseTransparentHugePages");
+            // ZGC warns in the node's log if shared memory has no huge pages.
+            options.add("-Xlog:pagesize=off");
+            options.add("-Xlog:pagesize=off:stderr");
             options.add("-D" + HeapPrefaulter.PROPERTY + "=" + reservesHeap);
         }
         if (node.isLoopback()) {
@@ -89,10 +101,12 @@ final class JvmOptions {
         return options;
     }
 
-    private List<String> selectCollector(NodeConfig node, long heapMebibytes, boolean reservesHeap) {
+    private List<String> selectCollector(
+            NodeConfig node, long heapMebibytes, long initialMebibytes, boolean reservesHeap) {
         if (!node.role().hostsReplicas() && node.role() != Role.RELAY && coreCount > 1) {
             // Every client sees a pause of a gateway or of the leader. The first touch of a page is a pause too.
-            long workingMebibytes = Math.min(heapMebibytes, reservesHeap ? 1024 : 256);
+            long workingMebibytes =
+                    Math.min(heapMebibytes, reservesHeap ? Math.clamp(initialMebibytes, 256, 1024) : 256);
             return List.of(
                     "-XX:+UseZGC",
                     "-Xms" + workingMebibytes + "m",
@@ -102,13 +116,14 @@ final class JvmOptions {
         // Barriers make the dependency graph twice as slow under G1 and ZGC, and the other zones answer during a pause.
         // A relay's backlog is short-lived objects, which each collection copies, so its collections must be rare.
         long youngMebibytes = node.role() == Role.RELAY && reservesHeap
-                ? Math.clamp(heapMebibytes / 5, 16, 400)
+                ? Math.clamp(initialMebibytes / 5, 16, 400)
                 : Math.clamp(heapMebibytes / 16, 16, 256);
         return List.of(
                 "-XX:+UseSerialGC",
                 // Table segments and filter pages live long, and all replicas of a ledger allocate them together.
                 "-XX:PretenureSizeThreshold=" + (node.role() == Role.RELAY ? "16m" : "200k"),
-                "-Xms" + (reservesHeap ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
+                // Each growth beyond this size takes a full collection, on all replicas of a ledger together.
+                "-Xms" + Math.min(heapMebibytes, Math.max(initialMebibytes, 2 * youngMebibytes)) + "m",
                 "-Xmn" + youngMebibytes + "m",
                 // Garbage fills whatever is committed, so the default of 40 lets a node grow to 1.7 times its data.
                 "-XX:MinHeapFreeRatio=15",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.LedgerLists;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import java.util.List;
@@ -47,6 +48,20 @@ class JvmOptionsTest {
                 .isEqualTo(30 * 1024);
         assertThat(parseHeapMebibytes(new JvmOptions(spread, 250 * GIBIBYTE, 8).listOptions(node)))
                 .isEqualTo(150 * 1024);
+    }
+
+    @Test
+    void aHeapAboveTheNodesShareStartsAtThatShare() {
+        ClusterConfig large = new Topology(List.of("USD"), 1, 3, 3)
+                .createCluster(new UUID(0, 0), "", new Settings(Map.of("heap_mebibytes", "24576")));
+        ClusterConfig spread = large.withNodes(large.nodes().stream()
+                .map(node -> node.withAddress(
+                        node.role() == Role.LEDGER || node.role() == Role.RELAY ? "host-" + node.zone() : node.id(),
+                        7400 + node.index()))
+                .toList());
+        assertThat(new JvmOptions(spread, 32 * GIBIBYTE, 8)
+                        .listOptions(spread.findNodes(Role.LEDGER).getFirst()))
+                .contains("-Xmx24576m", "-Xms19660m");
     }
 
     private static int parseHeapMebibytes(List<String> options) {

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  * journal/jvm-settings.md.
  */
 public final class HeapPrefaulter {
-    /** The launcher sets this system property on Linux, when the initial heap is one mapping: under ZGC, or if -Xms equals -Xmx. */
+    /** The launcher sets this system property on Linux, for a node that reserves its initial heap, which is one mapping. */
     public static final String PROPERTY = "hexmoor.prefaultHeap";
 
     private static final Pattern ANONYMOUS_OR_ZGC_MAPPING =
@@ -44,7 +44,7 @@ public final class HeapPrefaulter {
             if (mapping.matches()) {
                 long address = Long.parseUnsignedLong(mapping.group(1), 16);
                 long length = Long.parseUnsignedLong(mapping.group(2), 16) - address;
-                if (mapping.group(3) != null || length >= Runtime.getRuntime().maxMemory()) {
+                if (mapping.group(3) != null || length >= Runtime.getRuntime().totalMemory()) {
                     Thread.ofPlatform().daemon().name("heap-prefault").start(() -> prefaultPages(address, length));
                     return;
                 }
