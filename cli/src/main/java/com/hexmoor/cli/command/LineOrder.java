@@ -13,6 +13,9 @@ final class LineOrder {
     /** The first line since the last sequenced one that ended with a retryable refusal, or 0. */
     private long refusedLineNumber;
 
+    /** Likewise for a line whose status is unknown. */
+    private long unknownLineNumber;
+
     LineOrder(PrintWriter diagnostics) {
         this.diagnostics = diagnostics;
     }
@@ -24,23 +27,30 @@ final class LineOrder {
                 && result.code().isRetryable()) {
             refusedLineNumber = lineNumber;
         }
+        if (unknownLineNumber == 0 && result.status() == Status.UNKNOWN) {
+            unknownLineNumber = lineNumber;
+        }
         if (!result.status().isFinal() || result.duplicate()) {
             return;
         }
         if (refusedLineNumber != 0) {
-            printWarning(refusedLineNumber, "refused", lineNumber);
+            printWarning(refusedLineNumber, "was refused", lineNumber, "was");
             refusedLineNumber = 0;
         }
+        if (unknownLineNumber != 0) {
+            printWarning(unknownLineNumber, "has an unknown status", lineNumber, "may have been");
+            unknownLineNumber = 0;
+        }
         if (result.position() < lastPosition) {
-            printWarning(lastLineNumber, "refused and retried", lineNumber);
+            printWarning(lastLineNumber, "was refused and retried", lineNumber, "was");
         }
         lastLineNumber = lineNumber;
         lastPosition = result.position();
     }
 
-    private void printWarning(long earlierLineNumber, String cause, long lineNumber) {
-        diagnostics.println("warning: line " + earlierLineNumber + " was " + cause + ", so line " + lineNumber
-                + " was sequenced before it");
+    private void printWarning(long earlierLineNumber, String cause, long lineNumber, String verb) {
+        diagnostics.println("warning: line " + earlierLineNumber + " " + cause + ", so line " + lineNumber + " " + verb
+                + " sequenced before it");
         diagnostics.flush();
     }
 }

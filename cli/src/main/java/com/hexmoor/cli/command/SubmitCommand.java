@@ -62,7 +62,7 @@ public final class SubmitCommand extends ClientCommand {
                     };
                     pendingLines.put(new PendingLine(lines.getLineNumber(), result));
                 }
-            } catch (IOException | RuntimeException e) {
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
                 end.completeExceptionally(e);
             }
             pendingLines.put(new PendingLine(END_OF_INPUT, end));
@@ -93,6 +93,9 @@ public final class SubmitCommand extends ClientCommand {
             }
         }
         if (line.result().isCompletedExceptionally()) {
+            if (line.result().exceptionNow() instanceof OutOfMemoryError error) {
+                throw error;
+            }
             line.result().join();
         }
         if (firstProblem != null) {

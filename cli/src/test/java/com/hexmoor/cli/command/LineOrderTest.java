@@ -23,6 +23,17 @@ class LineOrderTest {
     }
 
     @Test
+    void namesALineWithAnUnknownStatusBeforeASequencedOne() {
+        var diagnostics = new StringWriter();
+        var order = new LineOrder(new PrintWriter(diagnostics));
+        order.checkResult(1, Result.fromFailure(TransferId.of(1), ResultCode.TIMEOUT, "timeout"));
+        order.checkResult(2, Result.fromOutcome(TransferId.of(2), Outcome.COMMITTED, 10, 0));
+
+        assertThat(diagnostics.toString().lines())
+                .containsExactly("warning: line 1 has an unknown status, so line 2 may have been sequenced before it");
+    }
+
+    @Test
     void namesOnlyTheLineThatWasSequencedLate() {
         var diagnostics = new StringWriter();
         var order = new LineOrder(new PrintWriter(diagnostics));

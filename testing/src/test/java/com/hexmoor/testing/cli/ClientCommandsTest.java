@@ -10,6 +10,7 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.testing.api.SharedCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
@@ -385,6 +386,28 @@ class ClientCommandsTest {
 
     private Path writeFile(String text) throws IOException {
         return Files.writeString(Files.createTempFile(directory, "input", ".txt"), text);
+    }
+
+    @Test
+    @Timeout(120)
+    void submitReportsAnOutOfMemoryErrorOfItsReader() {
+        InputStream standardInput = System.in;
+        System.setIn(new InputStream() {
+            @Override
+            public int read() {
+                throw new OutOfMemoryError("injected");
+            }
+
+            @Override
+            public int read(byte[] target, int offset, int length) {
+                return read();
+            }
+        });
+        try {
+            runCommand("submit", "-").assertFailure("out of memory");
+        } finally {
+            System.setIn(standardInput);
+        }
     }
 
     private static CommandRun runCommand(Object... arguments) {
