@@ -17,3 +17,13 @@ Suspected bugs that a test or a closer reading ruled out.
 | `MoveAdmission` | One ledger that cannot open blocks moves of others to its node. | Files that fail to load are replaced by an empty generation, which counts as loaded even without a sibling (`LayoutHeapTest.ledgerWithDamagedFilesAndNoSiblingBlocksNoMoveToItsNode`). A move waits only while a load is running, and reports that. |
 | Nodes without `archive_url` | After history is deleted, `status` reports no problem while old retries stall. | The retries stall, and each replica reports the undecided operations and a cold id check that waits for the archive, without naming the setting (`OldRetryTest.replicaReportsStalledRetriesOnceNoNodeHasAnArchiveUrl`). |
 | `InputChecksumFile` | A failed fsync after the creation of its directory exits with 74. | It does, like every failed fsync (`DataDirectoryTest.failedSyncOfANewDirectoryIsFatal`). The manual's "continues" meant a failed write, and now says so. |
+| Relays | With a ledger lost, a restart of all relays stalled healthy FX transfers for 9 to 13 s, on one cluster of an earlier release. | In the simulator, with 500 transfers waiting, they commit within 3 s of the restart (`LostLedgerBacklogTest.independentTransfersCommitSoonAfterAllRelaysRestart`). The cause of that stall was not found, and it was not repeated on real processes. |
+| A standby with hung reads | Funded transfers were refused as `overloaded`, on one cluster of an earlier release. | In the simulator, a standby at its limit of undecided operations causes no refusal (`SlowLookupTest.standbyWhoseReadsHangCausesNoRefusal`). It was not repeated on real processes. |
+| Split relay routes | A replica that is alone on the root may have its hash compared by no relay. | Replicas now compare their hashes directly, for each checkpoint (`CertifiedCheckpointTest`). |
+| `restore --accept-data-loss` | It may rebuild no id partition after the first that it cannot recover. | By reading, `HistoryCopy` now rebuilds each partition by itself, and only lists those that stay lost. |
+| Nodes with different `archive_url` | A replica on an abandoned store can take a segment's marks from it. | Marks are read by their hash in the committed tree, like segments (`AbandonedStoreTest`). |
+| Upgrade from format version 2 | An earlier build's sibling may delete unfinished snapshots, and a restart repeats the verification of id runs. | No earlier build runs beside this one, and the migration computes the ids again, so that verification is gone. |
+| `HttpConnection` | A POST whose response outgrows its reservation is executed, and its connection closed. | It is, by design: a refusal would say that nothing was submitted. The [manual](../docs/security.md#shares-of-a-gateway) says so. |
+
+Six further leads were limits of a design, and the manual now states each: the heaps that `restore --hosts` cannot know, caches that keep their size until a restart, a host that does not answer `ledger add`,
+pages of `log export` on a link that slows, a history of format version 1 without common checkpoints, and the age of the newest archived snapshot. None has a test.

@@ -8,6 +8,7 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.ResultCode;
@@ -96,6 +97,24 @@ class DebitReservationTest {
         checkDebitsAroundAHold(true);
     }
 
+    @Test
+    @ExpectedFailure(PROMISE)
+    void debitIsRefusedBehindAnUpdateThatRemovesItsOverdraftLimit() {
+        submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createLimitUpdate(FUNDS)));
+        submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createDebit(PAYER)));
+        scheduler.runFor(3 * SECOND);
+        assertThat(payerCodes).containsExactly(ResultCode.COMMITTED, ResultCode.COMMITTED);
+        payerCodes.clear();
+
+        submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createLimitUpdate(0)), recordResult(createDebit(PAYER)));
+
+        requireOneRefusal();
+    }
+
+    private AccountUpdate createLimitUpdate(long overdraftLimit) {
+        return new AccountUpdate(new TransferId(0, nextId++), "USD", PAYER, overdraftLimit, null);
+    }
+
     private void checkDebitsDuringPause(long pauseMillis) {
         pauseSequencers(pauseMillis);
         submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createDebit(PAYER)));
@@ -131,8 +150,8 @@ class DebitReservationTest {
         }
     }
 
-    private Connection.Item recordResult(Transfer transfer) {
-        return new Connection.Item(transfer, result -> payerCodes.add(result.code()));
+    private Connection.Item recordResult(LedgerOperation operation) {
+        return new Connection.Item(operation, result -> payerCodes.add(result.code()));
     }
 
     private void submitFrame(String token, Connection.Item... items) {

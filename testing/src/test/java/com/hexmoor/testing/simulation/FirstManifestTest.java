@@ -1,6 +1,5 @@
 package com.hexmoor.testing.simulation;
 
-import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,8 +22,9 @@ class FirstManifestTest {
                     .createCluster(new UUID(0, 1), "hash", new Settings(Map.of("archive_url", "file:/archive"))));
 
     @Test
-    void slowPublicationIsNoFailure() {
-        cluster.getArchive().setCallNanos(100 * MILLISECOND);
+    void latePublicationIsNoFailureOfAReplica() {
+        cluster.getArchive().setFull(true);
+        cluster.getScheduler().schedule(3 * SECOND, () -> cluster.getArchive().setFull(false));
 
         assertThat(runCluster()).doesNotContain("archive_failed");
         assertThat(ManifestStore.findHead(cluster.getArchive())).isNotNull();

@@ -14,6 +14,7 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.ExpectedFailure;
@@ -74,6 +75,34 @@ class LostLedgerBacklogTest {
 
         assertThat(countWaitingOnUsd()).isBetween(8000L, 9000L);
         requireRecovery();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void independentTransfersCommitSoonAfterAllRelaysRestart(boolean isLedgerCrashed) {
+        openCustomers("USD", 500);
+        loseLedger();
+        submitOperations(500, customer -> createExchange("EUR", MAKER + 1, "USD", customer, 1));
+        scheduler.runFor(10 * SECOND);
+        assertThat(countWaitingOnUsd()).isEqualTo(500);
+        if (isLedgerCrashed) {
+            lostMachines.forEach(SimulatedMachine::crash);
+        }
+        List<SimulatedMachine> relays = cluster.context.findMachines(node -> node.role() == Role.RELAY);
+        List<SimulatedClient.Call> interrupted = submitOperations(
+                50,
+                _ -> cluster.workload
+                        .getGenerator()
+                        .createPairTransfer(List.of("USD", "GBP"), AccountUniverse.FUNDED_ACCOUNTS));
+        scheduler.runFor(MILLISECOND);
+        relays.forEach(SimulatedMachine::crash);
+        scheduler.runFor(SECOND);
+
+        relays.forEach(relay -> relay.start(NodeFactory::createNode));
+        scheduler.runFor(2 * SECOND);
+
+        requireIndependentWork();
+        assertThat(interrupted).allMatch(SimulatedClient.Call::isFinished);
     }
 
     @Test

@@ -58,6 +58,35 @@ class SlowLookupTest {
         assertThat(replica.getStatus().replicas().getFirst().waitingCount()).isZero();
     }
 
+    @Test
+    void standbyWhoseReadsHangCausesNoRefusal() {
+        var cluster = new DamageCluster(1, Map.of("max_undecided_operations", "200"));
+        cluster.commitTransfers("USD", 1500);
+        Workload workload = cluster.started.workload;
+        List<LedgerOperation> originals = workload.getCalls().stream()
+                .skip(workload.getCalls().size() - 1500)
+                .map(Call::getOperation)
+                .toList();
+        SimulatedMachine standby = cluster.started.getMachine("standby-0");
+        standby.getRunningProcess().delayTasks("id-check", 600 * SECOND);
+        var freshCalls = new ArrayList<Call>();
+
+        for (int start = 0; start < originals.size(); start += 50) {
+            workload.submitOperations(workload.getAdmin(), originals.subList(start, start + 50));
+            freshCalls.addAll(workload.submitOperations(
+                    workload.getAdmin(),
+                    List.of(workload.getGenerator()
+                            .createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS))));
+            cluster.context.getScheduler().runFor(20 * MILLISECOND);
+        }
+
+        assertThat(standby.getStatus().replicas().getFirst().waitingCount()).isGreaterThanOrEqualTo(200);
+        cluster.started.requireFinished(10 * SECOND);
+        assertThat(freshCalls)
+                .allMatch(call ->
+                        call.getAttemptCount() == 1 && call.getLastResult().isCommitted());
+    }
+
     /** The lookups take longer than twice gateway_overload_grace_millis. */
     @Test
     void longQueueOfRetriesFinishesOnAnIdleGateway() {
