@@ -110,6 +110,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 |---|---|
 | [simulation](simulation.md) | The simulator, its planted bugs and its findings |
 | [fault-audit](fault-audit.md) | The recorded check of each promise on real processes |
+| [final-audit](final-audit.md) | The promises of release 3.0.0, what checks each, and the audit's runs |
 | [verification](verification.md) | Verifying a benchmark in bounded memory |
 | [workload-generator](workload-generator.md) | Keeping a workload's mix constant |
 | [baseline](baseline.md) | The first version's figures |

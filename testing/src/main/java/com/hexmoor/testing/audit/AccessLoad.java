@@ -62,6 +62,7 @@ final class AccessLoad implements MemberLoad {
     private final CompletableFuture<Void> loadEnd;
     private long operationCount;
     private volatile boolean isStopping;
+    private volatile long deadlineMillis = Long.MAX_VALUE;
 
     /** Opens the accounts and starts the load. */
     AccessLoad(HexmoorClient admin, ClientConfig config, ClientOptions options) {
@@ -94,6 +95,7 @@ final class AccessLoad implements MemberLoad {
     /** Uses every token once more, and checks the list of tokens. */
     @Override
     public void finishCalls(AuditReport report, Duration recoveryTimeout) {
+        deadlineMillis = System.currentTimeMillis() + recoveryTimeout.toMillis();
         loadEnd.join();
         pendingCalls.forEach(CompletableFuture::join);
         tokens.forEach(token -> sendRandomCall(token, null).join());
@@ -131,6 +133,7 @@ final class AccessLoad implements MemberLoad {
     @Override
     public void close() {
         isStopping = true;
+        deadlineMillis = 0;
         http.close();
     }
 
@@ -219,7 +222,7 @@ final class AccessLoad implements MemberLoad {
                 history.recordRevocation(token.id(), acknowledgedNanos, HexmoorClient.await(admin.readPosition()));
                 return;
             } catch (HexmoorException e) {
-                if (!e.getCode().isRetryable() || isStopping) {
+                if (!e.getCode().isRetryable() || System.currentTimeMillis() >= deadlineMillis) {
                     throw e;
                 }
                 LockSupport.parkNanos(CALL_INTERVAL.toNanos());
