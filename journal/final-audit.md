@@ -16,7 +16,7 @@ A model that wrote none of the product listed the promises of the brief and the 
 | A valid transfer that was refused for good, as `forbidden` or `history_lost`, counted as a correct refusal | It is a violation |
 | No HTTP request had a history mark, and no mark was presented after a restore | Both are checked |
 | `HoldHistory` had no test with a planted defect | `HoldHistoryTest` |
-| The check read the whole log eight times, which took over ten minutes from an archive of 64 KiB segments | Twice |
+| The check read the whole log seven times, which took over ten minutes from an archive of 64 KiB segments | Twice |
 
 Three false alarms were the audit's own. A log page that was retried during the replay would have counted as a gap. Expiries that a restored
 cluster submits by itself counted as a changed prefix. An `expires_at` after the year 9999 is printed 1 ns early, which rounds to the same microsecond.
