@@ -145,6 +145,16 @@ final class AccountDirectory extends Padded {
         AccountSegment.markChanged(segmentChangedSlots[(int) (slot >>> 32)], (int) slot);
     }
 
+    /** Loads the marks of the first count slots in a short loop, in which the cache misses overlap. A slot may be -1. */
+    void prefetchMarks(long[] slots, int count) {
+        long sum = 0;
+        for (int item = 0; item < count; item++) {
+            long slot = Math.max(slots[item], 0);
+            sum += AccountSegment.getMarkWord(segmentChangedSlots[(int) (slot >>> 32)], (int) slot);
+        }
+        prefetchSum = sum;
+    }
+
     void clearChangedMarks() {
         Arrays.stream(segmentChangedSlots).forEach(changedSlots -> Arrays.fill(changedSlots, 0));
     }

@@ -91,6 +91,10 @@ final class AccountSegment {
         return (halves ^ halves << 16) & -1L << CHECKSUM_SHIFT;
     }
 
+    static long getMarkWord(long[] changedSlots, int offset) {
+        return changedSlots[offset >>> RECORD_SHIFT >>> WORD_SHIFT];
+    }
+
     static void markChanged(long[] changedSlots, int offset) {
         int slotIndex = offset >>> RECORD_SHIFT;
         changedSlots[slotIndex >>> WORD_SHIFT] |= 1L << slotIndex;

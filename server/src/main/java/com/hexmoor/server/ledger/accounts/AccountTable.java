@@ -49,6 +49,9 @@ public final class AccountTable extends Padded {
     /** The cost of visiting a changed record, which is a cache miss, in slots of a sequential scan. */
     private static final int CHANGE_COST_SLOTS = 3;
 
+    /** The marks of more accounts than this exceed a core's own cache. */
+    private static final int MAX_CACHED_MARK_COUNT = 1 << 22;
+
     private record Holds(long held, long incoming) {}
 
     private final AccountDirectory directory;
@@ -185,6 +188,9 @@ public final class AccountTable extends Padded {
 
     /** Passes the accounts in the first count slots to the running snapshots and the next increment, as a write would. A slot may be -1. */
     public void preserveForSnapshots(long[] slots, int count) {
+        if (trackedEpoch != 0 && accountCount > MAX_CACHED_MARK_COUNT) {
+            directory.prefetchMarks(slots, count);
+        }
         for (int item = 0; item < count && (trackedEpoch != 0 || !activeSnapshots.isEmpty()); item++) {
             if (slots[item] >= 0) {
                 prepareWrite(slots[item]);
