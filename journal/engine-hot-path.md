@@ -46,6 +46,7 @@ which eight cores cannot deliver more than 8 million times a second. Accounts, t
 | The next 64 decisions or entries of the ring are loaded together | `tight-makers`: creating them 83 to 16 ns, of which about 20 is drift between two cores | Yes |
 | The oldest FX transfer gets no decision when a turn reads its position | Not timed alone. At 60,000 transfers/s on 40 ledgers, updating decisions had been 3% of a node thread. | Yes |
 | A state hash visits only the accounts that have a queue | Not timed alone. It had been 1% to 2% of a node thread. | Yes |
+| The change marks of a table with over 4 million accounts are loaded in a short loop | `AccountTable` alone, with 60 million accounts and half of the legs on cold ones: marking 81-95 to 44-51 ns a leg, beside lookups of 86-122 and 71-86 ns. `ReplicaBenchmark` takes no checkpoint, so it never showed this cost. | Yes |
 | A thread's ledgers share one `Workspace` of plans and inputs | None that we could resolve. With 20 ledgers and slices of 15 in a flushed cache, a slice took 7 to 23 us before and 10 to 21 after. It replaces each ledger's plans and their periodic trimming. | Yes |
 | Workers look up a plan's accounts, and the running thread only verifies them. `3706087a` has it, behind the system properties `loc` and `prep`. | See below | No |
 | The lookup's loop does nothing but load, and displaced accounts get a second such loop | Finding accounts: 123 to 140 ns, and 70 to 87 | No |
