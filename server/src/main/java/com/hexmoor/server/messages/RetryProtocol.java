@@ -38,5 +38,8 @@ public final class RetryProtocol {
     /** An unfinished request gets a reply, possibly empty, at least this often. */
     public static final long REPLY_INTERVAL_NANOS = 20_000_000;
 
+    /** The same once all its pending operations wait for records or the archive. It is below the gateway's timeout of silence. */
+    public static final long DEFERRED_REPLY_INTERVAL_NANOS = 50_000_000;
+
     private RetryProtocol() {}
 }

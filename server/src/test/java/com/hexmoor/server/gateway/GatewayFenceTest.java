@@ -60,21 +60,31 @@ class GatewayFenceTest {
 
     @Test
     void unfinishedLookupsCauseNoRefusalWhileTheArchiveAnswers() {
+        assertThat(submitWithUnfinishedLookup(0)).isNull();
+    }
+
+    @Test
+    void possibleRetryIsNotSequencedOnABackloggedLedger() {
+        assertThat(submitWithUnfinishedLookup(15)).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    /** Returns the transfer's error, or null. Its connection counts as resending. */
+    private static ErrorCode submitWithUnfinishedLookup(int backlogMillis) {
         var fixture = GatewayFixture.startWithScriptedRelays(Map.of("gateway_lookup_retries", "0"));
         int replica = fixture.cluster.getConfig().findReplicas(USD).getFirst().index();
         fixture.cluster
                 .getMachine(replica)
                 .start(_ -> new ScriptedNode((link, request) -> answerLookup(link, request, RetryProtocol.BUSY)));
-        var health = new ClusterHealth.Ledger(true, 0, false, List.of(), List.of(replica));
+        var load = new ClusterHealth.Load(backlogMillis, 0, Long.MAX_VALUE);
+        var health = new ClusterHealth.Ledger(true, 0, false, List.of(), List.of(replica), load);
         fixture.relays.forEach(relay -> relay.healthOverrides.put(USD, health));
         fixture.runForMillis(200);
 
-        assertThat(fixture.admin
-                        .submitOperation(createTransfer(5, USD, 1, 2, 1))
-                        .code())
-                .isNull();
+        ErrorCode code =
+                fixture.admin.submitOperation(createTransfer(5, USD, 1, 2, 1)).code();
         assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_id_lookups_total"))
                 .isOne();
+        return code;
     }
 
     @ParameterizedTest

@@ -13,11 +13,14 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many retries of random ids whose records are on the local disks, with a fresh transfer behind them on the same connection. */
 class RetryFloodTest {
@@ -55,6 +58,42 @@ class RetryFloodTest {
         }
 
         assertThat(retryResults).isNotEmpty().allMatch(result -> result.code() == ResultCode.OVERLOADED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void pausedReplicaDelaysTheLookupOfAFreshTransferBriefly(int zone) {
+        startCluster("0");
+        requireFreshCommit(60 * MILLISECOND);
+
+        cluster.getMachine("ledger-usd-" + zone).pause();
+
+        requireFreshCommit(60 * MILLISECOND);
+    }
+
+    @Test
+    void retriesAreRefusedOnceAPaymentIsDelayed() {
+        startCluster("0");
+        SimulatedNetwork network = cluster.context.getCluster().getNetwork();
+        int gateway = cluster.getMachine("gateway-0").getConfig().index();
+        cluster.context
+                .findMachines(node -> node.ledgers().contains(0))
+                .forEach(replica ->
+                        network.setRouteDelayNanos(gateway, replica.getConfig().index(), 40 * MILLISECOND));
+        delayTasks("id-retry", 50 * MILLISECOND);
+        submitRetries();
+        requireDuplicates(RETRY_COUNT);
+        retryResults.clear();
+
+        requireFreshCommit(SECOND);
+        submitRetries();
+        requireFreshCommit(SECOND);
+
+        scheduler.runFor(SECOND);
+        assertThat(retryResults)
+                .extracting(Result::code)
+                .contains(ResultCode.OVERLOADED, ResultCode.COMMITTED)
+                .hasSize(RETRY_COUNT);
     }
 
     @Test

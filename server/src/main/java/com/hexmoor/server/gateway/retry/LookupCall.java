@@ -27,6 +27,12 @@ final class LookupCall extends ReplicaCall {
     /** During an archive outage fresh transfers wait for lookups, and one slow replica must not delay them. */
     private static final long OUTAGE_HEDGE_DELAY_NANOS = 8_000_000;
 
+    /** A running replica has replied by then, and fresh transfers must not wait for another's garbage collection. */
+    private static final long FIRST_REPLY_HEDGE_DELAY_NANOS = RetryProtocol.REPLY_INTERVAL_NANOS + 2_000_000;
+
+    /** In a flood, a third replica's reads of the same records would only lengthen the queues. Nothing waits for those retries. */
+    private static final long FLOOD_HEDGE_DELAY_NANOS = 1_000_000_000;
+
     /** A replica whose disk or path to the archive is slow still sends empty replies. */
     private static final long HEDGE_DELAY_NANOS = 100_000_000;
 
@@ -75,6 +81,9 @@ final class LookupCall extends ReplicaCall {
     /** Whether a replica was too busy for some of the lookups. */
     private boolean wasRejected;
 
+    /** Whether every awaited id was known to be in use at the last count. */
+    private boolean awaitsOnlyRecords;
+
     private long lateReplyDeadlineNanos = Long.MAX_VALUE;
 
     LookupCall(ReplicaClient client, RetryLookups owner, int ledger, List<RetryLookup> lookups) {
@@ -93,6 +102,7 @@ final class LookupCall extends ReplicaCall {
     @Override
     protected int countMissingAnswers() {
         awaitedItems.removeIf(item -> !item.lookup.awaitsLedger(ledger));
+        awaitsOnlyRecords = awaitsOnlyRecords || awaitedItems.stream().allMatch(item -> item.lookup.isIdInUse());
         for (Item item : awaitedItems) {
             if (item.needsTwoAnswers
                     && (item.answeredAttempt == null || getPendingAttempts().contains(item.answeredAttempt))) {
@@ -114,7 +124,13 @@ final class LookupCall extends ReplicaCall {
 
     @Override
     protected long getHedgeDelayNanos(Attempt attempt) {
-        return attempt.getIndex() == 0 && owner.isArchiveStalled(ledger) ? OUTAGE_HEDGE_DELAY_NANOS : HEDGE_DELAY_NANOS;
+        if (attempt.getIndex() == 0 && owner.isArchiveStalled(ledger)) {
+            return OUTAGE_HEDGE_DELAY_NANOS;
+        }
+        if (attempt.getIndex() == 0 && !attempt.hasReply()) {
+            return FIRST_REPLY_HEDGE_DELAY_NANOS;
+        }
+        return awaitsOnlyRecords && owner.isFlooded() ? FLOOD_HEDGE_DELAY_NANOS : HEDGE_DELAY_NANOS;
     }
 
     @Override

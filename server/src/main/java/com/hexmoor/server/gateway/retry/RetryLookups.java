@@ -37,6 +37,12 @@ public final class RetryLookups {
     /** A packet to another machine, and its reply, each cost about half of this in CPU time. */
     private static final long SEND_INTERVAL_NANOS_PER_NODE = 200_000;
 
+    /** A call costs the gateway and a replica more than ten lookups do, so a flood on many ledgers is sent less often. */
+    private static final long SEND_INTERVAL_NANOS_PER_CALL = 150_000;
+
+    private static final int MAX_PACED_CALL_COUNT = 24;
+    private static final long SHEDDING_NANOS = 100_000_000;
+
     private static final long STATUS_INTERVAL_NANOS = 20_000_000;
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
@@ -46,7 +52,7 @@ public final class RetryLookups {
     /** A principal's half is 6,000 lookups, which keep the replicas busy without a long queue. */
     private static final long MAX_SEARCHING_BYTES = 2 << 20;
 
-    /** While a ledger has a backlog, a principal keeps this fraction of the budget for its retries. */
+    /** While its retries are shed, a principal keeps this fraction of the budget for its retries. */
     private static final int OVERLOAD_DIVISOR = 256;
 
     private static final class Ledger {
@@ -64,6 +70,7 @@ public final class RetryLookups {
     private final ReplicaClient replicas;
     private final long maxDeferredBytes;
     private final long maxBacklogMillis;
+    private final long maxPaymentDelayNanos;
     private final List<Ledger> ledgers = new ArrayList<>();
     private final RetryUsage totalUsage = new RetryUsage();
     private final BitSet askedNodes = new BitSet();
@@ -87,6 +94,7 @@ public final class RetryLookups {
         replicas = new ReplicaClient(runtime, new PeerLinks(runtime), relays, MAX_QUEUED_BYTES);
         maxDeferredBytes = Math.clamp(runtime.getMemoryBytes() / 32, 1 << 20, 32 << 20);
         maxBacklogMillis = settings.targetDelayMillis() / 2;
+        maxPaymentDelayNanos = settings.targetDelayMillis() * GatewaySettings.NANOS_PER_MILLI;
         onClusterChanged();
         runtime.registerMetric(
                 "hexmoor_gateway_id_lookups_total", "Operations looked up before their admission", () -> lookupCount);
@@ -113,6 +121,23 @@ public final class RetryLookups {
     public boolean hasCapacity(RetryUsage usage) {
         return FairBudget.computeAvailableAmount(usage.searchingBytes, MAX_SEARCHING_BYTES - totalUsage.searchingBytes)
                 >= 0;
+    }
+
+    /** Returns whether a ledger of operation is so far behind that a sequenced retry would displace a payment. */
+    public boolean hasBackloggedLedger(Operation operation) {
+        for (int index = 0; index < operation.participantCount; index++) {
+            if (isBacklogged(operation.participants[index])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Call when the lookup of an operation that arrived at arrivalNanos has found no duplicate, and its turn has come. */
+    public void recordPaymentDelay(RetryUsage usage, long arrivalNanos, long nowNanos) {
+        if (nowNanos - arrivalNanos > maxPaymentDelayNanos) {
+            usage.sheddingEndNanos = nowNanos + SHEDDING_NANOS;
+        }
     }
 
     /** Looks a valid operation up on the ledgers where it may need the archive, or else on one of its ledgers. */
@@ -164,9 +189,9 @@ public final class RetryLookups {
         }
         if (hasUnsent && nowNanos >= nextSendNanos) {
             askedNodes.clear();
-            sendQueuedLookups();
-            nextSendNanos =
-                    nowNanos + Math.max(SEND_INTERVAL_NANOS, SEND_INTERVAL_NANOS_PER_NODE * askedNodes.cardinality());
+            long callNanos = SEND_INTERVAL_NANOS_PER_CALL * Math.min(MAX_PACED_CALL_COUNT, sendQueuedLookups());
+            long nodeNanos = SEND_INTERVAL_NANOS_PER_NODE * askedNodes.cardinality();
+            nextSendNanos = nowNanos + Math.max(SEND_INTERVAL_NANOS, Math.max(callNanos, nodeNanos));
         }
         return Math.min(replicas.doWork(nowNanos), hasUnsent ? nextSendNanos : Long.MAX_VALUE);
     }
@@ -225,24 +250,37 @@ public final class RetryLookups {
         return getHealth.apply(ledger).available();
     }
 
+    /** Returns whether so many lookups wait for records or the archive that their own queues explain a delay. */
+    boolean isFlooded() {
+        return totalUsage.deferredBytes > maxDeferredBytes / OVERLOAD_DIVISOR;
+    }
+
+    private boolean isBacklogged(int ledger) {
+        return getHealth.apply(ledger).load().backlogMillis() > maxBacklogMillis;
+    }
+
     void queueLookup(int ledger, RetryLookup lookup) {
         ledgers.get(ledger).unsent.add(lookup);
         hasUnsent = true;
     }
 
-    private void sendQueuedLookups() {
+    /** Returns the number of calls that it has started. */
+    private int sendQueuedLookups() {
         hasUnsent = false;
+        int callCount = 0;
         for (int index = 0; index < ledgers.size(); index++) {
             List<RetryLookup> lookups = ledgers.get(index).unsent;
             if (!lookups.isEmpty()) {
                 ledgers.get(index).unsent = new ArrayList<>(lookups.size());
                 var call = new LookupCall(replicas, this, index, lookups);
                 replicas.startCall(call);
+                callCount++;
                 call.getPendingAttempts()
                         .forEach(attempt -> askedNodes.set(
                                 NodeConfig.toNodeIndex(attempt.getRoute().peer())));
             }
         }
+        return callCount;
     }
 
     void acceptOriginal(RetryLookup lookup, Original agreedOriginal) {
@@ -286,7 +324,7 @@ public final class RetryLookups {
         // Retries are refused before the backlog reaches the delay at which payments are.
         boolean isShed = isIdInUse
                 && lookup.usage.deferredBytes > maxDeferredBytes / OVERLOAD_DIVISOR
-                && getHealth.apply(lookup.getLedger()).load().backlogMillis() > maxBacklogMillis;
+                && (isBacklogged(lookup.getLedger()) || runtime.getNanoTime() < lookup.usage.sheddingEndNanos);
         boolean fits = lookup.isDeferred()
                 || (!isShed
                         && FairBudget.computeAvailableAmount(

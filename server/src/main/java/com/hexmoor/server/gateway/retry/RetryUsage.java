@@ -5,6 +5,9 @@ public final class RetryUsage {
     long searchingBytes;
     long deferredBytes;
 
+    /** Until this time a principal's retries are shed, because one of its payments has recently been delayed. */
+    long sheddingEndNanos;
+
     /** Counts lookup in its current state; sign is 1 to add it, and -1 to remove it. */
     void countLookup(RetryLookup lookup, long sign) {
         if (lookup.isDeferred()) {

@@ -70,7 +70,7 @@ public final class RetryFilter {
                 runtime,
                 "id_lookups",
                 ErrorCode.OVERLOADED,
-                "too many ids that may need the archive wait for their lookups",
+                "too many ids that may be old wait for their lookups",
                 RefusalCause.ALL_LEDGERS);
     }
 
@@ -163,16 +163,19 @@ public final class RetryFilter {
 
     private boolean needsLookup(ClientConnection connection, QueuedFrame frame, Operation operation) {
         return isLookupMandatory(connection, operation)
-                || (connection.retryScore.isResending(minRetryCount) && allowsOptionalLookup(frame));
+                || (connection.retryScore.isResending(minRetryCount)
+                        && (allowsOptionalLookup(frame) || lookups.hasBackloggedLedger(operation)));
     }
 
     private boolean allowsOptionalLookup(QueuedFrame frame) {
         return admission.getServiceNanos() - frame.arrivalServiceNanos <= settings.overloadGraceNanos() / 2;
     }
 
-    /** Lookups that are not mandatory only save work, so their backlog causes no refusal. */
+    /** Lookups that are not mandatory only save work, so their backlog causes no refusal while the ledgers can take that work. */
     private Verdict skipLookup(ClientConnection connection, QueuedFrame frame, Operation operation) {
-        return isLookupMandatory(connection, operation) ? refuseItem(connection, frame, backlogged) : Verdict.ADMIT;
+        boolean isRefused = isLookupMandatory(connection, operation)
+                || (connection.retryScore.isResending(minRetryCount) && lookups.hasBackloggedLedger(operation));
+        return isRefused ? refuseItem(connection, frame, backlogged) : Verdict.ADMIT;
     }
 
     private Verdict applyLookup(
@@ -191,6 +194,7 @@ public final class RetryFilter {
                 // The operation may yet wait for the window, and must count once.
                 frame.getOrCreateLookups().removeLookup(frame.nextItemIndex);
                 connection.retryScore.addMiss();
+                lookups.recordPaymentDelay(connection.getUsage().retries, frame.arrivalNanos, nowNanos);
                 yield Verdict.ADMIT;
             }
             case DUPLICATE -> tryAnswerDuplicate(connection, number, lookup) ? Verdict.ANSWERED : Verdict.ADMIT;

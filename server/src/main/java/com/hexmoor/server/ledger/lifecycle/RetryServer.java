@@ -122,7 +122,10 @@ final class RetryServer {
             MessageFragments.sendMessage(
                     link, reply.writeVarint(requestId).writeBoolean(isLast).writeBytes(items));
             items.clear();
-            nextReplyNanos = nowNanos + RetryProtocol.REPLY_INTERVAL_NANOS;
+            nextReplyNanos = nowNanos
+                    + (pendingCount == deferredCount
+                            ? RetryProtocol.DEFERRED_REPLY_INTERVAL_NANOS
+                            : RetryProtocol.REPLY_INTERVAL_NANOS);
             return isLast;
         }
     }
