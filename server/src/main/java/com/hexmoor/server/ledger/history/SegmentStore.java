@@ -15,8 +15,10 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -43,6 +45,12 @@ final class SegmentStore {
 
     /** The archive cache holds this many times pageBytes. */
     private static final int ARCHIVE_CACHE_PAGES = 128;
+
+    /** The blocks of a segment of the default size. The cache holds more segments if they have fewer. */
+    private static final int DEFAULT_BLOCK_COUNT = 4096;
+
+    /** Each cached local segment has an open file. */
+    private static final int MAX_CACHE_GROWTH = 4;
 
     /** See {@link HistoryScanner#findArchivedOutcome}. */
     volatile LongToIntFunction archivedOutcomes = _ -> Outcome.UNDECIDED;
@@ -78,6 +86,7 @@ final class SegmentStore {
     private final @Nullable ArchiveCache archiveCache;
     private final int maxCachedCount;
     private final LinkedHashMap<Long, Segment> cache = new LinkedHashMap<>(4, 0.75f, true);
+    private final TreeMap<Long, Segment> cachedByAfterPosition = new TreeMap<>();
     private long fullCount;
     private @Nullable Segment active;
 
@@ -180,10 +189,9 @@ final class SegmentStore {
             if (active != null && position > active.afterPosition()) {
                 return active.number();
             }
-            for (Segment cached : cache.values()) {
-                if (cached.contains(position)) {
-                    return cached.number();
-                }
+            Map.Entry<Long, Segment> cached = cachedByAfterPosition.lowerEntry(position);
+            if (cached != null && cached.getValue().contains(position)) {
+                return cached.getValue().number();
             }
             toNumber = fullCount;
         }
@@ -322,8 +330,13 @@ final class SegmentStore {
     /** Must follow the replacement or deletion of a segment's file. */
     synchronized void evictSegment(long number) {
         evictionCount++;
+        removeFromCache(number);
+    }
+
+    private void removeFromCache(long number) {
         Segment evicted = cache.remove(number);
         if (evicted != null) {
+            cachedByAfterPosition.remove(evicted.afterPosition(), evicted);
             evicted.close();
         }
     }
@@ -335,6 +348,7 @@ final class SegmentStore {
             setActive(fullCount, null);
             cache.values().forEach(Segment::close);
             cache.clear();
+            cachedByAfterPosition.clear();
         }
     }
 
@@ -435,8 +449,11 @@ final class SegmentStore {
         synchronized (this) {
             if (!isClosed && evictionCount == evictionCountBeforeOpen && !cache.containsKey(number)) {
                 cache.put(number, opened.retain());
-                if (cache.size() > maxCachedCount) {
-                    cache.pollFirstEntry().getValue().close();
+                cachedByAfterPosition.put(opened.afterPosition(), opened);
+                int growth = Math.clamp(
+                        DEFAULT_BLOCK_COUNT / Math.max(1, opened.index().getBlockCount()), 1, MAX_CACHE_GROWTH);
+                while (cache.size() > maxCachedCount * growth) {
+                    removeFromCache(cache.firstEntry().getKey());
                 }
             }
         }
