@@ -125,7 +125,7 @@ public final class IdIndex {
             @Nullable LedgerObjects objects) {
         this.runtime = runtime;
         this.records = records;
-        limits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
+        limits = IdLimits.create(runtime, memoryBytes);
         maintenanceClaimCount =
                 Math.clamp(Math.min(limits.bufferEntryCount() / 8, limits.partitionPositions() / 64), 1, 4096);
         SipHash clusterHasher = SipHash.create(runtime.getCluster());
@@ -470,7 +470,7 @@ public final class IdIndex {
 
     /** Changes the budget of the filter and the buffers, which adapt in the background. */
     public void setMemoryBytes(long memoryBytes) {
-        IdLimits newLimits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
+        IdLimits newLimits = IdLimits.create(runtime, memoryBytes);
         filter.setMemoryBytes(newLimits.filterBytes());
         tiers.setFilterBitCount(filter.getMaxBitCount());
         buffers.setCapacity(newLimits.bufferEntryCount());

@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
+import com.hexmoor.server.runtime.NodeRuntime;
 
 /**
  * The division of an id index's memory budget.
@@ -18,7 +19,17 @@ record IdLimits(
         int rangePageCount,
         int runningCheckCount,
         long partitionPositions) {
-    static IdLimits create(Settings settings, long memoryBytes) {
+    /** A merge reads about two pages of each input beyond its range, so it needs ranges of this many pages whatever the budget. */
+    private static final int EFFICIENT_RANGE_PAGE_COUNT = 48;
+
+    /** A page's entries take about 6 KiB while they are sorted, so such ranges take at most 1% of a node's heap. */
+    private static final int HEAP_BYTES_PER_RANGE_PAGE = 600 << 10;
+
+    static IdLimits create(NodeRuntime runtime, long memoryBytes) {
+        Settings settings = runtime.getCluster().settings();
+        long heapShareBytes = runtime.getMemoryBytes()
+                / Math.max(1, runtime.getSelf().ledgers().size());
+        int minRangePageCount = Math.clamp(heapShareBytes / HEAP_BYTES_PER_RANGE_PAGE, 4, EFFICIENT_RANGE_PAGE_COUNT);
         int bufferEntryCount = settings.getInt(
                 SettingKeys.ID_BUFFER_ENTRIES, Math.clamp(memoryBytes / 10 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 19));
         int intervalCount = settings.getInt(SettingKeys.ID_INTERVAL_LIMIT, Math.clamp(memoryBytes / 4096, 256, 32_768));
@@ -31,7 +42,7 @@ record IdLimits(
                 bufferEntryCount,
                 intervalCount,
                 summaryCacheBytes,
-                Math.clamp(memoryBytes / 128 / IdLayout.PAGE_BYTES, 4, 256),
+                Math.clamp(memoryBytes / 128 / IdLayout.PAGE_BYTES, minRangePageCount, 256),
                 Math.clamp(memoryBytes / 512, 2048, 32_768),
                 FixedSettings.of(settings).idPartitionPositions());
     }
