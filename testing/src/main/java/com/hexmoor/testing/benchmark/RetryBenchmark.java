@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -31,7 +32,8 @@ import java.util.stream.IntStream;
  * Compares a cluster's closed-loop rate of retries with that of new transfers, and checks that every retry returns the first
  * result. Arguments: client.toml, the account count with which bench has opened the clearing workload, the millions of new
  * transfers, and "random" or "ordered". With a fifth argument, it instead sends that many new transfers a second beside three times as
- * many retries, on the same connections, and reports the latency of the new ones.
+ * many retries, on the same connections, and reports the latency of the new ones. The system property pauseSeconds delays the old
+ * retries, so that the cluster can archive and delete their records.
  */
 public final class RetryBenchmark implements ResultListener {
     private static final int CONNECTION_COUNT = 3;
@@ -114,6 +116,7 @@ public final class RetryBenchmark implements ResultListener {
                         + index / (RECENT_COUNT * COPIES_PER_RECENT) * RECENT_COUNT
                         + index % RECENT_COUNT);
         runPhase("original in the same batch", count, index -> 2 * count + index / COPIES_PER_UNDECIDED);
+        pauseForDeletions();
         runPhase("old originals in order", count, index -> index);
         runPhase("old originals at random", count / 2, _ -> random.nextInt(count));
     }
@@ -130,6 +133,7 @@ public final class RetryBenchmark implements ResultListener {
         var random = new SplittableRandom(1);
         int stormCount = STORM_SECONDS * freshRate;
         runPhase("warm-up", count, index -> index);
+        pauseForDeletions();
         new Storm(count, freshRate).runStorm("warm-up of retries", number -> random.nextInt(number));
         new Storm(count + stormCount, freshRate)
                 .runStorm(
@@ -141,6 +145,13 @@ public final class RetryBenchmark implements ResultListener {
                 .runStorm(
                         "beside old retries in order",
                         number -> number * RETRIES_PER_TRANSFER % (count / 2) + random.nextInt(RETRIES_PER_TRANSFER));
+    }
+
+    private static void pauseForDeletions() {
+        long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Long.getLong("pauseSeconds", 0));
+        while (System.nanoTime() < endNanos) {
+            LockSupport.parkNanos(endNanos - System.nanoTime());
+        }
     }
 
     private void requireFirstResults() {
