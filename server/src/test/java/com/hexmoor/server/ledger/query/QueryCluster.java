@@ -39,6 +39,9 @@ final class QueryCluster {
 
     QueryService service;
 
+    /** The zone that discards queries while its links stay open, or -1. */
+    int queryDroppingZone = -1;
+
     private final SimulatedMachine gateway;
 
     QueryCluster(long seed, int ledgerCount, int itemCount) {
@@ -113,6 +116,7 @@ final class QueryCluster {
                         0, runtime.getCluster().ledgers().size())
                 .mapToObj(ledger -> new ModelReplica(runtime, log, ledger, queues))
                 .toList();
+        int zone = replicas.size();
         replicas.add(hosted);
         return new ScriptedNode(
                 (link, message) -> {
@@ -120,7 +124,7 @@ final class QueryCluster {
                     ReplicaQueries queries = hosted.get(message.readVarintAsInt()).queries;
                     if (type == MessageType.CANCEL_QUERY) {
                         queries.onCancellation(link, message);
-                    } else {
+                    } else if (zone != queryDroppingZone) {
                         queries.onQuery(link, message);
                     }
                 },

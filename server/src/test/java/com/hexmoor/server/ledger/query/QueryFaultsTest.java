@@ -66,7 +66,7 @@ class QueryFaultsTest {
     @CsvSource({"1, 4500", "2, 500"})
     void silentReplicaDoesNotDelayARefusalUntilTheDeadline(int refusingCount, long timeoutMillis) {
         cluster.advanceAll(ITEM_COUNT, transfer.position() - 1);
-        cluster.zones.getFirst().pause();
+        cluster.queryDroppingZone = 0;
         List<Reply> replies = startLookup();
         scheduler.runFor(300 * Scheduler.MILLISECOND);
         for (int zone = 1; zone <= refusingCount; zone++) {
