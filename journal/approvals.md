@@ -42,3 +42,12 @@ a leg in scope would hide it from an agent that submits for two others. The reco
 
 `ApprovalVerifier` alone, on a four-leg exchange with one approval, took 723, 669, 691 and 673 ns of thread CPU time in four rounds of 1,000,000 after a warm-up, on a busy machine.
 A transfer without approvals skips it. The effect on the end-to-end rate is not measured.
+
+## Retries that got no answer
+
+Thousands of retries with ended approvals, whose records were archived, often ended as `timeout`; in one audit, 9,020 of 9,030 did. The first guess was that the client's change of
+gateway after 3 s kept cancelling slow lookups. A client with one gateway disproved it: two rounds of 1,161 were answered within 2 s, a third left 53 unanswered, and later rounds got no
+result at all. So something leaked.
+
+A gateway hedges a lookup after 100 ms, and cancels the surplus attempts. A cancelled lookup's search of the id index still ended, and then took one of the node's 32 permits for archived records.
+Only finishing returns a permit, and that query had finished already. After 32 of those, the node answered no lookup of an archived record until it restarted. A finished query now gets no permit.

@@ -19,6 +19,10 @@ final class QueryPermits {
 
     /** Returns whether pending has a permit, which it keeps until it finishes. The first call queues it for one. */
     boolean tryAcquire(PendingQuery pending) {
+        // A query can be cancelled while it searches the id index, and would then never return a permit.
+        if (pending.isFinished()) {
+            return false;
+        }
         if (!pending.hasRequestedPermit()) {
             FairQueue.Entry<Long, PendingQuery> entry = queue.addTask(pending.principal, pending, 1);
             pending.permitRelease = () -> {
