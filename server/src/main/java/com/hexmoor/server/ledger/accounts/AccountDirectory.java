@@ -20,6 +20,12 @@ import java.util.Arrays;
 final class AccountDirectory extends Padded {
     static final int MAX_DEPTH = AccountPlacement.PREFIX_BITS;
 
+    /** A directory of this depth takes 80 KiB. */
+    private static final int MIN_DEPTH_LIMIT = 12;
+
+    /** A directory has at most about 2^this times the entries that evenly spread accounts need. */
+    private static final int DEPTH_SLACK = 4;
+
     private static final int MIN_SLOT_COUNT = 8;
     private static final double MIN_LOAD = 0.66;
 
@@ -38,6 +44,7 @@ final class AccountDirectory extends Padded {
     private long[] segmentLayouts = new long[1];
     private final AccountPlacement placement;
     private int directoryDepth;
+    private int reservedAccountCount;
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
@@ -80,18 +87,21 @@ final class AccountDirectory extends Padded {
         return (long) index << 32 | offset;
     }
 
-    /** If the segment of number is too large and cannot split, spreads its accounts over the table with the keyed hash. */
-    void rehashIfUnsplittable(long number, MoveListener listener) {
+    /**
+     * If the segment of number is too large, and too deep for a table of accountCount accounts, spreads its accounts over the table with
+     * the keyed hash. Chosen numbers could otherwise grow the directory, which no heap budget counts.
+     */
+    void rehashIfUnsplittable(long number, int accountCount, MoveListener listener) {
         long hash = placement.hashNumber(number);
         AccountSegment segment = segments[getDirectoryIndex(hash)];
-        if (segment.depth < MAX_DEPTH
-                || segment.getAccountCount() <= maxSegmentAccounts
+        if (segment.getAccountCount() <= maxSegmentAccounts
+                || segment.depth < computeDepthLimit(accountCount)
                 || placement.hasKeyedPrefix(hash)) {
             return;
         }
         long[] records = segment.records;
-        placement.addKeyedPrefix(hash);
-        installSegment(hash, new AccountSegment(placement, MAX_DEPTH, false, MIN_SLOT_COUNT));
+        placement.addKeyedPrefixes(hash, segment.depth);
+        installSegment(hash, new AccountSegment(placement, segment.depth, false, MIN_SLOT_COUNT));
         for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
             verifyRecord(records, offset);
             if (records[offset + KEY] != 0) {
@@ -121,7 +131,12 @@ final class AccountDirectory extends Padded {
                 .orElseThrow();
     }
 
+    int getEntryCount() {
+        return segments.length;
+    }
+
     void reserveCapacity(int expectedCount) {
+        reservedAccountCount = expectedCount;
         while (expectedCount >>> directoryDepth > maxSegmentAccounts && directoryDepth < MAX_DEPTH) {
             doubleDirectory();
         }
@@ -196,6 +211,12 @@ final class AccountDirectory extends Padded {
         }
         verifyRecord(records, offset);
         return -1;
+    }
+
+    private int computeDepthLimit(int accountCount) {
+        int segmentCount = Math.max(accountCount, reservedAccountCount) / maxSegmentAccounts;
+        return Math.clamp(
+                Integer.SIZE - Integer.numberOfLeadingZeros(segmentCount) + DEPTH_SLACK, MIN_DEPTH_LIMIT, MAX_DEPTH);
     }
 
     private int getDirectoryIndex(long hash) {

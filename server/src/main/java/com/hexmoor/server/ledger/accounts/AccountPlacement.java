@@ -36,12 +36,14 @@ final class AccountPlacement {
         return keyedPrefixes != null && keyedPrefixes.get(getPrefix(hash));
     }
 
-    /** Changes the hash of every number whose Fibonacci hash has the prefix of hash. */
-    void addKeyedPrefix(long hash) {
+    /** Changes the hash of every number whose Fibonacci hash has the leading bitCount bits of hash. */
+    void addKeyedPrefixes(long hash, int bitCount) {
         if (keyedPrefixes == null) {
             keyedPrefixes = new BitSet();
         }
-        keyedPrefixes.set(getPrefix(hash));
+        int prefixCount = 1 << (PREFIX_BITS - bitCount);
+        int firstPrefix = getPrefix(hash) & -prefixCount;
+        keyedPrefixes.set(firstPrefix, firstPrefix + prefixCount);
     }
 
     static int getPrefix(long hash) {

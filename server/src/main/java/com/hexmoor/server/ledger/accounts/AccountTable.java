@@ -110,6 +110,10 @@ public final class AccountTable extends Padded {
         return directory.getRecords(slot);
     }
 
+    int getDirectoryEntryCount() {
+        return directory.getEntryCount();
+    }
+
     int getMaxSegmentSlotCount() {
         return directory.getMaxSegmentSlotCount();
     }
@@ -129,7 +133,7 @@ public final class AccountTable extends Padded {
         }
         long metadata = epoch << EPOCH_SHIFT | encodeState(state);
         long checksum = AccountSegment.computeChecksum(~number ^ balance ^ overdraftLimit ^ metadata);
-        directory.rehashIfUnsplittable(number, moveListener);
+        directory.rehashIfUnsplittable(number, accountCount, moveListener);
         long slot = directory.addRecord(number, balance, overdraftLimit, checksum | metadata);
         accountCount++;
         countChanges(1);

@@ -147,6 +147,21 @@ class AccountTableTest {
     }
 
     @Test
+    void collidingNumbersKeepTheDirectorySmall() {
+        var table = new AccountTable(HASHER);
+        long[] colliding = LongStream.iterate(0, number -> number + INVERSE_STRIDE)
+                .filter(number -> number >= 0)
+                .limit(12_000)
+                .toArray();
+
+        Arrays.stream(colliding).forEach(number -> table.insert(number, 1, 0, 0));
+
+        assertThat(table.getDirectoryEntryCount()).isLessThanOrEqualTo(4096);
+        assertThat(Arrays.stream(colliding).filter(number -> table.find(number) < 0))
+                .isEmpty();
+    }
+
+    @Test
     void reservedCapacityTakesNoSlotsUntilAccountsArrive() {
         var table = new AccountTable(HASHER);
 
