@@ -10,3 +10,46 @@ One 32-core machine cannot answer these questions, because its nodes share cores
 | What is the ratio to TigerBeetle on three machines? | Its replicas need a disk each. | Three of those machines, and one generator |
 
 Runs on 256 cores and on 1,000 machines follow only if the second and third questions meet their targets.
+
+## First runs, at b36ebcdc
+
+They came before the last changes, so that a defect could still be fixed. [Performance](../docs/performance.md) has the final figures.
+
+### Three regions
+
+`init` assumes that load falls with a ledger's rank, so the hosts file lists the roles. Each region has a machine for USD and the root relay, two for
+gateways and sequencers, one for the other 39 ledgers, and one for a standby. The archive is one MinIO across all fifteen machines, which survives
+the loss of five. It uses about 0.6 of a core on each USD machine.
+
+| Offered /s | Acknowledged /s | p50, ms | p99, ms | USD's node thread |
+|---|---|---|---|---|
+| 200,000 | All | 54 | 147 | 85% |
+| 400,000 | All | 75 | 474 | 96% |
+| 500,000 | 87% | 600 | Refusals | 99% |
+| 1,000,000 | 529,000 | 556 | Refusals | 100% |
+
+Opening the 200 million accounts took 227 s. Cutting off the leader's region at 200,000/s left a gap of 167 ms, and no transfer failed.
+
+USD's one thread binds, at about 2 us a transfer. Of its samples, 19% load accounts, 18% mark first changes for the next checkpoint, and 12% deliver
+cold id checks. [Prefetching the marks](engine-hot-path.md#changes) followed from that.
+
+- **A wrong set-up that was also a defect.** With `heap_mebibytes=24576` on a 32 GiB machine, the heap exceeded the node's share, so it started at
+  512 MiB and grew through full collections. A heap now starts at the node's share.
+- **A false alarm.** Every replica of a new cluster logged `archive_failed` until the first manifest was published. It no longer does.
+
+### Twelve machines
+
+| Build | Closed loop /s | p99 at 200,000/s | p99 at 800,000/s | Cores stolen by the hosts, of 96 |
+|---|---|---|---|---|
+| 2.0.0 | 1,311,000 | 51 ms | 40 ms | 8; 13; 9 |
+| Five sequencers | 1,457,000 | 75 ms | 885 ms | 9; 9; 24 |
+| Three sequencers | 661,000 | 75 ms | 643 ms | 15; 23; 12 |
+
+These runs cannot rank the builds. In a further one, two ledger machines lost over half of their CPU time to other guests, and a third 29% to 44%.
+We had intended to learn what five sequencers cost on real machines, and did not.
+
+### Power loss
+
+All three machines lost power four times in 100 s, once while they were still recovering, under an audit that overloaded them. All 843,870
+acknowledged results and 1,657 holds were intact, and all 30 copies equalled the replay. Service returned 24 to 29 s after a loss. Of that, 6 to 11 s
+is the start of five JVMs on four cores.
