@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.codec.RecordPayload;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -46,6 +47,22 @@ public final class RecordPage {
     /** Returns a cursor that stands before the first record. */
     public Cursor openCursor() {
         return new Cursor(bytes);
+    }
+
+    public boolean hasSameRecords(RecordPage other) {
+        return recordCount == other.recordCount && Arrays.equals(bytes, other.bytes);
+    }
+
+    /** Returns whether this page has exactly the records of other through endPosition. */
+    public boolean isPrefixOf(RecordPage other, long endPosition) {
+        Cursor cursor = other.openCursor();
+        int prefixRecordCount = 0;
+        int prefixBytes = 0;
+        while (cursor.readNext() && cursor.position <= endPosition) {
+            prefixRecordCount++;
+            prefixBytes = cursor.in.getOffset();
+        }
+        return recordCount == prefixRecordCount && Arrays.equals(bytes, 0, bytes.length, other.bytes, 0, prefixBytes);
     }
 
     /** Returns the numbers of the principals that submitted or approved a record. */

@@ -27,7 +27,7 @@ class HoldOverloadTest {
     private static final long LONG_MILLIS = 3_600_000;
 
     private final GatewayFixture fixture =
-            GatewayFixture.startCluster(Map.of("gateway_min_operations_in_flight", "100"));
+            GatewayFixture.startCluster(Map.of("gateway_min_operations_in_flight", "100", "gateway_max_queries", "4"));
     private final FrameClient client = fixture.admin;
     private final int gateway = fixture.getGateway(0).getSelf().index();
     private long nextId = 1;
@@ -96,6 +96,20 @@ class HoldOverloadTest {
         assertThat(fenced.submitOperation(createTransfer()).code()).isEqualTo(ErrorCode.OVERLOADED);
 
         assertThat(postHold(fenced, hold, holdPosition).state()).isEqualTo(HoldState.POSTED);
+    }
+
+    @Test
+    void unansweredQueriesDoNotDisplaceAResolution() {
+        Operation hold = createHold(LONG_MILLIS);
+        long holdPosition = client.submitOperation(hold).position();
+        delayQueries(400);
+        var lookup = new Request.ReadHold(USD, holdPosition);
+        for (int count = 0; count < 4; count++) {
+            client.sendRequest(FrameClient.TIMEOUT_MILLIS, lookup);
+        }
+        assertThat(client.getFailureCode(lookup)).isEqualTo(ErrorCode.OVERLOADED);
+
+        assertThat(postHold(client, hold, holdPosition).state()).isEqualTo(HoldState.POSTED);
     }
 
     /** A subscription, and so the feeds, outlasts its read. */

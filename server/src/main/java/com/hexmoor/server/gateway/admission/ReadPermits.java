@@ -1,6 +1,7 @@
 package com.hexmoor.server.gateway.admission;
 
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.connection.ClientConnection;
@@ -15,18 +16,27 @@ import org.jspecify.annotations.Nullable;
 /** Limits unanswered requests apart from operations, so that neither can starve the other. */
 public final class ReadPermits {
 
-    /** A request's fixed cost in memory, counted in balance items. */
+    /** A request's fixed cost in memory, counted in balance items or resolutions. */
     public static final int REQUEST_OVERHEAD_ITEMS = 3;
 
     private static final int OVERLOAD_DIVISOR = 64;
     private static final int OPERATIONS_PER_ACCOUNT = 4;
+
+    /** A waiting resolution keeps its encoded operation and its answer, so it counts like this many admitted operations. */
+    private static final int OPERATIONS_PER_RESOLUTION = 8;
+
+    private static final int MIN_RESOLUTION_PERMITS = 8 * FrameLimits.MAX_RESOLUTIONS;
 
     private final long[] limits;
     private final RefusalCause[] causes = new RefusalCause[PermitKind.values().length];
     private final long[] used = new long[PermitKind.values().length];
 
     public ReadPermits(NodeRuntime runtime, GatewaySettings settings) {
-        limits = new long[] {settings.maxBalanceItems(), settings.maxQueries()};
+        limits = new long[] {
+            settings.maxBalanceItems(),
+            settings.maxQueries(),
+            Math.max(MIN_RESOLUTION_PERMITS, settings.maxOperationsInFlight() / OPERATIONS_PER_RESOLUTION)
+        };
         for (PermitKind kind : PermitKind.values()) {
             String message = "the connection or its principal has its share of the gateway's " + limits[kind.getIndex()]
                     + " unanswered " + getName(kind);

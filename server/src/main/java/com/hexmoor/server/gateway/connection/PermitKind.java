@@ -1,9 +1,10 @@
 package com.hexmoor.server.gateway.connection;
 
-/** The requests that share a limit. Cheap balance reads and expensive queries have separate ones. */
+/** The requests that share a limit. Cheap balance reads and expensive queries have separate ones, and neither can displace a resolution. */
 public enum PermitKind {
     BALANCE_ITEMS,
-    QUERIES;
+    QUERIES,
+    RESOLUTIONS;
 
     @SuppressWarnings("EnumOrdinal") // It only indexes arrays in memory.
     public int getIndex() {

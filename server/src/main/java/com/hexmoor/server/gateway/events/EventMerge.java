@@ -18,7 +18,9 @@ final class EventMerge {
     private static final int MAX_RECORD_COUNT = 2 * FrameLimits.MAX_ITEMS;
 
     private static final Comparator<EventSource> BY_POSITION =
-            Comparator.comparingLong(EventSource::getPosition).thenComparingInt(source -> source.ledger);
+            (first, second) -> first.getPosition() != second.getPosition()
+                    ? Long.compare(first.getPosition(), second.getPosition())
+                    : Integer.compare(first.ledger, second.ledger);
 
     /** For each ledger, the position through which its records are available. After the merge, the positions of the next cursor. */
     final long[] endPositions;

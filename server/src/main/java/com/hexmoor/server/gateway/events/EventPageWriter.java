@@ -26,6 +26,7 @@ final class EventPageWriter {
     private static final int REDACTED_REJECTION = Outcome.encodeFailure(Outcome.MAX_CODE);
 
     private static final long[] NO_APPROVERS = {};
+    private static final BitSet NO_APPROVED_CHECKS = new BitSet();
     private static final long NO_NUMBER = -1;
 
     /** Buffers that all pages of a gateway share. */
@@ -153,7 +154,9 @@ final class EventPageWriter {
                         token,
                         submitter,
                         operation,
-                        RecordPayload.decodeApprovedChecks(wrapPayload(source), operation));
+                        approvers.length == 0
+                                ? NO_APPROVED_CHECKS
+                                : RecordPayload.decodeApprovedChecks(wrapPayload(source), operation));
     }
 
     /** Keeps the legs in the scope and, on their ledgers, the debits if they all come from one account. */

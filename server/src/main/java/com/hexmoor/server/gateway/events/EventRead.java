@@ -31,6 +31,9 @@ final class EventRead implements EventTurn {
 
     private static final long NAME_RETRY_NANOS = 20_000_000;
 
+    /** A larger page costs mostly by its events, so delaying it saves little, and its reader would fall behind the ring. */
+    private static final int MIN_UNTHROTTLED_EVENT_COUNT = 100;
+
     private final EventContext context;
     private final EventFeeds feeds;
     private final Subscription subscription;
@@ -100,10 +103,14 @@ final class EventRead implements EventTurn {
     }
 
     void scheduleFirstTurn() {
-        isPaced =
-                waitsForEvents && subscription.nextPageNanos > context.runtime().getNanoTime();
+        long nowNanos = context.runtime().getNanoTime();
+        boolean isThrottled = context.pacer().isThrottling(nowNanos);
+        isPaced = (waitsForEvents || isThrottled) && subscription.nextPageNanos > nowNanos;
         if (isPaced) {
-            scheduleTurnAt(Math.min(searchEndNanos, subscription.nextPageNanos));
+            long latestNanos = isThrottled
+                    ? Math.max(searchEndNanos, nowNanos + (replyDeadlineNanos - nowNanos) / 2)
+                    : searchEndNanos;
+            scheduleTurnAt(Math.min(latestNanos, subscription.nextPageNanos));
         } else {
             scheduleTurn();
         }
@@ -151,7 +158,10 @@ final class EventRead implements EventTurn {
         positions = merge.endPositions;
         if (writer.getEventCount() > 0 || nowNanos >= searchEndNanos) {
             long nextPageNanos = context.pacer().recordPage(nowNanos);
-            subscription.nextPageNanos = merge.isTruncated || history.hasParts() ? nowNanos : nextPageNanos;
+            boolean mayContinue = (merge.isTruncated || history.hasParts())
+                    && (writer.getEventCount() >= MIN_UNTHROTTLED_EVENT_COUNT
+                            || !context.pacer().isThrottling(nowNanos));
+            subscription.nextPageNanos = mayContinue ? nowNanos : nextPageNanos;
             sendPage(writer);
             return merge.recordCount;
         }
@@ -165,6 +175,7 @@ final class EventRead implements EventTurn {
         } else if (waitsForEvents) {
             scheduleTurnAt(Math.min(searchEndNanos, retryNanos));
         } else {
+            subscription.nextPageNanos = context.pacer().recordPage(nowNanos);
             sendPage(writer);
         }
         return merge.recordCount;

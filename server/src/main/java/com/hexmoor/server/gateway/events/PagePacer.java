@@ -22,11 +22,17 @@ final class PagePacer {
     private long periodStartNanos;
     private long pageCount;
     private long intervalNanos;
+    private long throttleEndNanos = Long.MIN_VALUE;
     private boolean isCongested;
 
     /** Notes that operations have waited for admission in the current period. */
     void recordCongestion() {
         isCongested = true;
+    }
+
+    /** Returns whether congestion has recently lengthened the interval, which then also applies to reads that do not wait. */
+    boolean isThrottling(long nowNanos) {
+        return nowNanos < throttleEndNanos;
     }
 
     /** Returns how long a busy reader now waits for its next page. */
@@ -38,7 +44,14 @@ final class PagePacer {
     long recordPage(long nowNanos) {
         long elapsedNanos = nowNanos - periodStartNanos;
         if (elapsedNanos >= PERIOD_NANOS) {
-            intervalNanos = computeInterval(pageCount * 1e9 / (double) elapsedNanos, elapsedNanos / PERIOD_NANOS);
+            double pagesPerSecond = pageCount * 1e9 / (double) elapsedNanos;
+            if (isCongested && pagesPerSecond > CONGESTED_PAGES_PER_SECOND) {
+                intervalNanos =
+                        Math.min(intervalNanos + Math.max(STEP_NANOS, intervalNanos / 2), MAX_CONGESTED_INTERVAL_NANOS);
+                throttleEndNanos = nowNanos + MAX_CONGESTED_INTERVAL_NANOS;
+            } else {
+                intervalNanos = computeUncongestedInterval(pagesPerSecond, elapsedNanos / PERIOD_NANOS);
+            }
             periodStartNanos = nowNanos;
             pageCount = 0;
             isCongested = false;
@@ -47,10 +60,7 @@ final class PagePacer {
         return nowNanos + Math.max(intervalNanos, MIN_INTERVAL_NANOS);
     }
 
-    private long computeInterval(double pagesPerSecond, long periodCount) {
-        if (isCongested && pagesPerSecond > CONGESTED_PAGES_PER_SECOND) {
-            return Math.min(intervalNanos + Math.max(STEP_NANOS, intervalNanos / 2), MAX_CONGESTED_INTERVAL_NANOS);
-        }
+    private long computeUncongestedInterval(double pagesPerSecond, long periodCount) {
         if (pagesPerSecond > TARGET_PAGES_PER_SECOND && intervalNanos <= MAX_INTERVAL_NANOS) {
             return Math.min(intervalNanos + STEP_NANOS, MAX_INTERVAL_NANOS);
         }

@@ -2,7 +2,6 @@ package com.hexmoor.server.gateway.read;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
-import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.messages.StatementCursor;
@@ -104,11 +103,16 @@ final class AnswerComparison {
                     ? isPrefix(page, parsePage(otherStatement))
                     : isNotFound(other) && page.entries.isEmpty() && page.cursor != null && !page.cursor.isOpened();
         }
-        Reply expected =
-                (query instanceof Query.Log || query instanceof Query.Events) && other instanceof Reply.Records part
-                        ? truncatePart(part, getPosition(answer))
-                        : other;
-        return Arrays.equals(encodeReply(answer), encodeReply(expected));
+        if ((query instanceof Query.Log || query instanceof Query.Events)
+                && answer instanceof Reply.Records part
+                && other instanceof Reply.Records longer) {
+            return part.position() <= longer.position()
+                    && part.principals().equals(longer.principals())
+                    && (part.position() == longer.position()
+                            ? part.page().hasSameRecords(longer.page())
+                            : part.page().isPrefixOf(longer.page(), part.position()));
+        }
+        return Arrays.equals(encodeReply(answer), encodeReply(other));
     }
 
     private StatementPage parsePage(Reply.Statement page) {
@@ -133,18 +137,6 @@ final class AnswerComparison {
             return page.cursor.equals(longer.cursor);
         }
         return !page.entries.isEmpty() && page.entries.getLast().balanceAfter() == page.cursor.balance();
-    }
-
-    private static Reply.Records truncatePart(Reply.Records part, long endPosition) {
-        if (part.position() <= endPosition) {
-            return part;
-        }
-        var page = new RecordPage.Builder();
-        RecordPage.Cursor cursor = part.page().openCursor();
-        while (cursor.readNext() && cursor.getPosition() <= endPosition) {
-            page.addRecord(cursor);
-        }
-        return new Reply.Records(endPosition, part.principals(), page.buildPage());
     }
 
     private static long getPosition(Reply answer) {

@@ -109,7 +109,11 @@ public final class RequestHandler {
 
     /** Handles request with the rights and the permits of connection, and calls onReply exactly once. */
     public void runRequest(ClientConnection connection, int timeoutMillis, Request request, Consumer<Reply> onReply) {
-        PermitKind kind = request instanceof Request.ReadBalances ? PermitKind.BALANCE_ITEMS : PermitKind.QUERIES;
+        PermitKind kind = switch (request) {
+            case Request.ReadBalances _ -> PermitKind.BALANCE_ITEMS;
+            case Request.ResolveHolds _ -> PermitKind.RESOLUTIONS;
+            default -> PermitKind.QUERIES;
+        };
         int permitCount = countPermits(request);
         List<String> ledgers = runtime.getCluster().ledgers();
         Reply.Failure refusal = new RequestValidator(ledgers.size()).findDefect(request);
@@ -160,7 +164,8 @@ public final class RequestHandler {
             case Request.ReadStatement read -> 1 + read.limit() / 125;
             case Request.ListAccounts list -> 1 + list.limit() / 500;
             case Request.ListHolds list -> 1 + list.limit() / 500;
-            case Request.ResolveHolds resolve -> 1 + resolve.items().size() / 125;
+            case Request.ResolveHolds resolve ->
+                ReadPermits.REQUEST_OVERHEAD_ITEMS + resolve.items().size();
             case Request.ReadLog read -> 1 + read.limit() / 1000;
             // Most of these wait for a long time, so they have a budget of their own.
             case Request.ReadEvents _ -> 0;

@@ -46,6 +46,7 @@ record PartSelection(
         AccountRanges accounts =
                 events.ranges().isEmpty() ? AccountRanges.NONE : AccountRanges.fromScope(events.ranges(), ledger);
         var in = new ByteReader();
+        var participants = new int[Operation.MAX_PARTICIPANTS];
         return new PartSelection(
                 events.position(),
                 Math.min(events.lastPosition(), decidedPosition),
@@ -53,6 +54,11 @@ record PartSelection(
                 MAX_SCANNED_EVENT_COUNT,
                 false,
                 record -> {
+                    // A feed has all accounts, and an operation that changes none matches no reader.
+                    if (events.isFeed()
+                            && RecordPayload.decodeParticipants(record.wrapPayload(in), participants) == 1) {
+                        return record.outcome != Outcome.REPEAT;
+                    }
                     Operation operation = decoder.decodeOperation(record);
                     // A repeat is no duplicate if its original conflicted on another ledger, so only that case needs
                     // the original.

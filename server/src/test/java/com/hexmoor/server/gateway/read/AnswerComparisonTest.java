@@ -67,6 +67,10 @@ class AnswerComparisonTest {
     @Test
     void longerLogPartConfirmsOnlyItsPrefix() {
         requireConfirmed(LOG, createRecords(6, 2, 5), createRecords(10, 2, 5, 7));
+        requireConfirmed(LOG, createRecords(1), createRecords(10, 2, 5, 7));
+        requireDifferent(LOG, createRecords(10, 2, 5), createRecords(10, 2, 5, 7));
+        requireDifferent(LOG, createRecords(10, 2, 5, 8), createRecords(10, 2, 5, 7));
+        requireDifferent(LOG, createRecords(6, 2, 5, 7), createRecords(10, 2, 5, 7));
         requireDifferent(LOG, createRecords(7, 2, 5), createRecords(10, 2, 5, 7));
         requireDifferent(LOG, createRecords(6, 2, 4), createRecords(10, 2, 5, 7));
     }
