@@ -60,7 +60,7 @@ class AlteredSegmentTest {
     }
 
     @Test
-    void receiptOutvotesAnAlteredSegmentWhileAReplicaIsDown() {
+    void committedHashCorrectsAnAlteredSegmentWhileAReplicaIsDown() {
         DamageCluster cluster = startCluster(0, ARCHIVE_SETTINGS);
         SimulatedMachine altered = cluster.replicas.getFirst();
         cluster.replicas.getLast().crash();
@@ -91,7 +91,7 @@ class AlteredSegmentTest {
         cluster.runFor(10);
         uploader.crash();
 
-        // The altered replica's upload is interrupted before it replaces the correct replica's receipt.
+        // The altered replica's upload is interrupted before it proposes a root.
         archive.setWriteListener(key -> {
             if (key.contains("USD/history/") && key.contains(FILE_NAME.replace(".segment", "."))) {
                 archive.setFull(true);

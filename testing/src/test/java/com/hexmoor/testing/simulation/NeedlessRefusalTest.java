@@ -37,7 +37,7 @@ class NeedlessRefusalTest {
     }
 
     @Test
-    void heapCreditAdmitsWideTransfersWithinHalfOfAShortTimeout() {
+    void heapAllowanceAdmitsWideTransfersWithinHalfOfAShortTimeout() {
         requireBurstCommits(1000, 12, 400);
     }
 

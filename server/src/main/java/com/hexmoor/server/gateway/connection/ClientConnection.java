@@ -67,7 +67,7 @@ public final class ClientConnection {
     /** Created at the first SUBMIT, and reused for each turn. */
     public FairQueue.@Nullable Entry<PrincipalUsage, ClientConnection> submissionEntry;
 
-    /** When admissions last used up a heap credit without overload, in admission control's service time. */
+    /** When admissions last used up a heap allowance without overload, in admission control's service time. */
     public long creditExhaustedServiceNanos;
 
     /** The total service time for which queuedFrames has waited for lookups, without the current wait. */

@@ -215,7 +215,7 @@ public final class SubmissionQueues {
             return true;
         }
         if (!isQueueLong(connection)) {
-            // A queue that advances with each heap credit is limited by round trips, not by overload.
+            // A queue that advances with each heap allowance is limited by round trips, not by overload.
             long creditWaitNanos = admission.getServiceNanos() - connection.creditExhaustedServiceNanos;
             return Math.min(waitNanos, creditWaitNanos) < 2 * settings.overloadGraceNanos();
         }

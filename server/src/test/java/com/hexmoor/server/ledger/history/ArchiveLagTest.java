@@ -65,7 +65,7 @@ class ArchiveLagTest {
     }
 
     @Test
-    void unconfirmedReceiptWithoutItsObjectDoesNotStopTheUploads() {
+    void unconfirmedProposalWithoutItsObjectDoesNotStopTheUploads() {
         var replicas = new ArchivingReplicas(1, Map.of());
         replicas.machines.subList(1, 3).forEach(machine -> machine.crash());
         replicas.appendToAll(4L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1);

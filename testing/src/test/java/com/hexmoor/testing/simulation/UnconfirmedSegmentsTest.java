@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** One USD replica stores an altered record, and a sibling requests it before either has sealed its segment. */
-class UnconfirmedReceiptsTest {
+class UnconfirmedSegmentsTest {
     private final DamageCluster cluster = new DamageCluster(Map.of(
             "archive_url", "file:/archive",
             "archive_interval_millis", "1000",
