@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -57,7 +58,7 @@ record FormatFixture(Path directory) {
     private static final long SEED = 1;
     private static final long TIMEOUT_NANOS = 60 * SECOND;
 
-    /** Small enough for several log segments, history segments, id runs, sealed partitions and checkpoint increments. */
+    /** Small enough for several log segments, history segments, id runs, sealed partitions, snapshots and checkpoint increments. */
     private static final Settings SETTINGS = new Settings(Map.of(
             "log_segment_bytes", "4096",
             "history_segment_bytes", "4096",
@@ -67,7 +68,7 @@ record FormatFixture(Path directory) {
             "archive_interval_millis", "500",
             "history_local_bytes", "4096",
             "id_partition_positions", "128",
-            "common_checkpoint_positions", "256"));
+            "common_checkpoint_positions", "128"));
 
     static FormatFixture open(String name) {
         return new FormatFixture(Path.of(System.getProperty("hexmoor.checkout"), "testing/src/test/fixtures", name));
@@ -194,6 +195,10 @@ record FormatFixture(Path directory) {
         source.setFailureProbability(1);
         return startAndReadOrder(
                 new SimulationContext(cluster, Scenario.NO_FAULTS, new RandomChoices(new SplittableRandom(SEED))));
+    }
+
+    Set<String> listPaths() throws IOException {
+        return readFiles(directory).keySet();
     }
 
     private Path getArchiveDirectory() {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,22 @@ class FormatVersionTest {
 
     /** The simulated wall clock starts again where the fixture's did, and must pass the last batch's time. */
     private static final long FIXTURE_AGE_NANOS = 60 * SECOND;
+
+    /** A fixture of version 4 must have a file of each of these kinds. */
+    private static final List<String> VERSION_4_PATHS = List.of(
+            "archive/manifests/.*",
+            "archive/.*/roots/.*",
+            "archive/.*/tails/.*",
+            "archive/.*/snapshots/.*",
+            "archive/.*\\.accounts",
+            "archive/.*\\.segment",
+            "archive/.*\\.partition",
+            "archive/.*/ids/.*\\.summary",
+            "gateway-0/opening-shares",
+            "ledger-usd-0/layout/.*",
+            "ledger-.*\\.claims",
+            "ledger-.*\\.increment",
+            "ledger-.*\\.run");
 
     @Test
     void readsVersion1() throws IOException {
@@ -85,6 +102,8 @@ class FormatVersionTest {
     }
 
     private static void verifyVersion4(FormatFixture fixture) throws IOException {
+        Set<String> paths = fixture.listPaths();
+        assertThat(VERSION_4_PATHS).allMatch(pattern -> paths.stream().anyMatch(path -> path.matches(pattern)));
         verifyFixture(fixture);
         Version4Content content = fixture.readVersion4Content();
 

@@ -45,13 +45,17 @@ import java.util.stream.Stream;
  * The constants describe the committed fixture, so they must not change.
  */
 record Version4Content(String payerSecret, String makerSecret, String approval, String rotatedApproval) {
-    /** The first set of operations is only in the archive, and the second is on the replicas' disks. */
+    /** One set of operations precedes the other traffic, so that only the archive has its records, and one follows it. */
     private static final int SET_COUNT = 2;
 
     private static final long PAYER_ACCOUNT = 7_000_000;
     private static final long MAKER_ACCOUNT = PAYER_ACCOUNT + 1;
     private static final long BLOCKED_ACCOUNT = PAYER_ACCOUNT + 2;
     private static final int WIDE_LEG_COUNT = 200;
+
+    /** Enough sealed id partitions for a summary. */
+    private static final int ORDERED_ID_COUNT = 1200;
+
     private static final Instant EXPIRY = Instant.parse("2100-01-01T00:00:00Z");
     private static final Request.CreateToken PAYER_TOKEN = new Request.CreateToken(
             "payer",
@@ -84,16 +88,25 @@ record Version4Content(String payerSecret, String makerSecret, String approval, 
     static Version4Content create(SimulationContext context, Workload workload) {
         changeLayout(context, workload);
         BlockingClient admin = connectAdmin(context);
-        for (String ledger : List.of("USD", "EUR", "GBP")) {
+        for (String ledger : List.of("USD", "EUR")) {
             LongStream.of(PAYER_ACCOUNT, MAKER_ACCOUNT, BLOCKED_ACCOUNT)
                     .forEach(account -> commitOperation(admin, new AccountOpening(ledger, account, 10_000, 0)));
         }
         var payer = (Reply.CreatedToken) admin.sendRequest(PAYER_TOKEN);
+        // The gateway stores the number of a member's openings.
+        commitOperation(new BlockingClient(context, payer.secret()), new AccountOpening("GBP", PAYER_ACCOUNT, 0, 0));
         var makerToken =
                 (Reply.CreatedToken) admin.sendRequest(new Request.CreateToken("maker", TokenRole.TRANSFER, List.of()));
         var revoked =
                 (Reply.CreatedToken) admin.sendRequest(new Request.CreateToken("revoked", TokenRole.READ, List.of()));
         admin.sendRequest(new Request.RevokeToken(revoked.token().id()));
+        var makerClient = new SimulatedClient(context, "maker", makerToken.secret(), 5000);
+        // In one burst, these transfers would pass the position of a snapshot without one.
+        for (int index = 0; index < ORDERED_ID_COUNT; index++) {
+            workload.submitOperations(makerClient, List.of(createOrderedTransfer(index)));
+            context.getScheduler().runFor(SECOND / 300);
+        }
+        context.requireProgress("ordered ids commit", 60 * SECOND, workload::isFinished, workload::describeUnfinished);
         var maker = new BlockingClient(context, makerToken.secret());
         String rotatedApproval = maker.createApproval(QUOTE);
         admin.sendRequest(new Request.RotateApprovalKey());
@@ -173,6 +186,10 @@ record Version4Content(String payerSecret, String makerSecret, String approval, 
         // A gateway learns of ready replicas from the next health report, and these calls are not retried.
         context.getScheduler().runFor(SECOND);
         verifyTokens(context);
+        Transfer ordered = createOrderedTransfer(ORDERED_ID_COUNT / 4);
+        assertThat(new BlockingClient(context, makerSecret).submitOperation(ordered))
+                .matches(retry -> retry.duplicate()
+                        && retry.position() == findEntry(order, ordered.id()).position());
         var payer = new BlockingClient(context, payerSecret);
         assertThat(HoldMapper.createPage(
                                 (Reply.Holds) payer.sendRequest(new Request.ListHolds(0, PAYER_ACCOUNT, 0, 100)))
@@ -282,6 +299,10 @@ record Version4Content(String payerSecret, String makerSecret, String approval, 
 
     private static Transfer createPayment(TransferId id) {
         return Transfer.of(id, "USD", PAYER_ACCOUNT, MAKER_ACCOUNT, 10);
+    }
+
+    private static Transfer createOrderedTransfer(int index) {
+        return Transfer.of(new TransferId(5, index), "USD", MAKER_ACCOUNT, PAYER_ACCOUNT, 1);
     }
 
     private static Transfer createDefunding(TransferId id) {
