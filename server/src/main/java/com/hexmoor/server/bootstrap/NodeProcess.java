@@ -127,9 +127,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         workers = new ThreadedWorkerPool(
                 hostsReplicas ? cluster.settings().getInt(SettingKeys.WORKERS, defaultWorkerCount) : 1);
         ioThreadCount = cluster.settings()
-                .getInt(
-                        SettingKeys.IO_THREADS,
-                        hostsReplicas ? (coreCount >= 4 ? 1 : 0) : Math.min(coreCount / 2, MAX_IO_THREADS));
+                .getInt(SettingKeys.IO_THREADS, Math.min(coreCount / 2, hostsReplicas ? 1 : MAX_IO_THREADS));
         archive = Archives.openConfigured(cluster, files.directory());
         clusterDirectory = files.directory();
         transport = new Transport(files, cluster, fileSelf, ioThreadCount, log, onFatalError);

@@ -42,8 +42,6 @@ import org.jspecify.annotations.Nullable;
 public final class Transport {
     private static final long REFUSAL_LOG_INTERVAL_NANOS = 10_000_000_000L;
 
-    private static final int MIN_SHARED_CORES_FOR_IO = 4;
-
     private volatile ClusterConfig cluster;
     private final NodeConfig self;
     private final NodeLoop loop;
@@ -54,10 +52,6 @@ public final class Transport {
     private final AddressBook addresses;
     private final Consumer<Throwable> onFatalError;
     private final EventLoopGroup ioThreads;
-
-    /** Serves the links between nodes; either ioThreads or the node thread. */
-    private final EventLoopGroup nodeLinkThreads;
-
     private final InboundThrottle throttle;
     private final long timeoutTicks;
     private final TrafficCounters counters = new TrafficCounters();
@@ -90,21 +84,12 @@ public final class Transport {
                 ? loop.getEventLoop()
                 : new MultiThreadIoEventLoopGroup(
                         ioThreadCount, new DefaultThreadFactory("io", true), Sockets.createIoHandlerFactory());
-        nodeLinkThreads = settings.isSet(SettingKeys.IO_THREADS) || hasSpareCores() ? ioThreads : loop.getEventLoop();
-    }
-
-    /** A handoff costs two wakeups, which a node with a small share of its host takes from its neighbors; see journal/cost-of-a-transfer.md. */
-    private boolean hasSpareCores() {
-        return Runtime.getRuntime().availableProcessors() >= MIN_SHARED_CORES_FOR_IO
-                || cluster.findActiveNodes().stream()
-                        .noneMatch(other ->
-                                other.index() != self.index() && other.host().equals(self.host()));
     }
 
     /** Starts a link to the node with index peer. Node thread only. */
     public Link connect(int peer, LinkPurpose purpose, ManagedLink.Listener listener) {
         NodeConfig node = cluster.nodes().get(peer);
-        EventLoop eventLoop = nodeLinkThreads.next();
+        EventLoop eventLoop = ioThreads.next();
         var handler = new OutgoingLinkHandler(this, eventLoop, node, purpose);
         Link link = handler.createLink(peer, listener, false);
         CompletableFuture<InetSocketAddress> address = addresses.resolve(node);
@@ -120,7 +105,6 @@ public final class Transport {
         var connections = new ConnectionTable(
                 limits.getMaxNodePortCount(cluster.nodes().size()), limits.getMaxUnauthenticatedCount());
         listen(
-                nodeLinkThreads,
                 self.port(),
                 TlsContexts::fromNodes,
                 connections,
@@ -129,7 +113,6 @@ public final class Transport {
 
     public void listenForClients(ConnectionTable connections, BufferBudget budget, ManagedLink.Listener listener) {
         clientListeners.add(listen(
-                ioThreads,
                 self.clientPort(),
                 TlsContexts::fromClients,
                 connections,
@@ -138,12 +121,8 @@ public final class Transport {
 
     /** Serves plain HTTP if this node listens only on loopback, and HTTPS otherwise. */
     public void listenForHttp(ConnectionTable connections, Consumer<Channel> initializer) {
-        clientListeners.add(listen(
-                ioThreads,
-                self.httpPort(),
-                self.isLoopback() ? null : TlsContexts::fromClients,
-                connections,
-                initializer));
+        clientListeners.add(
+                listen(self.httpPort(), self.isLoopback() ? null : TlsContexts::fromClients, connections, initializer));
     }
 
     /** Closes the listeners of the HTTP port and the client port. Their connections stay open. */
@@ -238,14 +217,13 @@ public final class Transport {
     }
 
     private Channel listen(
-            EventLoopGroup threads,
             int port,
             @Nullable Function<TlsContexts, SslContext> selectContext,
             ConnectionTable connections,
             Consumer<Channel> initializer) {
         var address = self.isLoopback() ? new InetSocketAddress(self.host(), port) : new InetSocketAddress(port);
         ChannelFuture binding = new ServerBootstrap()
-                .group(threads)
+                .group(ioThreads)
                 .channelFactory((ChannelFactory<ServerChannel>) Sockets::createServerChannel)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
