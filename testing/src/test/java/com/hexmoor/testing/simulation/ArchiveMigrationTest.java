@@ -10,6 +10,9 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.backup.ItemMapper;
@@ -76,16 +79,8 @@ class ArchiveMigrationTest {
         SimulatedArchive archive = context.getCluster().getArchive();
 
         FormatVersionTest.verifyCluster(context, fixture.recoverOrder());
-        context.requireProgress(
-                "a root of USD is published",
-                SECOND,
-                () -> SimulatedRestores.readBackup(archive)
-                        .manifest()
-                        .getRoots(0)
-                        .hasRoot(),
-                () -> "the head manifest has none");
 
-        LedgerTree tree = SimulatedRestores.loadTree(archive, 0);
+        LedgerTree tree = waitForUsdTree(context);
         assertThat(tree.streamObjects()).contains(ObjectRef.compute(CHECKPOINT_KEY, archive.readAll(CHECKPOINT_KEY)));
         var reader = new ObjectReader(List.of(archive));
         assertThat(new CommonCheckpoints(() -> tree, reader).findIntactAtOrBefore(512, key -> {}))
@@ -150,6 +145,38 @@ class ArchiveMigrationTest {
         assertThat(readKeys)
                 .contains(SEGMENT_KEY)
                 .allMatch(key -> key.endsWith(".segment") || key.endsWith(".partition"));
+        assertThat(waitForUsdTree(context).streamObjects().map(ObjectRef::key))
+                .contains(SEGMENT_KEY)
+                .doesNotContain(CHECKPOINT_KEY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"format-v2", "format-v3-release"})
+    void retriesGetTheirFirstResultsAfterARestore(String name) throws IOException {
+        Backup backup = LegacyArchive.convert(
+                loadArchive(name), new SimulatedArchive(new SplittableRandom(1)), ItemMapper::mapSerially);
+        var restored = new SimulationContext(
+                SimulatedRestores.createCluster(1, backup, SimulatedRestores.createOptions(false)),
+                Scenario.NO_FAULTS,
+                new RandomChoices(new SplittableRandom(1)));
+        List<LogEntry> order = FormatFixture.startAndReadOrder(restored);
+        var workload = new Workload(restored);
+        List<LogEntry> firstUses = order.stream()
+                .filter(entry -> entry.operation() instanceof Transfer
+                        && entry.principal().equals(workload.getAdmin().getPrincipal())
+                        && entry.result().code() != ResultCode.ID_CONFLICT)
+                .toList();
+        assertThat(firstUses).hasSizeGreaterThan(100);
+
+        List<SimulatedClient.Call> retries = workload.submitOperations(
+                workload.getAdmin(), firstUses.stream().map(LogEntry::operation).toList());
+        restored.requireProgress("retries finish", 60 * SECOND, workload::isFinished, workload::describeUnfinished);
+
+        assertThat(retries.stream().map(SimulatedClient.Call::getLastResult))
+                .allMatch(Result::duplicate)
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("duplicate")
+                .containsExactlyElementsOf(
+                        firstUses.stream().map(LogEntry::result).toList());
     }
 
     @ParameterizedTest
@@ -249,6 +276,19 @@ class ArchiveMigrationTest {
             }
         }
         throw new AssertionError("each record has several ledgers");
+    }
+
+    private static LedgerTree waitForUsdTree(SimulationContext context) {
+        SimulatedArchive archive = context.getCluster().getArchive();
+        context.requireProgress(
+                "a root of USD is published",
+                SECOND,
+                () -> SimulatedRestores.readBackup(archive)
+                        .manifest()
+                        .getRoots(0)
+                        .hasRoot(),
+                () -> "the head manifest has none");
+        return SimulatedRestores.loadTree(archive, 0);
     }
 
     /** Changes the batch times in the first block of the segment, and corrects its checksum. */
