@@ -4,11 +4,12 @@ package com.hexmoor.server.messages;
  * How a gateway asks a replica whether operations repeat earlier ones.
  *
  * <pre>
- * FIND_ORIGINALS: varint ledger, varint request id, then for each operation its sized principal and encoding
+ * FIND_ORIGINALS: varint ledger, varint request id, then for each operation a boolean skipsRecord, and its sized principal and encoding
  * ORIGINALS:      varint request id, boolean isLast, then items of a varint index in the request and a status byte
  * </pre>
  *
- * A request has several replies. An operation without ADMIT or DUPLICATE by the last could not be checked.
+ * A request has several replies. An operation without ADMIT or DUPLICATE by the last could not be checked. With skipsRecord, its check ends
+ * at IN_USE or ARCHIVED_RECORD, because the gateway then refuses it.
  */
 public final class RetryProtocol {
     /** The replica knows no decided first use with this content, and needs no archive to check the operation. */

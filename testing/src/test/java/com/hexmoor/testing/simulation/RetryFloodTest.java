@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
@@ -11,12 +12,16 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.files.BitMixer;
+import com.hexmoor.server.messages.MessageType;
+import com.hexmoor.server.messages.RetryProtocol;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,12 +79,7 @@ class RetryFloodTest {
     @Test
     void retriesAreRefusedOnceAPaymentIsDelayed() {
         startCluster("0");
-        SimulatedNetwork network = cluster.context.getCluster().getNetwork();
-        int gateway = cluster.getMachine("gateway-0").getConfig().index();
-        cluster.context
-                .findMachines(node -> node.ledgers().contains(0))
-                .forEach(replica ->
-                        network.setRouteDelayNanos(gateway, replica.getConfig().index(), 40 * MILLISECOND));
+        delayLookups(40 * MILLISECOND);
         delayTasks("id-retry", 50 * MILLISECOND);
         submitRetries();
         requireDuplicates(RETRY_COUNT);
@@ -94,6 +94,30 @@ class RetryFloodTest {
                 .extracting(Result::code)
                 .contains(ResultCode.OVERLOADED, ResultCode.COMMITTED)
                 .hasSize(RETRY_COUNT);
+    }
+
+    @Test
+    void replicasReadNoRecordsForRetriesThatAreShed() {
+        startCluster("0");
+        delayTasks("id-retry", 500 * MILLISECOND);
+        Set<Long> reportedPositions = new HashSet<>();
+        cluster.getMachine("gateway-0")
+                .getRunningProcess()
+                .setMessageInterceptor(message -> addOriginalPositions(message, reportedPositions));
+        submitRetries();
+        scheduler.runFor(50 * MILLISECOND);
+        delayLookups(40 * MILLISECOND);
+        long freshPosition = requireFreshCommit(SECOND).position();
+
+        submitRetries(RETRY_COUNT + 1, RETRY_COUNT + 100);
+        scheduler.runFor(4 * SECOND);
+
+        assertThat(retryResults)
+                .filteredOn(result -> result.code() == ResultCode.OVERLOADED)
+                .hasSize(100);
+        // The second replica gets the fresh transfer's lookup after its commit.
+        reportedPositions.remove(freshPosition);
+        assertThat(reportedPositions).hasSize(RETRY_COUNT);
     }
 
     @Test
@@ -147,6 +171,35 @@ class RetryFloodTest {
         scheduler.runFor(SECOND);
     }
 
+    private void delayLookups(long delayNanos) {
+        SimulatedNetwork network = cluster.context.getCluster().getNetwork();
+        int gateway = cluster.getMachine("gateway-0").getConfig().index();
+        cluster.context
+                .findMachines(node -> node.ledgers().contains(0))
+                .forEach(replica ->
+                        network.setRouteDelayNanos(gateway, replica.getConfig().index(), delayNanos));
+    }
+
+    private static void addOriginalPositions(ByteReader message, Set<Long> positions) {
+        var in = new ByteReader().wrap(message.getArray(), message.getOffset(), message.getRemaining());
+        if (MessageType.read(in) != MessageType.ORIGINALS) {
+            return;
+        }
+        in.readVarint();
+        in.readBoolean();
+        while (in.hasRemaining()) {
+            in.readVarint();
+            int status = in.readByte();
+            if (status == RetryProtocol.EXECUTED_POSITION) {
+                in.readVarint();
+            } else if (status == RetryProtocol.DUPLICATE) {
+                in.readVarint();
+                positions.add(in.readVarint());
+                in.readVarint();
+            }
+        }
+    }
+
     private void delayTasks(String queueName, long delayNanos) {
         cluster.context
                 .findMachines(node -> node.ledgers().contains(0))
@@ -154,18 +207,23 @@ class RetryFloodTest {
     }
 
     private void submitRetries() {
+        submitRetries(1, RETRY_COUNT);
+    }
+
+    private void submitRetries(long firstNumber, long lastRetriedNumber) {
         connection.submitItems(
-                LongStream.rangeClosed(1, RETRY_COUNT)
+                LongStream.rangeClosed(firstNumber, lastRetriedNumber)
                         .mapToObj(number -> new Connection.Item(createTransfer(number), retryResults::add))
                         .toList(),
                 10_000);
     }
 
-    private void requireFreshCommit(long timeoutNanos) {
+    private Result requireFreshCommit(long timeoutNanos) {
         var results = new ArrayList<Result>();
         connection.submitItems(List.of(new Connection.Item(createTransfer(++lastNumber), results::add)), 10_000);
         scheduler.runUntil(() -> !results.isEmpty(), timeoutNanos);
         assertThat(results).singleElement().matches(result -> result.isCommitted() && !result.duplicate());
+        return results.getFirst();
     }
 
     private void requireDuplicates(int expectedCount) {

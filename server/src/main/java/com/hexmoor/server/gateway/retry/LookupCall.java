@@ -118,7 +118,8 @@ final class LookupCall extends ReplicaCall {
         requestsById.put(attempt.getRequestId(), new Request(List.copyOf(awaitedItems), isReplacement));
         var message =
                 MessageType.FIND_ORIGINALS.startMessage().writeVarint(ledger).writeVarint(attempt.getRequestId());
-        awaitedItems.forEach(item -> message.writeSizedBytes(item.lookup.payload));
+        awaitedItems.forEach(
+                item -> message.writeBoolean(item.lookup.skipsRecord).writeSizedBytes(item.lookup.payload));
         return message;
     }
 

@@ -38,6 +38,9 @@ public final class RetryLookup {
     /** When a replica first needed the archive. */
     long archiveStartNanos;
 
+    /** Whether it has started while retries were shed, so that it is refused if its id is in use. */
+    boolean skipsRecord;
+
     boolean isIdInUse;
     private Original agreedOriginal = NO_ORIGINAL;
 

@@ -152,6 +152,7 @@ public final class RetryLookups {
         }
         RecordPayload.encode(principal, operation, out.clear());
         var lookup = new RetryLookup(out.toByteArray(), usage, Arrays.copyOf(selectedLedgers, ledgerCount));
+        lookup.skipsRecord = shedsRetry(lookup);
         countLookup(lookup, 1);
         lookupCount++;
         for (int index = 0; index < ledgerCount; index++) {
@@ -255,6 +256,12 @@ public final class RetryLookups {
         return totalUsage.deferredBytes > maxDeferredBytes / OVERLOAD_DIVISOR;
     }
 
+    /** Retries are refused before the backlog reaches the delay at which payments are. */
+    private boolean shedsRetry(RetryLookup lookup) {
+        return lookup.usage.deferredBytes > maxDeferredBytes / OVERLOAD_DIVISOR
+                && (isBacklogged(lookup.getLedger()) || runtime.getNanoTime() < lookup.usage.sheddingEndNanos);
+    }
+
     private boolean isBacklogged(int ledger) {
         return getHealth.apply(ledger).load().backlogMillis() > maxBacklogMillis;
     }
@@ -321,15 +328,10 @@ public final class RetryLookups {
 
     /** Moves lookup to the budget of those that may take long, or refuses it if that is full. */
     private void deferLookup(RetryLookup lookup, State state, boolean isIdInUse) {
-        // Retries are refused before the backlog reaches the delay at which payments are.
-        boolean isShed = isIdInUse
-                && lookup.usage.deferredBytes > maxDeferredBytes / OVERLOAD_DIVISOR
-                && (isBacklogged(lookup.getLedger()) || runtime.getNanoTime() < lookup.usage.sheddingEndNanos);
-        boolean fits = lookup.isDeferred()
-                || (!isShed
-                        && FairBudget.computeAvailableAmount(
-                                        lookup.usage.deferredBytes, maxDeferredBytes - totalUsage.deferredBytes)
-                                >= 0);
+        boolean isShed = isIdInUse && (lookup.skipsRecord || (!lookup.isDeferred() && shedsRetry(lookup)));
+        long availableBytes = FairBudget.computeAvailableAmount(
+                lookup.usage.deferredBytes, maxDeferredBytes - totalUsage.deferredBytes);
+        boolean fits = !isShed && (lookup.isDeferred() || availableBytes >= 0);
         countLookup(lookup, -1);
         lookup.isIdInUse |= isIdInUse;
         lookup.state = fits ? state : State.UNREADABLE;

@@ -107,6 +107,10 @@ final class ColdCheck {
         return !isUrgent() && payload.length > 0;
     }
 
+    boolean skipsRecord() {
+        return lookup != null && lookup.skipsRecord();
+    }
+
     long getOldestCandidate() {
         long oldest = Long.MAX_VALUE;
         for (long candidate : candidates) {

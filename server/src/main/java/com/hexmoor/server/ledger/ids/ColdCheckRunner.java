@@ -118,7 +118,8 @@ final class ColdCheckRunner {
             check.lookup.onRecordNeeded();
             pool = retries;
         }
-        if (check.hasFailed || !pool.tryAdd(check)) {
+        boolean isSkipped = check.state == ColdCheck.State.MATCH && check.skipsRecord();
+        if (check.hasFailed || isSkipped || !pool.tryAdd(check)) {
             check.hasFailed = true;
             (check.lookup == null ? failed : finished).add(check);
         }
@@ -232,7 +233,10 @@ final class ColdCheckRunner {
                 search.sealedReadCounts.forEach(sealedFiles::countReads);
             });
         }
-        boolean isSplit = pool.equals(local) && batch.hasLookups && searches.size() > MAX_UNSPLIT_LOOKUP_COUNT;
+        boolean isSplit = pool.equals(local)
+                && batch.hasLookups
+                && (searches.size() > MAX_UNSPLIT_LOOKUP_COUNT
+                        || searches.stream().anyMatch(ColdCheck::skipsRecord));
         List<ColdCheck> matched = isSplit
                 ? batch.checks.stream().filter(check -> !check.isRetryLookup()).toList()
                 : batch.checks;

@@ -15,6 +15,11 @@ public interface IdLookup {
         return false;
     }
 
+    /** Whether the lookup ends as unavailable instead of reading a record that is not in memory. */
+    default boolean skipsRecord() {
+        return false;
+    }
+
     /** original is null if the id is unused. */
     void onResult(IdRecords.@Nullable Original original);
 

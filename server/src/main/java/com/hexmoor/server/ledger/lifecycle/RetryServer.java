@@ -50,9 +50,9 @@ final class RetryServer {
         request.items.writeVarint(0).writeByte(RetryProtocol.EXECUTED_POSITION);
         request.items.writeVarint(engine.getCursor().position());
         for (int index = 0; message.hasRemaining(); index++) {
+            var item = new Item(request, index, message.readBoolean());
             byte[] payload = message.readSizedBytes();
             long principal = RecordPayload.decodeOperation(new ByteReader(payload), operation);
-            var item = new Item(request, index);
             request.pendingCount++;
             if (operation.opensAccount() && !engine.getReads().hasAccount(operation.account)) {
                 item.onResult(null);
@@ -133,11 +133,18 @@ final class RetryServer {
     private static final class Item implements IdLookup {
         private final Request request;
         private final int index;
+        private final boolean skipsRecord;
         private int waitStatus = RetryProtocol.ADMIT;
 
-        Item(Request request, int index) {
+        Item(Request request, int index, boolean skipsRecord) {
             this.request = request;
             this.index = index;
+            this.skipsRecord = skipsRecord;
+        }
+
+        @Override
+        public boolean skipsRecord() {
+            return skipsRecord;
         }
 
         @Override
