@@ -65,22 +65,28 @@ record Version4Content(String payerSecret, String makerSecret, String approval, 
     private static final ApprovalTerms QUOTE = ApprovalTerms.forQuote(
             "payer", EXPIRY, new Leg("EUR", MAKER_ACCOUNT, -9), new Leg("USD", MAKER_ACCOUNT, 10));
 
-    /** The operations of one set. An id is the ordinal in the set's own range. */
+    /** The operations of one set. Each set has its own range of ids. */
     private enum Kind {
-        APPROVED_TRANSFER,
-        OPEN_HOLD,
-        OPEN_FX_HOLD,
-        POSTED_HOLD,
-        VOIDED_HOLD,
-        EXPIRED_HOLD,
-        BLOCKING_UPDATE,
-        BLOCKED_TRANSFER,
-        OVERRIDE_TRANSFER,
-        WIDE_TRANSFER,
-        REJECTED_WIDE_TRANSFER;
+        APPROVED_TRANSFER(0),
+        OPEN_HOLD(1),
+        OPEN_FX_HOLD(2),
+        POSTED_HOLD(3),
+        VOIDED_HOLD(4),
+        EXPIRED_HOLD(5),
+        BLOCKING_UPDATE(6),
+        BLOCKED_TRANSFER(7),
+        OVERRIDE_TRANSFER(8),
+        WIDE_TRANSFER(9),
+        REJECTED_WIDE_TRANSFER(10);
+
+        private final int idOffset;
+
+        Kind(int idOffset) {
+            this.idOffset = idOffset;
+        }
 
         TransferId getId(int setIndex) {
-            return new TransferId(4, setIndex * 100L + ordinal());
+            return new TransferId(4, setIndex * 100L + idOffset);
         }
     }
 
