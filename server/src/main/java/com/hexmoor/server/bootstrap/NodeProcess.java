@@ -17,6 +17,7 @@ import com.hexmoor.server.monitoring.OperationsRoutes;
 import com.hexmoor.server.monitoring.TokenChecker;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.NodeLoop;
+import com.hexmoor.server.process.SoftHeapLimit;
 import com.hexmoor.server.process.ThreadedBackgroundQueue;
 import com.hexmoor.server.process.ThreadedWorkerPool;
 import com.hexmoor.server.process.archive.Archives;
@@ -73,6 +74,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private final ClusterConfig cluster;
     private final NodeConfig self;
     private final EventLog log;
+    private final SoftHeapLimit softHeapLimit = new SoftHeapLimit();
     private final Consumer<Throwable> onFatalError;
     private final DataDirectory disk;
     private final @Nullable Archive archive;
@@ -405,6 +407,11 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     @Override
     public void reportContention(ClientContention newContention) {
         contention = newContention;
+    }
+
+    @Override
+    public void reportCacheBytes(long cacheBytes) {
+        softHeapLimit.setCacheBytes(cacheBytes);
     }
 
     @Override

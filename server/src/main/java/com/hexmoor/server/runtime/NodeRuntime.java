@@ -83,6 +83,9 @@ public interface NodeRuntime {
     /** On a gateway, lets the HTTP server adapt each principal's bandwidth. */
     default void reportContention(ClientContention contention) {}
 
+    /** On a gateway, lets the collector use more heap while events take cacheBytes. */
+    default void reportCacheBytes(long cacheBytes) {}
+
     /** Logs an event; fields alternate names and values. */
     void log(System.Logger.Level level, String event, Object... fields);
 

@@ -122,6 +122,11 @@ public final class ObservedRuntime implements NodeRuntime {
     }
 
     @Override
+    public void reportCacheBytes(long cacheBytes) {
+        parent.reportCacheBytes(cacheBytes);
+    }
+
+    @Override
     public void log(System.Logger.Level level, String event, Object... fields) {
         parent.log(level, event, fields);
     }

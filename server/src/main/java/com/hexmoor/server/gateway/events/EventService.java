@@ -48,6 +48,7 @@ public final class EventService {
     private final EventContext context;
     private final ReadPositions positions;
     private final EventFeeds feeds;
+    private final long maxReaderBytes;
     private final EventPageWriter.Scratch scratch = new EventPageWriter.Scratch();
     private final Map<String, Subscription> subscriptionsByTokenHash = new LinkedHashMap<>();
     private long nextSweepNanos;
@@ -69,7 +70,7 @@ public final class EventService {
         this.positions = positions;
         Settings settings = runtime.getCluster().settings();
         long heapBytes = Math.max(MIN_HEAP_BYTES, runtime.getMemoryBytes());
-        long maxReaderBytes = settings.getLong(SettingKeys.GATEWAY_EVENT_READER_BYTES, heapBytes / 8);
+        maxReaderBytes = settings.getLong(SettingKeys.GATEWAY_EVENT_READER_BYTES, heapBytes / 8);
         context = new EventContext(
                 runtime,
                 sequencer,
@@ -93,7 +94,7 @@ public final class EventService {
         runtime.registerMetric(
                 "hexmoor_gateway_event_reader_bytes",
                 "Memory of subscriptions and unanswered reads of events",
-                () -> maxReaderBytes - context.budget().getFreeAmount());
+                this::getReaderBytes);
     }
 
     /** Answers call, whose request has been validated and authorized. */
@@ -152,6 +153,7 @@ public final class EventService {
         if (nowNanos >= nextSweepNanos) {
             nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
             listReads().forEach(EventRead::failIfUnauthorized);
+            reportCacheBytes();
         }
         if (nowNanos >= nextExpiryNanos) {
             nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
@@ -249,7 +251,16 @@ public final class EventService {
         }
         if (!removed.isEmpty()) {
             feeds.removeSubscriptions(isRemoved);
+            reportCacheBytes();
         }
+    }
+
+    private void reportCacheBytes() {
+        context.runtime().reportCacheBytes(feeds.getRingBytes() + getReaderBytes());
+    }
+
+    private long getReaderBytes() {
+        return maxReaderBytes - context.budget().getFreeAmount();
     }
 
     private List<EventRead> listReads() {

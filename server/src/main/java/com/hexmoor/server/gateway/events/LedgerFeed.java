@@ -15,14 +15,17 @@ import org.jspecify.annotations.Nullable;
 /** Follows one ledger for all of a gateway's readers, and keeps its recent chunks. */
 final class LedgerFeed {
     /** All feeds ask at multiples of this, so that a reader gets the parts of an FX transfer together. It bounds each reader's pages a second. */
-    private static final long INTERVAL_NANOS = 20_000_000;
+    private static final long INTERVAL_NANOS = 10_000_000;
+
+    /** The same while pages are further apart than INTERVAL_NANOS, so that more queries would not make them earlier. */
+    private static final long PACED_INTERVAL_NANOS = 20_000_000;
 
     private static final long QUERY_TIMEOUT_NANOS = 2_000_000_000;
     private static final long RETRY_DELAY_NANOS = 100_000_000;
     private static final int MAX_PART_BYTES = 1 << 20;
 
     /** Bounds the time of one reader's search. */
-    private static final int MAX_CHUNK_COUNT = 2048;
+    private static final int MAX_CHUNK_COUNT = 4096;
 
     final ScopeIndex<Subscription> subscriptions = new ScopeIndex<>();
 
@@ -192,9 +195,11 @@ final class LedgerFeed {
         }
         awaitingReads.forEach(EventRead::scheduleTurn);
         long nowNanos = context.runtime().getNanoTime();
+        long intervalNanos =
+                context.pacer().getIntervalNanos(nowNanos) > INTERVAL_NANOS ? PACED_INTERVAL_NANOS : INTERVAL_NANOS;
         context.timers()
                 .scheduleAt(
-                        isFull ? nowNanos : (Math.floorDiv(nowNanos, INTERVAL_NANOS) + 1) * INTERVAL_NANOS,
+                        isFull ? nowNanos : (Math.floorDiv(nowNanos, intervalNanos) + 1) * intervalNanos,
                         this::sendQuery);
     }
 }
