@@ -13,6 +13,7 @@ import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.testing.audit.DirectConnection;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,20 +79,27 @@ final class EventScenario {
         SSLSocketFactory tls = DirectConnection.createTlsContext(config).getSocketFactory();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
-                for (int member = 0; member < secrets.size(); member++) {
-                    int gateway = member % config.endpoints().size();
-                    EventConnection connection = context.options.usesHttp
-                            ? new HttpEventConnection(
-                                    tls, config.httpEndpoints().get(gateway), secrets.get(member), startPosition + 1)
-                            : new BinaryEventConnection(
-                                    tls, config.endpoints().get(gateway), secrets.get(member), startPosition + 1);
-                    threads.execute(() -> readPages(connection));
-                }
+                // 15,000 TLS handshakes on one thread would take longer than the load.
+                IntStream.range(0, secrets.size())
+                        .parallel()
+                        .mapToObj(member -> connectMember(tls, config, member, secrets.get(member)))
+                        .forEach(connection -> threads.execute(() -> readPages(connection)));
                 printLine("all members are connected");
                 runLoad(cluster, config, mix);
             } finally {
                 threads.shutdownNow();
             }
+        }
+    }
+
+    private EventConnection connectMember(SSLSocketFactory tls, ClientConfig config, int member, String secret) {
+        int gateway = member % config.endpoints().size();
+        try {
+            return context.options.usesHttp
+                    ? new HttpEventConnection(tls, config.httpEndpoints().get(gateway), secret, startPosition + 1)
+                    : new BinaryEventConnection(tls, config.endpoints().get(gateway), secret, startPosition + 1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
