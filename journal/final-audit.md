@@ -1,6 +1,6 @@
 # The audit of release 3.0.0
 
-A model that wrote none of the product listed the promises of the brief and the manual anew, compared the list with
+A model that wrote none of the product listed the promises of the requirements and the manual anew, compared the list with
 [the audit](../docs/internals/audit.md), closed the gaps, and ran it under faults. The list and its grouping are model-labelled.
 
 ## Gaps in the earlier audit
