@@ -66,9 +66,11 @@ class HoldOverloadTest {
     }
 
     @Test
-    void fullWindowAdmitsAResolutionAndRefusesAHoldWithANearDeadline() {
-        Operation hold = createHold(LONG_MILLIS);
-        long holdPosition = client.submitOperation(hold).position();
+    void fullWindowAdmitsResolutionsAndRefusesAHoldWithANearDeadline() {
+        List<ResolutionItem> posts = Stream.generate(() -> createHold(LONG_MILLIS))
+                .limit(20)
+                .map(hold -> createPost(hold, client.submitOperation(hold).position()))
+                .toList();
         followEvents();
         findMachines(Role.RELAY)
                 .forEach(relay -> delayMessages(relay.getConfig().index(), gateway, 450));
@@ -79,7 +81,9 @@ class HoldOverloadTest {
         fixture.runForMillis(10);
         long sendMillis = getNowMillis();
 
-        assertThat(postHold(client, hold, holdPosition).timeMillis()).isLessThan(sendMillis + 50);
+        assertThat(client.callGateway(new Request.ResolveHolds(posts), Reply.Resolutions.class)
+                        .answers())
+                .allMatch(answer -> ((ResolutionAnswer.Resolved) answer).timeMillis() < sendMillis + 10);
         assertThat(client.waitForResult(holdNumber).message()).contains("hold.until");
     }
 
@@ -139,11 +143,15 @@ class HoldOverloadTest {
     }
 
     private static ResolutionAnswer.Resolved postHold(FrameClient resolver, Operation hold, long holdPosition) {
-        var item = new ResolutionItem(USD, holdPosition, hold.idHigh, hold.idLow, true, 0);
+        ResolutionItem item = createPost(hold, holdPosition);
         return (ResolutionAnswer.Resolved)
                 resolver.callGateway(new Request.ResolveHolds(List.of(item)), Reply.Resolutions.class)
                         .answers()
                         .getFirst();
+    }
+
+    private static ResolutionItem createPost(Operation hold, long holdPosition) {
+        return new ResolutionItem(USD, holdPosition, hold.idHigh, hold.idLow, true, 0);
     }
 
     private Operation createTransfer() {
