@@ -61,6 +61,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [id-partitions](id-partitions.md) | Ids whose cost does not grow with age |
 | [claim-digests](claim-digests.md) | Deciding a reused random id without the archive |
 | [ids-outside-the-graph](ids-outside-the-graph.md) | Keeping fresh ids out of the graph, and retries out of their way |
+| [retry-floods](retry-floods.md) | Refusing retries before payments, and where an aged cluster's CPU time goes |
 | [old-retries](old-retries.md) | Old retries, and cold checks during an outage of the archive |
 | [id-shards](id-shards.md) | Ids and histories on other machines; a prototype that was not chosen |
 | [checkpoints](checkpoints.md) | Full and incremental account checkpoints |

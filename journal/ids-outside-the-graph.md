@@ -50,7 +50,7 @@ A later set of single runs, with the final code, had a host with up to 11% steal
 | Aged with MinIO, 30,000/s beside 90,000 retries/s of ordered ids | In order: 86,000 retries/s, p99 271 ms. At random: 29,000 retries/s, and 78% of the fresh transfers failed. |
 | `IdIndexBenchmark`, while another process drops the runs from the page cache every 5 ms | Under 100,000 ids/s once the filter was overfull, with up to 28 runs to search. It did not reach the single cold run in 22 s. |
 
-A search for an archived ordered id still keeps its turn in its connection: until it ends, the id may be fresh, and a later transfer may depend on it.
+A search for an archived ordered id still keeps its turn in its connection: until it ends, the id may be fresh, and a later transfer may depend on it. [retry-floods](retry-floods.md) continues from here.
 
 ## Wrong guesses
 
