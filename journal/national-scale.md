@@ -53,3 +53,20 @@ We had intended to learn what five sequencers cost on real machines, and did not
 All three machines lost power four times in 100 s, once while they were still recovering, under an audit that overloaded them. All 843,870
 acknowledged results and 1,657 holds were intact, and all 30 copies equalled the replay. Service returned 24 to 29 s after a loss. Of that, 6 to 11 s
 is the start of five JVMs on four cores.
+
+## Too few standby nodes
+
+At c5a4d5cc, three machines acknowledged 304,000 to 416,000/s in a closed loop, and release 2.0.0 acknowledged 623,000 to 710,000/s on the same ones. No local run had shown it.
+
+The second standby had doubled the work of each standby node, to two thirds of all traffic on one thread, while a ledger node has a third. A copy that
+falls behind its relay asks all its siblings for the outcomes of its FX transfers. The `history-outcomes` threads that answer took up to 2.2 of a machine's
+8 cores, which made further copies fall behind. One run each, on three other groups of machines at once:
+
+| Standbys | Transfers/s | CPU for a transfer, us | Repair rounds of a standby node |
+|---|---|---|---|
+| Two of each ledger, on three nodes | 489,000 | 35 | 345 to 988 |
+| Two of each ledger, on six nodes | 778,000 | 23 | 2 to 80 |
+| One of each ledger, on three nodes | 782,000 | 20 | 3 to 103 |
+
+`init` now splits the standbys of a large host, also beside ledger nodes. We first suspected the gateways' fetches, but they asked for only about 1,000 outcomes each.
+The cost of a lagging copy remains: each of its rounds makes every sibling read the blocks of all its undecided transfers again.

@@ -25,6 +25,7 @@ final class ZoneLayout {
     private static final int MAX_HOSTS_WITH_OWN_RELAY = 4;
 
     private static final int CORES_PER_PROCESS = 3;
+    private static final int MAX_STANDBYS_PER_HOST = 3;
     private static final int MIN_CORES_FOR_OWN_RELAY = 4;
 
     private final int zone;
@@ -96,9 +97,11 @@ final class ZoneLayout {
         return Math.max(1, (host.coreCount() + 1) / CORES_PER_PROCESS);
     }
 
+    /** A standby node whose thread falls behind makes every other copy read its history; see journal/national-scale.md. */
     private void splitStandbyNodes() {
         for (HostsFile.Entry node : findNodes(STANDBY).toList()) {
-            if (countProcesses(node) > 1 && !node.host().equals(nodes.getFirst().host()) && canAdd(STANDBY)) {
+            int processCount = Math.min(MAX_STANDBYS_PER_HOST, countProcesses(node) - (hasRole(node, LEDGER) ? 1 : 0));
+            for (int process = 1; process < processCount && canAdd(STANDBY); process++) {
                 addNode(node, STANDBY, List.of());
             }
         }

@@ -89,8 +89,7 @@ public final class EventsCommand extends FollowingCommand {
             }
         }
         checkOption(
-                cursorFile == null
-                        || Files.isDirectory(cursorFile.resolveSibling(".")),
+                cursorFile == null || Files.isDirectory(cursorFile.resolveSibling(".")),
                 "the directory of --cursor-file does not exist");
         checkOption(firstCursor == null || !firstCursor.isEmpty(), "the cursor in --cursor or --cursor-file is empty");
         return new EventQuery(

@@ -127,6 +127,19 @@ class InitCommandTest {
         assertThat(voters).extracting(NodeConfig::host).doesNotHaveDuplicates();
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 4, 40, 3", "3, 8, 40, 6", "12, 8, 40, 9", "3, 32, 40, 9", "3, 8, 4, 4", "3, 8, 1, 1"})
+    void splitsTheStandbysOfALargeHost(int hostCount, int coreCount, int ledgerCount, int standbyCount)
+            throws IOException {
+        String hosts = IntStream.range(0, hostCount)
+                .mapToObj(index -> "h" + index + " cores=" + coreCount + "\n")
+                .collect(Collectors.joining());
+
+        runInit(hosts, ledgerCount).assertSucceeded();
+
+        assertThat(readCluster().findNodes(Role.STANDBY)).hasSize(standbyCount);
+    }
+
     @Test
     void plansRolesBesideSpares() throws IOException {
         runInit("s spare region=west\ne region=east\nw region=west\nn region=north\n", 3)
