@@ -94,3 +94,43 @@ Each was a one-line change to the jars of 0e375a77. Two runs of 30 s without fau
 | A revocation is acknowledged and not done | `REVOCATION` |
 | HTTP's `original_position` is one too high | `CONFLICT_ORIGINALS` |
 | Every history mark is accepted | `HISTORY_MARKS` |
+
+## Runs
+
+All nodes were processes on one machine with 32 cores, whose load average from other work was 60 to 250. Except in the run at 15,000/s, they had 256 MiB of heap and only the C1 compiler.
+The rates were 400 to 3,000/s, and the runs lasted 140 to 420 s. *Deleted* means that the replicas kept at most 300 kB of history, so old reads and retries needed the archive.
+
+Faults were kills, pauses, partitions (also one-way), lost links, emptied, rolled back and corrupted disks, and archive outages and damage. About a third were *aimed*:
+a script that is not in the repository followed the nodes' logs, and disabled the node, its group, the leader or everything within 0.3 s of an event.
+The events were an election, the start or end of a snapshot, a shadow's start, a replica's opening or retirement, a proposed repair, and a spare's relaunch.
+The table counts every injected fault. A restart took 5 to 25 s on that machine, which limited their number.
+
+| Product | Cluster | Faults | Submissions | Reads | Holds | Events | Result |
+|---|---|---|---|---|---|---|---|
+| b36ebcdc | Defaults; the earlier audit | Every node down for 100 s | 163,896 | 9,861 | 3,797 | 11,343 | Held |
+| 81682a7c | Defaults; restore | Every node down for 100 s | 149,567 | 6,843 | 2,323 | 10,668 | Held |
+| ad46b6a7 | Five sequencers, regions, deleted | 12 | 168,472 | 23,113 | 8,545 | 36,936 | Finding 1 |
+| 07dd03df | Spares and repair, deleted | 15 | 261,966 | 38,091 | 19,042 | 102,167 | Finding 1 |
+| ac8561c4 | MinIO, deleted; restore | 15 | 284,148 | 26,078 | 7,764 | 35,686 | Finding 1; a revocation that the audit did not retry |
+| ac8561c4 | Moves, small buffers, deleted | 15 | 105,811 | 21,977 | 12,706 | 53,752 | Finding 1 |
+| 4ea9b9c7 | Five sequencers, regions, repair, deleted | 16 | 164,572 | 26,012 | 18,530 | 78,941 | Finding 1 |
+| 4ea9b9c7 | Damaged disks and archive, deleted; restore | 18 | 159,589 | 27,653 | 17,078 | 79,042 | Finding 1 |
+| 9e3c10fc | MinIO, standbys, deleted; restore | 21 | 144,889 | 17,574 | 10,931 | 49,976 | Held |
+| 9e3c10fc | Leaf relays, network faults | 32 | 839,274 | 72,328 | 18,654 | 113,810 | Held |
+| 1b655176 | No archive, 15,000/s | 10 | 3,505,695 | 36,415 | 3,327 | 70,735 | Held |
+| 1b655176 | Spares and repair, MinIO, deleted; restore | 25 | 176,750 | 25,072 | 16,312 | 72,900 | Held |
+| f9b9e88a | Five sequencers, regions, deleted; restore | 39 | 251,183 | 33,162 | 24,649 | 101,959 | Held |
+| f9b9e88a | Moves, small buffers, MinIO, deleted | 28 | 172,990 | 36,964 | 24,584 | 113,453 | Finding 2 |
+
+A second recorder and serial model, which share no code with the product, checked 79,508 positions of b349defd under disk faults, and found no violation. They cover no holds, approvals or events.
+
+## Findings
+
+No run found a wrong answer or a loss.
+
+1. **A node stopped answering lookups of archived records.** After the load, 21 to 86% of the retries with ended approvals had no first result after 120 s.
+   A hedged lookup that was cancelled during its search never returned its permit, and a node has 32. It is [fixed](approvals.md) in e6c68964.
+   The first guess was a livelock between the client's change of gateway after 3 s and the gateway's hedge after 4 s.
+2. **Those retries are slow on a saturated machine.** At a load average of 230, with all history in MinIO, 2,863 of 11,370 missed the audit's 120 s.
+   Single lookups then took 20 to 110 ms. A repeat with 3,443 of them advanced steadily at 20 a second, while the client sent each about 150 times,
+   because a gateway refuses those beyond the principal's share of its queries.
