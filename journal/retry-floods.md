@@ -59,6 +59,9 @@ Reaching 80% would need nearly all of the table's work to disappear. Prefetching
 
 Past the filter, a fresh id costs 0.95 to 1.01 reads. While another process dropped the runs from the page cache every 5 ms, the index made 26,000 disk reads a second, on a shared virtual disk that does 51,000 at a depth of 64.
 
+With ordered ids at 200,000/s, the rate was level and the p99 17 ms, but in those 80 s a node's resident memory rose from 357 to 514 MB, and its disk from 106 to 233 MB. In 200 s of a smaller cluster, the live heap varied
+between 80 and 133 MB without a trend, and segments stayed at 32 to 46 MB. Only sealed partitions grew, to 48 MB. The workload's retries read them, so they count among the 256 files that a replica keeps. Neither run was long enough to show them being deleted.
+
 ## Passing the search for an archived ordered id
 
 Later transfers still wait for that search. The id may be fresh, such as a derived id of an old payment, and its connection's order then matters.
