@@ -1,7 +1,7 @@
 # Capacity on 24, 96 and 255 cores
 
 **Question.** What do the sharded relays, the staged replica and the new admission give together, in the layouts that `init` chooses?
-The first runs used `6d6be6f`. [Later ones](#after-the-flat-evaluator-and-the-warm-up) are in [performance](../docs/performance.md).
+The first runs used `6d6be6f`. [Later ones](#after-the-flat-evaluator-and-the-warm-up) are in [that release's page](figures-2.0.0.md).
 
 | Cluster | Offered /s | Seconds | p50, ms | p99, ms (FX) | Checked |
 |---|---|---|---|---|---|

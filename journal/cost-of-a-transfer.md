@@ -76,3 +76,43 @@ No function has over 3% of the CPU, and most storage work is done five times.
 | The compilers, 40 s after the start | 80 | Time |
 | The archive | 80 | One hash for an object would save 7, but the names of released id files have the plain SHA-256. Summaries are built twice. |
 | Writing and digesting the history | 50 | An FX record has all legs on each of its ledgers, and such records are 70% of the bytes. Only the ledger's own legs would also shrink slices and tails, but ids compare whole operations. |
+
+## The last changes before release 3.0.0
+
+Each cell is one closed loop on tmpfs, unverified, of 8 s after 23 to 25 s. The host withheld CPU time throughout, and that moved the rate more than any change did. So only rows with a similar share compare.
+
+| Build and change | Transfers/s | CPU for a transfer, us | p99, ms | Withheld |
+|---|---|---|---|---|
+| `b36ebcdc` | 994,000 | 21.9 | 154 | 4% |
+| The compiler's default thresholds and inlining | 713,000 | 26.0, of which the compilers 3.3 instead of 1.3 | 192 | 18% |
+| Batches 5 ms apart | 821,000 | 24.0, of which the sequencers 1.5 instead of about 1.8 | 187 | 12% |
+| Default inlining and an initial heap of 1,500 MiB on ledger nodes | 783,000 | 27.1, of which the compilers 3.9 | 137 | 11% |
+| An I/O thread for the relays' links | 834,000 | 24.2 | 154 | 7% |
+| All four, under a profiler | 964,000 | 21.9 | 90 | 7% |
+| On another host: `905586be` | 930,000 | 19.0 | 138 | 13% |
+| `47d0a598`: the larger initial heap, and a batch interval that follows the load | 890,000 | 22.8 | 100 | 11% |
+| The same with an I/O thread for every node's links | 981,000 | 20.5 | 80 | 9% |
+
+- **Full collections.** The log of collections showed that they were the heap's growth: the serial collector enlarges the old generation by 15% at a time, each time after a full collection, and on all replicas
+  of a ledger together. A local node now starts with 15% of its share of the memory. The collector's share of a node thread's time fell from 2-4% to 1-2%. Its gain in rate by itself is not established.
+- **The batch interval** grows from 2 to 5 ms between 16 and 40 MB/s. Its gain in rate by itself is not established either.
+- **Links on the node thread are withdrawn**; `1cb075d1` has them, and `io_threads=0` is similar. They lost 4 to 10% of the rate in every comparison, because the node threads bind. They had saved about 6 us at 200,000/s.
+- **The compiler's options stay.** An earlier pair of runs had suggested that the defaults gain 10%. Here they more than doubled the compilers' time in the measured seconds.
+
+**Wrong guess.** We expected the full collections on separate machines too. Those nodes start with their whole heap, except one whose `heap_mebibytes` exceeded its share of the host. That one now starts with its share.
+
+## What binds each missed aim
+
+[Performance](../docs/performance.md) has the aims and the figures. The limits are estimates from small benchmarks of this hardware.
+
+| Aim | Resource that binds | Distance from the hardware's limit |
+|---|---|---|
+| Twice the closed loop, and half the CPU at saturation | The machine's cores. They are 74 to 79% busy, and the ledger node threads run or wait for a core 73 to 85% of the time. | A transfer takes 18 to 22 us against an estimated floor of 2.5 us. With no idle time the rate would be at most 1.35 times as high. No function has over 3%. |
+| Half the CPU at 200,000/s | The fixed cost of 500 batches a second on 18 processes: over 30 socket writes each, at 8 us, or 30 us with a wakeup; and the compilers, 20 s after the start | About 30 of 50 us are above the cost at saturation. The batches' writes and wakeups explain only a few of those by this count; the rest was not attributed. |
+| One replica on one thread | [Cache misses](engine-hot-path.md#what-binds) on accounts and the id filter, and five further stages of similar size | About 500 ns against 150 ns for the misses alone; the aim allows 200. |
+| One replica on eight threads, and so `domestic` on any number of machines | The ledger's node thread, which applies all legs; then the id index's one thread | That thread takes 400 to 480 ns, and the index 350 ns; the aim allows 83. |
+| The aims on many machines | The busiest ledger's node thread, and the CPU time that the hosts withheld | See [the runs](national-scale.md). |
+| A billion accounts | Memory: five copies of 42 GB | The largest machine had 128 GiB. |
+| One transfer an HTTP request | Not profiled | 168 us of the gateway's four cores for a request, against about 40 us for two small messages, one with a wakeup |
+| A recent statement | [Decoding a block's records](large-ledgers.md#recent-statements) for each entry, on two replicas | 1.4 times the aim; no hardware limit is near. |
+| Cold starts and restarts | The compilers of 18 JVMs on one machine | They took 55% of the CPU time of a restart. |

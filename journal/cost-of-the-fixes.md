@@ -12,7 +12,7 @@ and its p99 10.0 to 17.0 ms against 8.7 to 9.9 ms.
 Its single-ledger p50 was 5.4 to 5.8 ms against 4.4 to 4.7 ms, and its p99 11.5 to 13.0 ms against 9.4 to 10.5 ms. In three earlier runs of `7e04654c`, the median of the
 sequencing stage grew by 0.5 ms, and one run had a p99.9 of 44 ms against 14 ms.
 With deleted history, `1b315c2` has about five times the p99, and 7% more CPU time. That is where random ids now need lookups.
-[Performance](../docs/performance.md) has those figures. At that rate a cost for each transfer can hide in the nodes' fixed costs.
+[That release's page](figures-2.0.0.md) has those figures. At that rate a cost for each transfer can hide in the nodes' fixed costs.
 
 A closed loop of `clearing` (`--rate max`, 20 s, 1 million accounts) gave no usable comparison. The rate followed the time that the
 machine waited for its host's processors, and not the build:

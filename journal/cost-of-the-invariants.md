@@ -78,3 +78,18 @@ incremental checkpoints and the id digests. They did not close the gap.
 |---|---|---|
 | `905586be` | 1,004,000; 1,153,000; 1,164,000 | 21.4; 19.2; 19.0 |
 | `0010851b` | 889,000; 949,000; 941,000 | 27.2; 25.5; 25.6 |
+
+## In release 3.0.0
+
+These are shares of one profile of all nodes in a closed loop of 964,000 transfers/s, at 21.9 us a transfer. The build was `b36ebcdc` with options that imitate the [last changes](cost-of-a-transfer.md#the-last-changes-before-release-300).
+They are not the gain from removing an invariant: they omit its messages, and the standbys' row overlaps the others.
+
+| Invariant | Mechanism | Share of all CPU | us a transfer |
+|---|---|---|---|
+| Two computations | One of the two standbys, as half of the standbys' thread times | 12.6% | 2.8 |
+| | Votes on outcomes | 1.2% | 0.26 |
+| | Balance reads at an earlier position | 1.3% | 0.28 |
+| Checked input and state | Input hashes | 1.6% | 0.35 |
+| | Digests, state hashes and id checks that the profile's patterns name | 3.5% | 0.77 |
+| The log as catalog | Uploads, summaries and their verification | 11.7% | 2.6 |
+| One format | No code on a transfer's path | | |

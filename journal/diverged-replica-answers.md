@@ -110,7 +110,7 @@ With fewer than two such zones one outcome suffices, and the existing fetch afte
 The first version ignored the leaves' merges during a vote, which failed `LeafRelayTest.passingTransferIsAnsweredWithoutAnyRoot`. Merges are now joined for each zone.
 
 **Cost.** Every transfer has the latency of the second zone, and 24 more bytes on its gateway. While only two zones vote, a pause in one delays results by 250 ms or more, until the relays notice it. In a zone whose replica
-stalls, the other ledgers learn its FX outcomes up to 100 ms later. At 200,000 transfers/s on one machine, these fixes together [added](../docs/performance.md#comparing-answers-between-replicas) about 0.7 ms to the median and 4% to the CPU time.
+stalls, the other ledgers learn its FX outcomes up to 100 ms later. At 200,000 transfers/s on one machine, these fixes together [added](figures-2.0.0.md#comparing-answers-between-replicas) about 0.7 ms to the median and 4% to the CPU time.
 The comparison of reads alone had a median CPU time within the earlier build's range: 873, 864 and 909 s against 897, 860 and 796 s.
 
 **Tests.** `ComparedAnswersTest.twoCorrectZonesOutvoteAnOutcomeThatArrivesFirst` and `disputedOutcomeWaitsForTheThirdReplica`.

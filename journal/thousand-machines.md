@@ -1,7 +1,7 @@
 # The sharded relays on 1,000 machines
 
 **Question.** Does the design hold 2,000,000 transfers/s at a p99 of 75 ms with 300 ledgers, each replica on its own machine?
-It holds the rate with correct results, and misses the latency threefold. [Performance](../docs/performance.md) has the figure.
+It holds the rate with correct results, and misses the latency threefold. [That release's page](figures-2.0.0.md) has the figure.
 
 ## Rehearsal
 
