@@ -112,6 +112,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [simulation](simulation.md) | The simulator, its planted bugs and its findings |
 | [fault-audit](fault-audit.md) | The recorded check of each promise on real processes |
 | [final-audit](final-audit.md) | The promises of release 3.0.0, what checks each, and the audit's runs |
+| [release-compatibility](release-compatibility.md) | Upgrades from each release on real processes, and the fixture of format version 4 |
 | [verification](verification.md) | Verifying a benchmark in bounded memory |
 | [workload-generator](workload-generator.md) | Keeping a workload's mix constant |
 | [baseline](baseline.md) | The first version's figures |
@@ -120,6 +121,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [national-scale](national-scale.md) | Power loss, three regions and capacity on many machines |
 | [thousand-machines](thousand-machines.md) | 300 ledgers on 1,000 machines |
 | [figures-1.0.0](figures-1.0.0.md) | The figures of the first release |
+| [figures-2.0.0](figures-2.0.0.md) | The figures before release 3.0.0 |
 
 ## Safety invariants and structure
 
