@@ -122,3 +122,27 @@ Each attempt below ran once, on ten processes with two ledgers. On each upgraded
 | The 12 newest manifests are removed, among them a token's revocation | The restore recomputed 3,200 positions with 200 repeats, and revoked all tokens. |
 
 The certification of checkpoints, the refusal of a segment's input hashes and the control messages' schemas were only read in part, and no fault was aimed at them. No attempt used an S3 store.
+
+## Where later features meet the invariants
+
+A model that had written none of the code read the restore, garbage collection, repair, membership, holds, approvals and id digests. Reading found all three bugs, and the drills below found none.
+
+| Path | What happened | Fix |
+|---|---|---|
+| An archive of format version 2 has another ledger's segment with the same range, and only shared records | On real processes, `restore` ended at position 156 of 1,214, exited with 0 and fenced its source. It took the missing record for the creation of an unknown ledger. | A gap through the manifest's position is damage. The same run now fails and names the position, in 3 of 3 cases. |
+| A region is silent for 5 s, or only for the leader, while its sequencer has long been dead | By reading: repair took the region for down, and gave another a majority of the sequencers. | Every node of the region must have been silent for the repair delay. |
+| A bit flips in the table of open holds | By reading: the hash is incremental, so the checkpoint was certified, and could not be loaded. | Each checkpoint sums the rows again. |
+
+Each drill ran once, on three ledgers with nearly empty accounts. Twelve clients sent transfers, holds, racing resolutions, approvals, retries of every age and reused ids. A separate serial replay
+checked every result, balance read and listing of holds, and that due holds had expired. None found a violation.
+
+| Faults | Operations in the log |
+|---|---|
+| Every copy of all ledgers loses its disk. Then restores to a position before a post, to a time, and to a partition's end; the lost operations are sent again. | 13,367 |
+| One replica forgets ids, also of resolutions, or has wrong deadlines or held amounts, as a last copy, beside a rebuild or during a stall | 38,793 |
+| Wrong verdicts before every disk of a ledger is lost; forgotten ids, and a root with inverted outcomes, during the repair of a replica and the leader; wrong and unlisted holds in a last copy; omitted records. Then a restore. | 64,706 |
+| Growth to five sequencers with leader kills, a replacement beside an emptied disk, a rolling restart, and a take-over during a repair. Then restores of that cluster to before and after its own start, and every copy loses its disk. | 58,528 |
+| A ledger's tree is lost twice, with garbage collection after each loss. Then every copy loses its disk, and a restore. | 22,519 |
+
+Clusters of the three earlier releases were killed under load after 150,000 operations and upgraded, and the archives of the last two were also restored without an upgrade. About 2,500 retries each got their first
+results, as far as the archive reached, and `verify` passed. No drill had a second cluster version, separate hosts or an S3 store.

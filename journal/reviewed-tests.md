@@ -93,3 +93,40 @@ It also compared each later replacement with its commit. These are not as strict
 | `ConnectionLimitsTest` | It no longer used the default limit. | It asserts that too. |
 | `IdFileDamageTest`: intervals that change in memory | It now injects only changes that lose ids. | None: only those can make a repeat fresh. |
 | `SystemdUnitTest` | It follows the unit, which no longer restarts after exit code 1. A port in use or an archive outage during the migration also gives that code. | None |
+
+## Tests that had shrunk, read line by line
+
+A model that had written none of them compared each with its text at 905586be.
+
+| Test | Finding | Change |
+|---|---|---|
+| `DivergedReplicaTest`, nine cases | **Weaker.** The survivor's shadow corrected it before a sibling returned, so nothing wrong was left to copy. The three cases with a copy passed without certification. `copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica` also failed its precondition on 5 of 25 seeds, on which the survivor had rebuilt. | The setup disables the shadow, and requires the wrong balance. Five cases require the rebuild again. All nine pass on 8 seeds, and those three fail without certification. A new case keeps the shadow. |
+| `DivergencePropagationTest`, three cases with a snapshot | The same setup, although they did fail without certification | The same |
+| `DivergencePropagationTest`, the others | Stricter: the altered record is refused. Two cases went with the relays' checksum file. | None |
+| `LostOriginalRestoreTest` | It no longer required the lost segment's name. With the id files lost too, the restore now reaches the end, which is stricter. | The copy must report exactly that segment. |
+| `ArchiveMigrationTest`: another log's common checkpoint | It passed without the migration's check, because no read used a checkpoint. | The tree must omit that object. |
+| `ArchiveMigrationTest`: another ledger's segment | It altered times instead of omitting a record, which [hid a loss](attacking-the-invariants.md#where-later-features-meet-the-invariants). | The fix has its own case. |
+| `FormatVersionTest` | As strict. The power loss moved to `MigrationTest`, with three formats. Neither version retried an id after the restore of an old archive. | `ArchiveMigrationTest.retriesGetTheirFirstResultsAfterARestore` |
+| `MisplacedSegmentTest` | Stricter: a segment with another range is repaired, not only reported. The other case went with the receipts. | None |
+| `UndetectedRollbackTest` | As strict. Its expected failure became `HistoryLostTest`. | None |
+| `LogBranchTest` | A store with a manifest from after the fork is still refused and unchanged. Without one, the log continues there, and a restore must equal its whole log. That overwrites the abandoned log's backup, which the manual says. | None |
+| `Greetings` | Its only user was an expected failure with link protocol 2. `MembershipTest` refuses a peer without a common protocol, and the case with the current protocol remains. | None |
+
+### Without their fixes
+
+A scratch build removed one mechanism at a time.
+
+| Removed | Tests that failed |
+|---|---|
+| The second vote in `Quorum` | 25 methods of `StoredOutcomeQuorumTest`, `OutcomeAgreementTest`, `AdoptedOutcomeTest` and `DivergedReplicaTest` |
+| The input hash's comparison | 6 of `DivergencePropagationTest` |
+| Certification | 7 of `DivergedReplicaTest` and `DivergencePropagationTest` |
+| The comparison of an object's hash | 2 of `ReconcilerTest`. `AbandonedStoreTest`, `ForeignCheckpointTest` and `MisplacedSegmentTest` still passed. |
+| The head's lineage | 2 of `LogBranchTest` |
+| The comparison of the last record without a hash | 1 of `UnhashedHistoryCheckTest` |
+| The check of an inherited common checkpoint | 1 of `ArchiveMigrationTest`, after the change above |
+| `LostDiskRule` | 3 of `LostMajorityTest` |
+| The fence | 4 of `FencedLogTest` |
+| A restore's use of proposed roots | 6 of `UnpublishedRecordsTest` |
+| The end of a cached token verdict | 2 of `TokenCheckerTest` |
+| The replacement of a replica's refusal text | 1 of `HungArchiveTest` |

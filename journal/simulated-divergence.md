@@ -40,7 +40,7 @@ Divergence is now drawn with an archive too, and again in each store change, rol
 | Sealed segments are equal | 24 of 600 with forced divergence; two were traced | The check was wrong: a correct verifier had rejected a diverged proposer's root. | The event names the proposer, and either side may be the damaged one. |
 | The same | 2 of 11,000 | The check was wrong: a replica could not read the committed tree for four intervals, and its siblings rejected its replacement. | `UnreachableTreeTest`. The replica's `archive_tree_lost` is still a false alarm. |
 | The same | 3 of about 14,000 | A new leader passed on a proposal together with an older root than its parent, so correct verifiers reported a conflict. I first took this for the previous cause. | It waits for that root's announcement. `RootCollectorTest` |
-| A correct replica rebuilt after it had copied a snapshot | 1 of about 15,000 | Its source had captured a checkpoint during a `VERDICT` fault. The fault then ended, and the next comparison used the present hash. | **Open**, as a [known issue](../docs/known-issues.md). Only a comparison at the checkpoint's own position excludes it. |
+| A correct replica rebuilt after it had copied a snapshot | 1 of about 15,000 | Its source had captured a checkpoint during a `VERDICT` fault. The fault then ended, and the next comparison used the present hash. | The history must now [lead from the checkpoint to the confirmed hash](certified-checkpoints.md#an-error-that-ends-before-the-comparison). `InheritedErrorTest.errorThatEndsBeforeTheComparisonIsNotCertified` |
 | Replicas kept needing their previous store | 1, forced | A rollback had undone the log's record that a restore had ended. `status` asked for `restore --resume`. | The simulated operator runs it, without the old store. |
 | `restore --resume` named a lost segment | 1, forced | The restored cluster had sealed it itself, the simulator had damaged it, and no replica had repaired it yet. | The operator repeats the command. An object of the source must still be copied at once. |
 
