@@ -146,3 +146,6 @@ checked every result, balance read and listing of holds, and that due holds had 
 
 Clusters of the three earlier releases were killed under load after 150,000 operations and upgraded, and the archives of the last two were also restored without an upgrade. About 2,500 retries each got their first
 results, as far as the archive reached, and `verify` passed. No drill had a second cluster version, separate hosts or an S3 store.
+
+The 97 scripts for earlier losses, wrong answers and other bugs ran again, and all passed, 14 of them after a port. Those had depended on old archive keys, a heap size, a gateway's stop without a delay, the age of a
+full checkpoint, or the election of a leader on emptied disks. They ran before the last fixes; about a third of them ran again afterwards, and passed.

@@ -130,3 +130,14 @@ A scratch build removed one mechanism at a time.
 | A restore's use of proposed roots | 6 of `UnpublishedRecordsTest` |
 | The end of a cached token verdict | 2 of `TokenCheckerTest` |
 | The replacement of a replica's refusal text | 1 of `HungArchiveTest` |
+
+### The last replacements
+
+| Test | Finding |
+|---|---|
+| `SystemdUnitTest`, `SettingConflictTest`, `RollingUpgradeTest` | Only the exit code changed, and three cases were added. |
+| `SerialHistory`, `LogEntryParser` | Stricter: a duplicate must equal its original. |
+| `LedgerTreeTest`: garbage after a lost tree | Stricter: all three kinds of object, two losses, and a delayed deletion in `LostTreeTest` |
+| `ApprovalTraffic` | Accepted, but wider than needed: after one unanswered rotation, it excuses every refusal for a rotated key until the run ends. It excuses no acceptance. |
+| `HoldTraffic` | A listing may get `not_found` only if it was sent before the openings had ended. |
+| `PagePacerTest` | It follows the new minimum interval. |
