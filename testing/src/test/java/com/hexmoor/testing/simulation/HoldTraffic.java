@@ -34,6 +34,7 @@ import com.hexmoor.testing.history.HoldHistory;
 import com.hexmoor.testing.history.Submission;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,12 +78,19 @@ final class HoldTraffic {
     private final Map<String, Connection> connections = new LinkedHashMap<>();
     private final List<Runnable> finalCalls = new ArrayList<>();
     private final List<CommittedHold> committedHolds = new ArrayList<>();
+
+    /** By account, a position that was committed before a listing did not find the account. */
+    private final Map<AccountKey, Long> absentPositions = new HashMap<>();
+
     private SimulationContext context;
     private Workload workload;
     private final boolean isEnabled;
     private int pendingCount;
     private int pendingOpeningCount;
     private boolean needsTokens;
+
+    /** Whether the log continues a prefix, which can end before an account's opening. */
+    private boolean isOnPrefix;
 
     /** It has its own random source, so that a run without holds is unchanged. */
     HoldTraffic(SimulationContext context, Workload workload, long seed, @Nullable String enabledOverride) {
@@ -131,6 +139,8 @@ final class HoldTraffic {
         context = newContext;
         workload = newWorkload;
         history.discardAnswers();
+        isOnPrefix = true;
+        absentPositions.clear();
         secretsByPrincipal.keySet().retainAll(Set.of(ADMIN));
         needsTokens = true;
     }
@@ -153,6 +163,15 @@ final class HoldTraffic {
 
     void checkLog(List<LogEntry> log) {
         history.checkLog(log);
+        for (LogEntry entry : log) {
+            require(
+                    !(entry.operation() instanceof AccountOpening opening
+                            && entry.result().position()
+                                    <= absentPositions.getOrDefault(
+                                            new AccountKey(opening.ledger(), opening.account()), 0L)),
+                    "a listing finds each opened account",
+                    entry::toString);
+        }
     }
 
     private void scheduleBursts(long durationNanos, int maxBurstCount) {
@@ -397,12 +416,23 @@ final class HoldTraffic {
     /** Retries until the request is answered. */
     private void sendRequest(String principal, Request request, Consumer<Reply> onReply) {
         pendingCount++;
+        long observedPosition = context.getHistory().getObservedPosition();
         boolean mayPrecedeOpening = pendingOpeningCount > 0 && request instanceof Request.ListHolds;
         getConnection(principal).sendRequest(request, TIMEOUT_MILLIS, reply -> {
             pendingCount--;
             context.getScheduler().trace(() -> "client " + principal + " " + request + " -> " + reply);
             if (reply != null && !(reply instanceof Reply.Failure)) {
                 onReply.accept(reply);
+                return;
+            }
+            if (isOnPrefix
+                    && request instanceof Request.ListHolds listing
+                    && reply instanceof Reply.Failure refusal
+                    && refusal.code() == ErrorCode.NOT_FOUND) {
+                absentPositions.merge(
+                        new AccountKey(context.getLedgers().getCode(listing.ledger()), listing.account()),
+                        observedPosition,
+                        Math::max);
                 return;
             }
             require(
