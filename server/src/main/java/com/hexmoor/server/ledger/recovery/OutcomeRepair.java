@@ -55,6 +55,12 @@ public final class OutcomeRepair {
     /** A participant whose reads are known may still learn the outcome first. Coprime to the other rotations. */
     private static final int ALL_PARTICIPANTS_ROUNDS = 13;
 
+    /**
+     * For this long after siblings alone have decided operations of a backlog, no participant is asked. A participant reads one block
+     * for each position, which made further copies fall behind; see journal/national-scale.md.
+     */
+    private static final long SIBLING_PREFERENCE_NANOS = 3_000_000_000L;
+
     private final NodeRuntime runtime;
     private final int ledger;
     private final LedgerEngine engine;
@@ -75,6 +81,10 @@ public final class OutcomeRepair {
      */
     private long followUpIntervalNanos = MAX_INTERVAL_NANOS;
 
+    /** The send time of the last round that asked only siblings. */
+    private long siblingRoundNanos;
+
+    private long siblingPreferenceEndNanos;
     private long backoffEndNanos;
     private long roundCount;
     private long loggedDisputePosition;
@@ -136,12 +146,16 @@ public final class OutcomeRepair {
     }
 
     public void onOutcomes(int node, ByteReader message, long nowNanos) {
-        long latencyNanos = nowNanos - message.readVarint();
+        long sendNanos = message.readVarint();
+        long latencyNanos = nowNanos - sendNanos;
         long decidedBefore = engine.getDecidedPosition();
         long undecidedBefore = engine.getUndecidedCount();
         verdicts.applyReply(node, message);
         if (engine.getUndecidedCount() < undecidedBefore) {
             followUpIntervalNanos = getMinInterval();
+            if ((sendNanos == siblingRoundNanos || stage == Stage.ASKING_SIBLINGS) && undecidedBefore > OLDEST_COUNT) {
+                siblingPreferenceEndNanos = nowNanos + SIBLING_PREFERENCE_NANOS;
+            }
         }
         repairedOldest |= engine.getDecidedPosition() > decidedBefore;
         long maxBackoffNanos =
@@ -179,8 +193,9 @@ public final class OutcomeRepair {
         boolean isOutage = oldestSinceNanos + RECENT_NANOS < nowNanos && engine.getUndecidedCount() > OLDEST_COUNT;
         stage = switch (stage) {
             case AWAITING_RELAY -> Stage.ASKING_SIBLINGS;
-            case ASKING_SIBLINGS, ASKING_PARTICIPANTS, ROTATING ->
-                isOutage ? Stage.ROTATING : Stage.ASKING_PARTICIPANTS;
+            case ASKING_SIBLINGS ->
+                nowNanos < siblingPreferenceEndNanos ? stage : isOutage ? Stage.ROTATING : Stage.ASKING_PARTICIPANTS;
+            case ASKING_PARTICIPANTS, ROTATING -> isOutage ? Stage.ROTATING : Stage.ASKING_PARTICIPANTS;
         };
         intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
         nextRoundNanos = nowNanos + intervalNanos;
@@ -192,6 +207,7 @@ public final class OutcomeRepair {
     private void sendRound(long nowNanos) {
         followUpIntervalNanos = Math.min(2 * followUpIntervalNanos, MAX_INTERVAL_NANOS);
         lastRoundNanos = nowNanos;
+        siblingRoundNanos = stage == Stage.ASKING_SIBLINGS ? nowNanos : siblingRoundNanos;
         verdicts.startRound();
         requestOutcomes(nowNanos);
     }
