@@ -70,6 +70,11 @@ class FormatVersionTest {
     }
 
     @Test
+    void readsAndRestoresVersion4() throws IOException {
+        verifyVersion4(FormatFixture.open("format-v4"));
+    }
+
+    @Test
     void restoresFromAnArchiveOfReleasedVersion3() throws IOException {
         verifyRestore(new FormatFixture(FIXTURES.resolve("format-v3-release")));
     }

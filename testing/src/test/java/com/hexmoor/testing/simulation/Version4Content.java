@@ -107,7 +107,7 @@ record Version4Content(String payerSecret, String makerSecret, String approval, 
                 (Reply.CreatedToken) admin.sendRequest(new Request.CreateToken("revoked", TokenRole.READ, List.of()));
         admin.sendRequest(new Request.RevokeToken(revoked.token().id()));
         var makerClient = new SimulatedClient(context, "maker", makerToken.secret(), 5000);
-        // In one burst, these transfers would pass the position of a snapshot without one.
+        // These transfers are spread over 4 s, so that the archive gets snapshots among them.
         for (int index = 0; index < ORDERED_ID_COUNT; index++) {
             workload.submitOperations(makerClient, List.of(createOrderedTransfer(index)));
             context.getScheduler().runFor(SECOND / 300);
