@@ -37,7 +37,7 @@ The gain of pacing by itself has not been measured either.
 - **A reader's rate is at most `limit` divided by its round trip.** That is the likely cause of the second run's p99: the market makers' member has thousands of events a second, and a round trip took hundreds of milliseconds. The scenario now asks for 10,000.
 - Creating 15,000 tokens took about two minutes of that run.
 
-## The goal is missed
+## The first runs at full size
 
 On an otherwise idle 32-core machine, with 15,000 members at 200,000 transfers/s, 1,000,000 accounts, and `--gateways 6 --set io_threads=2 --ledger-nodes 1 --standbys 1`. One run each, with a profiler on one gateway:
 
@@ -53,6 +53,50 @@ A run with three gateways did not end within 125 s. In the HTTP run 473,659 read
 - Replacing the ring's sorted map and the streams of a page, and pacing at 60 ms instead of 50, preceded these runs. Their gain was not measured by itself.
 
 Not tried: building pages on I/O threads, copying a two-leg record without decoding it, and a stream that needs no request for each page.
+
+## Readers before transfers
+
+**Problem.** With HTTP readers, the gateways refused transfers while they still served pages. By the code, readers count as active principals, so the one that submits may cause only the
+target latency. Readers took the CPU, the latency rose, that principal's window shrank, and its queue overflowed. Nothing told the readers.
+
+All runs below have 15,000 members, 200,000 offered transfers/s, 1,000,000 accounts, six gateways, one ledger node in each zone, one standby and tmpfs, on 32 cores.
+Each is one run, and the host took the share of CPU given as steal, so small differences mean nothing. Refusals include the warm-up.
+
+| Build, over HTTP | Steal | Transfers/s | Refused | Pages/s | Gateways' cores: I/O, JSON, collector |
+|---|---|---|---|---|---|
+| Before | 8% | 187,790 | 16,699 | 43,976 | 4.1, 1.5, 5.5 |
+| Slow ticks, with a profiler | 12% | 197,462 | 744,601 | 33,283 | 2.9, 2.3, 4.8 |
+| Also throttling, inline JSON and the comparison in place | 28% | 160,564 | 991,285 | 7,733 | 1.8, under 0.7, 4.1 |
+| Also the soft heap limit and the feeds' interval (`42a594a5`) | 4% | 129,607 | 863,767 | 8,972 | 3.9, 1.3, under 0.8 |
+
+| Change | Reason | Gain by itself |
+|---|---|---|
+| Slow ticks | Each token has an in-process client, which ticked every 25 ms and sent a ping after 100 ms of waiting: 100,000 ticks a second on a gateway. | I/O threads from 4.1 to 2.9 cores, with a quarter fewer pages, so at most that |
+| Throttling | While a frame has waited longer than the target delay, the interval of pages grows by half every 100 ms, until they are 2,000 a second or 1 s apart. | Pages fell to a fifth. That did not end the refusals: see below. |
+| Up to 64 elements are written on the I/O thread | Waking a JSON thread was a fifth of those threads' CPU. | Not separated from throttling |
+| Two answers are compared in place | The comparison copied each page two or three times, which was 12% of a gateway's allocation and 6% of its node thread. | Not measured |
+| The soft heap limit grows with the rings | See below | The collector from 4.1 cores to under 0.8 |
+
+**Wrong guesses.** The first was that history queries started the collapse. Two runs refused transfers with no failed read; so history is not needed for that.
+The second was that fewer pages would be enough. With a fifth of the pages the collector still took 40% of the gateways' CPU, half of it in the old generation. A gateway had 265 MB of live objects,
+of which the ring was up to 148 MiB and is replaced every few seconds, and a soft limit of 768 MiB. A larger limit for every gateway was rejected, because one without readers would then touch new pages under load.
+
+| Signal for throttling | Verdict |
+|---|---|
+| Mean latency above the target, as for HTTP bandwidth | Not built. A busy cluster is there for long periods without refusing anything. |
+| A share of the node thread's time | Not built. Pages cost more on the I/O threads and in the collector. |
+| **The wait for the admission window** | Chosen. A refusal follows it by a second. |
+
+**The feeds' interval.** At 10 ms instead of 20, the p99 from a hold to its event in `instant` at 50,000/s was 54 ms against 95, and the median 20 against 30, in one run each. The other steps' p99 also fell by a third in that run, so part
+of the gain is noise. A gateway's node thread took 11% more CPU. The interval returns to 20 ms while pages are further apart than 10 ms.
+
+**The fault is not fixed.** The last run still refused a third of the transfers, with six idle cores, and its p99 from a result to its event was 12 s. Its busiest thread, at 72%, was a ledger node's thread for feeds;
+those threads together took 2.2 cores, against 0.8 in the first run. The gateways' I/O threads were next, at up to 68%. The binding resource is not established.
+
+**Throttling may have made it worse.** Both runs with it had 429s (65,653 and 113,551) and about 500,000 transfers without an event 5 s after the load. Both runs without it had neither, and a higher rate, although a run of
+the previous section collapsed without it. A ring covers about 4 s here, so a reader that is delayed by 1 s at each page has less margin before it needs history. The next experiment is the last build without throttling, and then with a larger ring.
+
+The binary protocol was not measured again: three runs did not end within their time limits. In a profile of one, a gateway's node thread had 44% of its CPU, half of that for pages, and its I/O thread 28%.
 
 ## Found by review
 

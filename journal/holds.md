@@ -115,3 +115,45 @@ Deadlines have no index, only a lower bound for each page, so a resolution pays 
 One run offered 150,000 payments/s to one 32-core machine, with the treaps and before resolutions had their own queue. It was overloaded: every ledger refused holds for its backlog, and 2,255,224 resolutions
 came after their 3 s deadline. A gateway's node thread was 88% busy. Late resolutions are sequenced beside the expiries, so overload adds work. Nothing slows the admission of holds when events
 or resolutions fall behind. Undecided holds still give their accounts a queue, and a checkpoint still writes every open part.
+
+## Refusing holds first
+
+The fault was the missing feedback. A late resolution is sequenced beside the expiry, and the loser of the two makes each replica read the winner from its history. Holds were still admitted meanwhile.
+At 80,000/s the result's median was 500 ms, and a tenth of the holds failed.
+
+| Signal for refusing a hold | Verdict |
+|---|---|
+| Resolutions that arrive late | One slow payee would stop every payer. |
+| The age of a feed's last record | A feed that waits for a lost ledger would stop the holds of a healthy one. The estimate of the leader's clock is also late by the very backlog that it should measure. |
+| The wait of a reader's turn | A principal with many reads could raise it. |
+| **The duration of the last feed query, one round of turns, the pages' interval and the hold's own wait** | Chosen. Each is the gateway's own delay. The limit is a twelfth of the hold's remaining time, so long holds are never refused for it. |
+
+The price: on a machine that is starved of CPU, holds with a deadline of 3 s are refused at any rate, although some would have been resolved in time.
+
+Each row is one unverified run of 30 s or less on 32 cores, with 1,000,000 accounts and three gateways. The counts include the cold start.
+
+| Build | Offered | Steal | Admitted/s | Late resolutions | Refused resolutions |
+|---|---|---|---|---|---|
+| Before, as above | 150,000 | | | 2,255,224 | |
+| The refusal, and twice the window for resolutions | 150,000 | 23% | 81,663 | 19,708 | 19,436 |
+| Also permits of their own | 150,000 | 23% | 82,892 | 1,067 | 0 |
+
+Resolutions had shared 2,048 permits with approvals and all other queries, which a latency of 200 ms uses up. A client's fence also refused them after any refused hold.
+
+**Generator or cluster.** At 50,000/s the generator's single I/O thread had been 94% busy, so it now has one for each 25,000/s. Under overload those were 28 to 33% busy, and the gateways' node threads 56 to 73% despite
+the steal, so the cluster binds. Events are 29% of that thread, holds and approvals 13%, resolutions 8%, feeds 8% and its own sockets 14%. All nodes together took 185 us for a payment in those runs, at which 200,000/s would need 37 cores.
+Of all CPU, ledger nodes and standbys take over half, with a flat profile: the map of held amounts 2%, and decoding for feeds 1.5%, which they now skip for an operation on one ledger. That gain was not measured by itself.
+
+Not tried: building pages off the node thread, and held amounts in the account's slot.
+
+### The goal of 200,000/s is missed
+
+At `42a594a5`, on one warmed cluster, with 4 s of warm-up and 6 s of measurement in each run, and at most 2% steal. Every run was verified. The columns have each run's p99, in milliseconds.
+
+| Offered | Admitted/s | Hold on one ledger | FX hold | Event | Resolution | Late resolutions |
+|---|---|---|---|---|---|---|
+| 25,000 | All | 24; 26; 31 | 39; 44; 54 | 44; 41; 54 | 23; 26; 30 | 0 |
+| 50,000 | All | 30; 22; 22 | 47; 35; 35 | 58; 50; 47 | 31; 23; 23 | 0 |
+| 200,000 | 122,099; 129,215 | Refusals | Refusals | 986; 795 | 296; 221 | 13; 7 |
+
+Neither lower rate kept every step within 50 ms in all three runs, and halving the rate did not help. An expiry's event has a p99 of about 170 ms, because a ledger is swept every 100 ms.
