@@ -86,6 +86,30 @@ class StalledLedgerTest {
     }
 
     @Test
+    void laggingReplicaAsksNoParticipantWhileItsSiblingsAnswer() {
+        var requests = recordMessages(node -> node.role().hostsReplicas(), MessageType.FETCH_OUTCOMES);
+        SimulatedMachine lagging = findReplicas(USD).getFirst();
+        int laggingIndex = lagging.getConfig().index();
+        SimulatedNetwork network = cluster.context.getCluster().getNetwork();
+        // It gets no results from a relay, and every reply takes longer than the interval of its rounds.
+        for (SimulatedMachine relay : cluster.context.findMachines(node -> node.role() == Role.RELAY)) {
+            network.block(relay.getConfig().index(), laggingIndex);
+        }
+        cluster.context
+                .findMachines(node -> node.role().hostsReplicas())
+                .forEach(peer -> network.setRouteDelayNanos(peer.getConfig().index(), laggingIndex, 400 * MILLISECOND));
+        submitExchanges(5 * SECOND);
+        requests.clear();
+        submitExchanges(3 * SECOND);
+
+        List<Long> targetLedgers =
+                requests.stream().map(request -> request.body.readVarint()).toList();
+        assertThat(targetLedgers).containsOnly((long) USD);
+        network.heal();
+        cluster.requireFinished(30 * SECOND);
+    }
+
+    @Test
     void readsOfAStalledAccountDoNotAccumulateOnReplicas() {
         var publications = recordMessages(node -> node.role() == Role.RELAY, MessageType.PUBLICATION);
         stallTransfer();
@@ -135,6 +159,14 @@ class StalledLedgerTest {
         findReplicas(EUR).forEach(SimulatedMachine::pause);
         submitOperation(cluster.workload.getGenerator().createPairTransfer(LEDGERS, AccountUniverse.FUNDED_ACCOUNTS));
         scheduler.runFor(100 * MILLISECOND);
+    }
+
+    private void submitExchanges(long durationNanos) {
+        for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += 2 * MILLISECOND) {
+            submitOperation(
+                    cluster.workload.getGenerator().createPairTransfer(LEDGERS, AccountUniverse.FUNDED_ACCOUNTS));
+            scheduler.runFor(2 * MILLISECOND);
+        }
     }
 
     private void submitPayments(long durationNanos) {
