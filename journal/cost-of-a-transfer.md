@@ -109,8 +109,8 @@ Each cell is one closed loop on tmpfs, unverified, of 8 s after 23 to 25 s. The 
 |---|---|---|
 | Twice the closed loop, and half the CPU at saturation | The machine's cores. They are 74 to 79% busy, and the ledger node threads run or wait for a core 73 to 85% of the time. | A transfer takes 18 to 22 us against an estimated floor of 2.5 us. With no idle time the rate would be at most 1.35 times as high. No function has over 3%. |
 | Half the CPU at 200,000/s | The fixed cost of 500 batches a second on 18 processes: over 30 socket writes each, at 8 us, or 30 us with a wakeup; and the compilers, 20 s after the start | About 30 of 50 us are above the cost at saturation. The batches' writes and wakeups explain only a few of those by this count; the rest was not attributed. |
-| One replica on one thread | [Cache misses](engine-hot-path.md#what-binds) on accounts and the id filter, and five further stages of similar size | About 500 ns against 150 ns for the misses alone; the aim allows 200. |
-| One replica on eight threads, and so `domestic` on any number of machines | The ledger's node thread, which applies all legs; then the id index's one thread | That thread takes 400 to 480 ns, and the index 350 ns; the aim allows 83. |
+| One replica on one thread | [Cache misses](engine-hot-path.md#what-binds) on accounts and the id filter, and five further stages of similar size | About 400 ns against 150 ns for the misses alone; the aim allows 200. |
+| One replica on eight threads, and so `domestic` on any number of machines | The ledger's node thread, which applies all legs; then the id index's one thread | That thread takes 300 ns, and the index took up to 350 ns in an earlier build; the aim allows 83. |
 | The aims on many machines | The busiest ledger's node thread, and the CPU time that the hosts withheld | See [the runs](national-scale.md). |
 | A billion accounts | Memory: five copies of 42 GB | The largest machine had 128 GiB. |
 | One transfer an HTTP request | Not profiled | 168 us of the gateway's four cores for a request, against about 40 us for two small messages, one with a wakeup |
