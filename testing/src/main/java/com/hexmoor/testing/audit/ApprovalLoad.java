@@ -98,7 +98,7 @@ final class ApprovalLoad implements MemberLoad {
     public void finishCalls(AuditReport report, Duration recoveryTimeout) {
         loadEnd.join();
         calls.forEach(call -> call.result.join());
-        HexmoorClient.await(admin.revokeToken(makerToken.id()));
+        MemberLoad.runTokenCommand(() -> admin.revokeToken(makerToken.id()));
         long endPosition = HexmoorClient.await(admin.readPosition());
         authorizations.recordEnd(getIssuerId(), endPosition);
         retries = payer.withTimeout(Audit.CONNECT_TIMEOUT)
@@ -233,7 +233,7 @@ final class ApprovalLoad implements MemberLoad {
         List<AccountRange> scope = generator.listAccounts(principal).stream()
                 .map(key -> new AccountRange(key.ledger(), key.account(), key.account()))
                 .toList();
-        return HexmoorClient.await(admin.createToken(principal, TokenRole.TRANSFER, scope));
+        return MemberLoad.runTokenCommand(() -> admin.createToken(principal, TokenRole.TRANSFER, scope));
     }
 
     private static HexmoorClient connectMember(ClientConfig config, AccessToken token, ClientOptions options) {

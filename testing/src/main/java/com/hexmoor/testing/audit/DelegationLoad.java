@@ -77,7 +77,7 @@ final class DelegationLoad implements MemberLoad {
                 .toList();
         AccountSetup.openAccounts(admin, openings);
         member = connectMember(
-                HexmoorClient.await(admin.createToken(PRINCIPAL, TokenRole.MEMBER_ADMIN, scope)),
+                MemberLoad.runTokenCommand(() -> admin.createToken(PRINCIPAL, TokenRole.MEMBER_ADMIN, scope)),
                 Audit.CONNECT_TIMEOUT);
 
         loadEnd = CompletableFuture.runAsync(

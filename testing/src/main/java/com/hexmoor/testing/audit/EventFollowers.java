@@ -62,8 +62,8 @@ final class EventFollowers implements MemberLoad {
                         List.of(ledgers.getCode(0))),
                 new EventStream.Reader(LATE_PRINCIPAL, TokenRole.READ, rareAccounts, firstPosition, List.of()));
         for (EventStream.Reader reader : readers) {
-            AccessToken token =
-                    HexmoorClient.await(admin.createToken(reader.principal(), reader.role(), reader.scope()));
+            AccessToken token = MemberLoad.runTokenCommand(
+                    () -> admin.createToken(reader.principal(), reader.role(), reader.scope()));
             HexmoorClient client = HexmoorClient.connect(
                     config.withToken(Objects.requireNonNull(token.secret())),
                     options.withTimeout(Audit.CONNECT_TIMEOUT)

@@ -109,7 +109,7 @@ final class HoldLoad implements MemberLoad {
             List<AccountRange> scope = accounts.stream()
                     .map(key -> new AccountRange(key.ledger(), key.account(), key.account()))
                     .toList();
-            String secret = HexmoorClient.await(admin.createToken(principal, TokenRole.TRANSFER, scope))
+            String secret = MemberLoad.runTokenCommand(() -> admin.createToken(principal, TokenRole.TRANSFER, scope))
                     .secret();
             membersByPrincipal.put(principal, connectMember(config.withToken(Objects.requireNonNull(secret)), options));
         }

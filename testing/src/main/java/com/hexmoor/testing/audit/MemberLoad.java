@@ -3,11 +3,16 @@ package com.hexmoor.testing.audit;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.LogReader;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.model.AccessToken;
+import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.LogEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /** Calls of scoped tokens beside an audit's main load. They use only accounts from {@link #FIRST_ACCOUNT} on. */
 interface MemberLoad extends AutoCloseable {
@@ -30,6 +35,21 @@ interface MemberLoad extends AutoCloseable {
             }
         }
         return entries;
+    }
+
+    /** Repeats a token command after a retryable failure, which the client library does not, for up to {@link Audit#CONNECT_TIMEOUT}. */
+    static AccessToken runTokenCommand(Supplier<CompletableFuture<AccessToken>> command) {
+        long deadlineNanos = System.nanoTime() + Audit.CONNECT_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return HexmoorClient.await(command.get());
+            } catch (HexmoorException e) {
+                if (!e.getCode().isRetryable() || System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            }
+        }
     }
 
     /** Returns the promise that an unexpected failure of this load violates. */
