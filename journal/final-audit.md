@@ -124,6 +124,21 @@ The table counts every injected fault. A restart took 5 to 25 s on that machine,
 
 A second recorder and serial model, which share no code with the product, checked 79,508 positions of b349defd under disk faults, and found no violation. They cover no holds, approvals or events.
 
+## Runs on the final code
+
+The product was f8883d5b. Three clusters ran at a time, for 300 s each and the third for 420 s. Every run exited with 0.
+
+| Cluster | Faults | Submissions | Reads | Holds | Approved transfers | Calls of tokens | Events |
+|---|---|---|---|---|---|---|---|
+| Five sequencers, regions, spares and repair, deleted | 15 | 160,078 | 28,404 | 21,183 | 3,804 | 14,275 | 89,620 |
+| MinIO, standbys, deleted; restore | 17 | 173,989 | 21,658 | 13,963 | 3,898 | 10,134 | 58,677 |
+| Moves, small buffers, MinIO, deleted | 26 | 175,123 | 36,766 | 20,136 | 7,461 | 20,007 | 83,157 |
+| Damaged disks and archive, spares and repair, deleted; restore | 12 | 163,920 | 23,462 | 12,882 | 5,397 | 12,654 | 55,211 |
+| Leaf relays, network faults, and every node down for 100 s | 14 | 1,006,814 | 33,367 | 6,591 | 2,779 | 6,085 | 42,564 |
+
+In the first, the fault script reported a node that was not ready. `status` showed no problem: the script still counted a spare as a gateway after the original had returned.
+The third has the configuration of finding 2. Its 7,461 retries took 45 s. They were fewer than the 11,370 that missed the deadline, so this does not show that the finding is gone.
+
 ## Findings
 
 No run found a wrong answer or a loss.
