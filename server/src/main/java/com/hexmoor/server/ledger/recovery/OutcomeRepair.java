@@ -56,8 +56,8 @@ public final class OutcomeRepair {
     private static final int ALL_PARTICIPANTS_ROUNDS = 13;
 
     /**
-     * For this long after siblings alone have decided operations of a backlog, no participant is asked. A participant reads one block
-     * for each position, which made further copies fall behind; see journal/national-scale.md.
+     * For this long after one sibling's reply has decided OLDEST_COUNT operations, which shows that it is far ahead, no participant is asked.
+     * A participant reads one block for each position, which made further copies fall behind; see journal/national-scale.md.
      */
     private static final long SIBLING_PREFERENCE_NANOS = 3_000_000_000L;
 
@@ -153,7 +153,8 @@ public final class OutcomeRepair {
         verdicts.applyReply(node, message);
         if (engine.getUndecidedCount() < undecidedBefore) {
             followUpIntervalNanos = getMinInterval();
-            if ((sendNanos == siblingRoundNanos || stage == Stage.ASKING_SIBLINGS) && undecidedBefore > OLDEST_COUNT) {
+            if ((sendNanos == siblingRoundNanos || stage == Stage.ASKING_SIBLINGS)
+                    && undecidedBefore - engine.getUndecidedCount() >= OLDEST_COUNT) {
                 siblingPreferenceEndNanos = nowNanos + SIBLING_PREFERENCE_NANOS;
             }
         }
