@@ -124,7 +124,7 @@ The table counts every injected fault. A restart took 5 to 25 s on that machine,
 
 A second recorder and serial model, which share no code with the product, checked 79,508 positions of b349defd under disk faults, and found no violation. They cover no holds, approvals or events.
 
-## Runs on the final code
+## The last runs
 
 The product was f8883d5b. Three clusters ran at a time, for 300 s each and the third for 420 s. Every run exited with 0.
 
@@ -138,6 +138,16 @@ The product was f8883d5b. Three clusters ran at a time, for 300 s each and the t
 
 In the first, the fault script reported a node that was not ready. `status` showed no problem: the script still counted a spare as a gateway after the original had returned.
 The third has the configuration of finding 2. Its 7,461 retries took 45 s. They were fewer than the 11,370 that missed the deadline, so this does not show that the finding is gone.
+
+One later change, to [how a lagging copy fetches outcomes](national-scale.md#a-lagging-copy), made 10e71897 the final product. Three of those configurations then ran again, and each audit exited with 0.
+
+| Cluster | Faults | Submissions | Reads | Holds | Approved transfers | Calls of tokens | Events |
+|---|---|---|---|---|---|---|---|
+| Five sequencers, regions, spares and repair, deleted | 26 | 163,146 | 25,380 | 21,172 | 4,712 | 17,769 | 94,468 |
+| MinIO, standbys, deleted; restore | 34 | 156,802 | 24,491 | 18,522 | 9,965 | 18,308 | 89,214 |
+| Leaf relays, network faults, and every node down for 100 s | 21 | 932,224 | 48,228 | 12,789 | 6,605 | 12,640 | 76,485 |
+
+In the first, the fault script again waited for replaced spares, while `status` showed every node of the layout ready.
 
 ## Findings
 

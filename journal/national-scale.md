@@ -69,4 +69,26 @@ falls behind its relay asks all its siblings for the outcomes of its FX transfer
 | One of each ledger, on three nodes | 782,000 | 20 | 3 to 103 |
 
 `init` now splits the standbys of a large host, also beside ledger nodes. We first suspected the gateways' fetches, but they asked for only about 1,000 outcomes each.
-The cost of a lagging copy remains: each of its rounds makes every sibling read the blocks of all its undecided transfers again.
+
+## A lagging copy
+
+We took the layout for the whole cause, and were wrong. With six standby nodes (cd88c747), the same three machines gave 245,000; 703,000; 716,000/s,
+alternating with 659,000; 771,000; 741,000/s for 2.0.0. Twelve gave 1,436,000; 777,000; 1,125,000/s against 1,125,000; 1,384,000; 1,296,000/s. The slow runs took 51 to 72 us a transfer.
+
+Nine tenths of `history-outcomes` loaded blocks. When siblings answer late, a lagging copy also asks all five copies of every participant. Their histories have
+those positions far apart, so each costs a block of 8 KiB, and the siblings' answers wait behind them. We inferred this from the code and the profile, and did not count the requests by kind.
+
+| Rule | Three machines, transfers/s | Outcome |
+|---|---|---|
+| Ask no participant for 3 s after siblings have decided anything of a backlog (f8883d5b) | 797,000; 803,000; 842,000. With three standby nodes, 515,000 instead of 304,000 to 416,000. | A long chain missed its deadline in seed 957032, presumably because siblings that are equally stuck decide a few links at a time. |
+| The same after one sibling's reply has decided 128 operations (10e71897) | 724,000; 610,000; 654,000, at 24 to 26 us a transfer as above, with 1 to 3 cores withheld instead of 0.5 | Kept. Three runs do not show that the slow state is gone. |
+
+Twelve machines at f8883d5b still had one slow run of three, and refused 9% of 500,000/s after it. We did not profile that run. A bound on the CPU time
+that a copy spends on others' requests is the next thing to try.
+
+## The final runs
+
+- The power loss of the last run, at f8883d5b, reached the three machines one after another, within about 2 s; that of the first run reached them together.
+- One 200,000/s run on twelve machines and five closed loops on three did not start, because a generator was not ready at `--start-at`.
+- TigerBeetle has [the earlier set-up](capacity-runs.md#tigerbeetles-set-up), with a new driver of the same mix. It rejected 0.92 to 0.96%, and its balances were not checked. Nine earlier runs gave 71,000 to 105,000/s.
+- Five and three sequencers were not compared again, and the runs on 256 cores and 1,000 machines were not made.
