@@ -12,7 +12,7 @@ public final class ClusterVersion {
     public static final int INITIAL = 4;
 
     /** The highest version that this release supports, and that of a new cluster. */
-    public static final int NEWEST = 4;
+    public static final int NEWEST = 5;
 
     private ClusterVersion() {}
 
