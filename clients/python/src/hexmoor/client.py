@@ -20,7 +20,7 @@ _FOLLOW_WAIT_SECONDS = 5.0
 
 
 class Client:
-    """A thread-safe client, which retries each call across the gateways for up to `timeout_seconds`.
+    """A thread-safe and fork-safe client, which retries each call across the gateways for up to `timeout_seconds`.
 
     `history_mark` is the value that an earlier process stored with its results. If the cluster has lost that
     history, every call gets `history_lost`.

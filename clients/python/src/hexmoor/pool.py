@@ -2,9 +2,12 @@
 
 import ssl
 import threading
+from collections.abc import Sequence
 from pathlib import Path
 
 import httpx
+
+from hexmoor.proxies import find_proxy
 
 _LIMITS = httpx.Limits(max_connections=None)
 
@@ -12,8 +15,9 @@ _LIMITS = httpx.Limits(max_connections=None)
 class ConnectionPool:
     """Trusts the current content of `ca_file`, so that a rotation of the authority needs no restart. Thread-safe."""
 
-    def __init__(self, ca_file: Path | None) -> None:
+    def __init__(self, endpoints: Sequence[str], ca_file: Path | None) -> None:
         self.closed = threading.Event()
+        self._proxies = {f"{url.scheme}://{url.netloc.decode()}": find_proxy(url) for url in map(httpx.URL, endpoints)}
         self._ca_file = ca_file
         self._lock = threading.Lock()
         try:
@@ -48,9 +52,9 @@ class ConnectionPool:
         return status.st_ino, status.st_mtime_ns, status.st_size
 
     def _create_client(self) -> httpx.Client:
-        return httpx.Client(
-            verify=ssl.create_default_context(cafile=self._ca_file),
-            limits=_LIMITS,
-            # A proxy from the environment must not receive the token of a plain request.
-            mounts={"http://": httpx.HTTPTransport(limits=_LIMITS)},
-        )
+        context = ssl.create_default_context(cafile=self._ca_file)
+        mounts = {
+            origin: httpx.HTTPTransport(verify=context, limits=_LIMITS, proxy=proxy)
+            for origin, proxy in self._proxies.items()
+        }
+        return httpx.Client(verify=context, mounts=mounts, trust_env=False)

@@ -133,12 +133,17 @@ class Entry:
 
 @dataclass(frozen=True)
 class Hold:
+    """`amount` is set only after a partial post. It is what each leg moved, in place of its amount in `held_legs`."""
+
     position: int
     transfer_id: str
     hold_state: str
     resolver: str
     until: datetime
     held_legs: list[EntryLeg]
+    principal: str | None = None
+    resolution_position: int | None = None
+    amount: int | None = None
 
     @classmethod
     def from_json(cls, fields: Json) -> Self:
@@ -149,6 +154,9 @@ class Hold:
             resolver=fields["resolver"],
             until=datetime.fromisoformat(fields["until"]),
             held_legs=_parse_legs(fields, "held_legs"),
+            principal=fields.get("principal"),
+            resolution_position=_parse_optional(fields, "resolution_position", int),
+            amount=_parse_optional(fields, "amount", int),
         )
 
 

@@ -2,6 +2,7 @@
 
 import ipaddress
 import math
+import os
 import re
 import threading
 from collections.abc import Callable, Mapping, Sequence
@@ -26,8 +27,18 @@ Parameters = Mapping[str, str | int | None]
 Reply = TypeVar("Reply")
 
 
+class _ProcessState:
+    """The sockets and locks of one process. A forked child that used its parent's would read the parent's replies."""
+
+    def __init__(self, urls: Sequence[str], ca_file: Path | None) -> None:
+        self.process_id = os.getpid()
+        self.pool = ConnectionPool(urls, ca_file)
+        self.selector = GatewaySelector(self.pool, urls)
+        self.mark_lock = threading.Lock()
+
+
 class Transport:
-    """Thread-safe."""
+    """Thread-safe and fork-safe."""
 
     def __init__(self, endpoints: Sequence[str], token: str, ca_file: Path | None, history_mark: str | None) -> None:
         if isinstance(endpoints, str) or not endpoints:
@@ -36,16 +47,22 @@ class Transport:
             raise ValueError("token must consist of printable ASCII characters")
         if history_mark is not None and not _HISTORY_MARK.fullmatch(history_mark):
             raise ValueError(f"history_mark={history_mark!r} is not a position, a hyphen and 16 hexadecimal digits")
-        urls = [_validate_endpoint(endpoint) for endpoint in endpoints]
+        self._urls = [_validate_endpoint(endpoint) for endpoint in endpoints]
         self._authorization = f"Bearer {token.strip()}"
-        self._pool = ConnectionPool(ca_file)
-        self.closed = self._pool.closed
-        self.selector = GatewaySelector(self._pool, urls)
-        self._mark_lock = threading.Lock()
+        self._ca_file = ca_file
+        self._state = _ProcessState(self._urls, ca_file)
         self.history_mark = history_mark
 
+    @property
+    def closed(self) -> threading.Event:
+        return self._get_state().pool.closed
+
+    @property
+    def selector(self) -> GatewaySelector:
+        return self._get_state().selector
+
     def close(self) -> None:
-        self._pool.close()
+        self._get_state().pool.close()
 
     def send_request(
         self,
@@ -65,17 +82,21 @@ class Transport:
             headers[_HISTORY_HEADER] = self.history_mark
         attempt_seconds = timeout_seconds + REPLY_MARGIN_SECONDS
         try:
-            response = self._pool.get_client().request(
-                "GET" if body is None else "POST",
-                endpoint + path,
-                params=query | {"timeout_ms": math.ceil(1000 * timeout_seconds)},
-                headers=headers,
-                content=body,
-                timeout=httpx.Timeout(
-                    attempt_seconds,
-                    connect=connect_timeout_seconds or attempt_seconds,
-                    read=attempt_seconds + max(0, wait_seconds),
-                ),
+            response = (
+                self._get_state()
+                .pool.get_client()
+                .request(
+                    "GET" if body is None else "POST",
+                    endpoint + path,
+                    params=query | {"timeout_ms": math.ceil(1000 * timeout_seconds)},
+                    headers=headers,
+                    content=body,
+                    timeout=httpx.Timeout(
+                        attempt_seconds,
+                        connect=connect_timeout_seconds or attempt_seconds,
+                        read=attempt_seconds + max(0, wait_seconds),
+                    ),
+                )
             )
             reply = _parse_response(response, parse_reply)
         except (httpx.HTTPError, RuntimeError) as error:
@@ -92,10 +113,21 @@ class Transport:
             self.selector.report_failure(endpoint)
         return reply
 
+    def _get_state(self) -> _ProcessState:
+        """After a fork, abandon the parent's state without closing it: a thread of the parent may have held its locks."""
+        state = self._state
+        if state.process_id != os.getpid():
+            was_closed = state.pool.closed.is_set()
+            state = _ProcessState(self._urls, self._ca_file)
+            if was_closed:
+                state.pool.close()
+            self._state = state
+        return state
+
     def _record_history_mark(self, mark: str) -> None:
         if not _HISTORY_MARK.fullmatch(mark):
             return
-        with self._mark_lock:
+        with self._get_state().mark_lock:
             if self.history_mark is None or _parse_position(mark) > _parse_position(self.history_mark):
                 self.history_mark = mark
 
