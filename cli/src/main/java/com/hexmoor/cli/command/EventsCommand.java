@@ -1,5 +1,6 @@
 package com.hexmoor.cli.command;
 
+import com.hexmoor.cli.io.StandardOutput;
 import com.hexmoor.cli.io.TextFiles;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.frame.FrameLimits;
@@ -59,7 +60,7 @@ public final class EventsCommand extends FollowingCommand {
                     out.writeEvent(event);
                     out.writeNewline();
                 }
-                // A crash between these two steps repeats a page, and never omits one.
+                // A crash or a power loss between these two steps repeats a page, and never omits one.
                 out.flush();
                 saveCursor(page.nextCursor());
                 query = query.withCursor(page.nextCursor());
@@ -113,6 +114,7 @@ public final class EventsCommand extends FollowingCommand {
 
     private void saveCursor(String nextCursor) throws IOException {
         if (cursorFile != null) {
+            StandardOutput.syncFile();
             Path temporaryFile = Path.of(cursorFile + ".tmp");
             Files.writeString(
                     temporaryFile,

@@ -16,6 +16,7 @@ import com.hexmoor.server.process.net.ClientConnector;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
@@ -83,9 +84,11 @@ public final class HttpApi implements HttpRoutes {
             }
         }
         if (allowedMethods.isEmpty()) {
-            throw new HexmoorException(
-                    ResultCode.NOT_FOUND,
-                    "no route has the path " + Texts.quote(target.path()) + "; see /openapi.json");
+            // The code not_found would tell the caller that the transfer, hold or account in the path does not exist.
+            return CompletableFuture.completedFuture(HttpResponses.createProblem(
+                    HttpResponseStatus.NOT_FOUND,
+                    "no route has the path " + Texts.quote(target.path()) + "; see /openapi.json",
+                    ResultCode.INVALID_REQUEST.toString()));
         }
         return CompletableFuture.completedFuture(HttpResponses.describeMethods(method, allowedMethods));
     }
