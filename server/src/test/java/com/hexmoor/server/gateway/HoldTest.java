@@ -9,6 +9,7 @@ import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Hello;
 import com.hexmoor.protocol.frame.HoldPart;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
@@ -333,6 +334,27 @@ class HoldTest {
                 .last()
                 .extracting(HoldPart::holdPosition)
                 .isEqualTo(hold);
+    }
+
+    @Test
+    void holdThatExceedsTheShareFencesItsAccountsButNoResolution() {
+        fixture.admin.submitOperation(new Operation().resetUpdate(0, 1, USD, 1, 1_000_000, Operation.UNCHANGED));
+        FrameClient client = fixture.openLink(0);
+        String secret = fixture.createToken("payee", TokenRole.TRANSFER).secret();
+        client.sendFrame(new Hello(Hello.VERSION, secret, true)::encode);
+        long firstPosition =
+                client.submitOperation(createHold(1, 1, HOUR_MILLIS)).position();
+        for (int id = 2; client.submitOperation(createHold(id, 1, HOUR_MILLIS)).code() == null; id++) {
+            assertThat(id).isLessThan(5000);
+        }
+
+        assertThat(client.submitOperations(
+                        Operations.createTransfer(-1, USD, 1, 3, 1), Operations.createTransfer(-2, USD, 3, 4, 1)))
+                .allMatch(result -> result.message().contains("open holds"));
+        assertThat(client.submitOperation(Operations.createTransfer(-3, USD, 5, 6, 1))
+                        .outcome())
+                .isEqualTo(Outcome.COMMITTED);
+        assertThat(resolveHold(client, firstPosition, true, 0)).isInstanceOf(ResolutionAnswer.Resolved.class);
     }
 
     @Test

@@ -143,16 +143,13 @@ public final class AdmissionControl {
         RefusalCause cause = isShuttingDown ? shuttingDown : checkAvailability(operation);
         // A resolution has no order among the connection's operations, so a refused hold does not fence it.
         if (cause == null && connection.fences != null && !operation.resolvesHold()) {
-            cause = connection.fences.findCause(operation);
-        }
-        if (cause == null) {
-            cause = checkKeyFences(connection.fences, operation);
+            cause = checkFences(connection.fences, operation);
         }
         if (cause == null) {
             cause = checkMemory(connection.getUsage());
         }
         if (cause == null && operation.getHoldEffect() == HoldEffect.RESERVE) {
-            cause = checkHoldCapacity(connection.getToken().principalNumber(), operation);
+            cause = checkHoldCapacity(connection, operation);
         }
         if (cause == null && exceedsOpeningShare(connection.getToken(), operation)) {
             cause = gates[operation.ledger].openingShareFull;
@@ -390,25 +387,34 @@ public final class AdmissionControl {
 
     /** A fence on the whole ledger would let the archive stop fresh transfers, so only dependent ones are fenced. */
     public RefusalCause fenceUncheckedId(@Nullable RefusalFences fences, int ledger, Operation operation) {
-        if (fences != null) {
-            fences.addKeys(operation);
-        }
-        return operation.updatesAccount() ? gates[ledger].saturatedForUpdates : getIdRefusal(ledger);
+        return fenceKeys(fences, ledger, operation, getIdRefusal(ledger));
     }
 
     public RefusalCause getIdRefusal(int ledger) {
         return gates[ledger].stalledIds;
     }
 
-    private @Nullable RefusalCause checkKeyFences(@Nullable RefusalFences fences, Operation operation) {
-        return fences != null && fences.hasFencedKey(operation)
-                ? fenceUncheckedId(fences, operation.participants[0], operation)
-                : null;
+    private @Nullable RefusalCause checkFences(RefusalFences fences, Operation operation) {
+        RefusalCause cause = fences.findCause(operation);
+        RefusalCause keyCause = cause == null ? fences.findKeyCause(operation) : null;
+        return keyCause == null ? cause : fenceKeys(fences, operation.participants[0], operation, keyCause);
+    }
+
+    /** Fences the operations whose results can depend on operation, which is refused for cause, and returns the cause to report. */
+    private RefusalCause fenceKeys(
+            @Nullable RefusalFences fences, int ledger, Operation operation, RefusalCause cause) {
+        if (fences != null) {
+            fences.addKeys(operation, cause);
+        }
+        return operation.updatesAccount() ? gates[ledger].saturatedForUpdates : cause;
     }
 
     /** Between reports, all gateways together use a quarter of the free parts, so no burst exceeds the heap for open holds. */
-    private @Nullable RefusalCause checkHoldCapacity(long principal, Operation hold) {
-        RefusalCause cause = findFullHoldShare(principal, hold);
+    private @Nullable RefusalCause checkHoldCapacity(ClientConnection connection, Operation hold) {
+        RefusalCause cause = findFullHoldShare(connection.getToken().principalNumber(), hold);
+        if (cause != null) {
+            return fenceKeys(connection.fences, hold.participants[0], hold, cause);
+        }
         for (int leg = 0; cause == null && leg < hold.legCount; leg++) {
             LedgerAdmission gate = gates[hold.legLedgers[leg]];
             if (4 * gate.unreportedHoldParts.getCount() * gatewayCount

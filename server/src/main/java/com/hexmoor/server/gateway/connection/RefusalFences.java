@@ -21,6 +21,9 @@ public final class RefusalFences {
     /** The hashes of the fenced accounts and ids. A collision only causes one more retry. */
     private @Nullable BitSet keyHashes;
 
+    /** The cause of the latest refusal in keyHashes. */
+    private @Nullable RefusalCause keyCause;
+
     void addFence(RefusalCause cause) {
         if (cause.fencedLedger != RefusalCause.NO_FENCE) {
             causesByLedger.put(cause.fencedLedger, cause);
@@ -40,7 +43,8 @@ public final class RefusalFences {
     }
 
     /** Fences the accounts and the id of operation, through which alone it can change another one's result. */
-    public void addKeys(Effects operation) {
+    public void addKeys(Effects operation, RefusalCause cause) {
+        keyCause = cause;
         if (keyHashes == null) {
             keyHashes = new BitSet(KEY_HASH_MASK + 1);
         }
@@ -49,8 +53,9 @@ public final class RefusalFences {
         }
     }
 
-    public boolean hasFencedKey(Effects operation) {
-        return keyHashes != null && Arrays.stream(hashKeys(operation)).anyMatch(keyHashes::get);
+    /** Returns the cause of a fence on an account or the id of operation, or null. */
+    public @Nullable RefusalCause findKeyCause(Effects operation) {
+        return keyHashes != null && Arrays.stream(hashKeys(operation)).anyMatch(keyHashes::get) ? keyCause : null;
     }
 
     public void clearFences() {
