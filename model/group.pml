@@ -1,5 +1,6 @@
 /*
- * A group of five sequencers, or with REPLACEMENT the replacement of one voter of three. model/check runs both.
+ * A group of five sequencers, or with REPLACEMENT the replacement of one voter of three. With DISPLACED as well, the two voters that
+ * stay are in one site, which may be lost with its disks; the operator then consents to an election. model/check runs all three.
  *
  * As in restart.pml, a request and its reply are one optional step, and a restart may replace the disk with an older one.
  * The group starts with a leader, node 0, whose entry of term 1 only it has. The search is bounded by the number of terms,
@@ -14,6 +15,8 @@
  *   WITHOUT_PEER_MAJORITY    a restarted node hears only enough peers to intersect each majority of its own layout
  *   WITHOUT_RESET            replies still count after the voters have changed
  *   WITHOUT_SINGLE_STEPS     one layout both adds and removes a voter
+ *   WITHOUT_SITES            a majority in one site commits
+ *   WITHOUT_SURPLUS_RULE     the voter that is about to leave counts as the second site
  */
 
 #ifdef REPLACEMENT
@@ -40,7 +43,7 @@
 #define MAX_RESTARTS 2
 #define RESTARTING 24
 #endif
-#if defined(WITHOUT_PEER_MAJORITY) && !defined(CANDIDATES)
+#if (defined(WITHOUT_PEER_MAJORITY) || defined(DISPLACED)) && !defined(CANDIDATES)
 #define CANDIDATES 15
 #endif
 
@@ -65,6 +68,15 @@
 #define MAJORITY(node) (COUNT(VOTERS(node)) / 2 + 1)
 #define HAS_MAJORITY(node, set) (COUNT((set) & VOTERS(node)) >= MAJORITY(node))
 #define HAS_ALL(node, set) ((VOTERS(node) & ~(set)) == 0)
+
+/* Nodes 0 and 1 are the first site. Node 3 replaces node 2 in the second. */
+#if !defined(DISPLACED) || defined(WITHOUT_SITES)
+#define HAS_TWO_SITES(node, set) true
+#elif defined(WITHOUT_SURPLUS_RULE)
+#define HAS_TWO_SITES(node, set) (((set) & 3) && ((set) & VOTERS(node) & 12))
+#else
+#define HAS_TWO_SITES(node, set) (((set) & 3) && ((set) & (version[node] == 0 -> 4 : 8)))
+#endif
 
 /* A log is a set of entries, as bits. A term has the entry that opens it, and then one for each layout that it proposes. */
 #define ENTRY(entryTerm, layout) BIT(((entryTerm) - 1) * 3 + (layout))
@@ -200,6 +212,13 @@ inline restart(node) {
     hasVoted[node] = false
 }
 
+inline emptyDisk(node) {
+    restart(node);
+    entries[node] = 0;
+    term[node] = 0;
+    version[node] = committedVersion
+}
+
 inline dropLastEntry(node) {
     other = 0;
     do
@@ -210,7 +229,8 @@ inline dropLastEntry(node) {
     other = NODE_COUNT
 }
 
-#define HAS_WON(node) (HAS_MAJORITY(node, trustedReplies[node]) || HAS_ALL(node, replies[node]))
+#define HAS_WON(node) \
+    ((HAS_MAJORITY(node, trustedReplies[node]) && HAS_TWO_SITES(node, replies[node])) || HAS_ALL(node, replies[node]))
 
 #ifdef WITHOUT_VOTE_CHECK
 #define NEEDS_VOTE_CHECK(node) false
@@ -263,7 +283,8 @@ proctype sequencer(byte self) {
         fi }
 
     /* Commits its log, and proposes the next layout. */
-    :: d_step { role[self] == LEADER && HAS_MAJORITY(self, trustedReplies[self] | BIT(self)) ->
+    :: d_step { role[self] == LEADER && HAS_MAJORITY(self, trustedReplies[self] | BIT(self)) &&
+            HAS_TWO_SITES(self, trustedReplies[self] | BIT(self)) ->
         assert(term[self] < committedTerm || (committed & ~entries[self]) == 0);
         assert(term[self] >= committedTerm || (entries[self] & ~committed) == 0);  /* a late commit adds nothing */
         committed = committed | entries[self];
@@ -278,6 +299,11 @@ proctype sequencer(byte self) {
         fi }
 
     :: d_step { version[self] < committedVersion -> adoptLayout(self, committedVersion) }
+
+#ifdef DISPLACED
+    /* The first site restarts on empty disks, with the current cluster.toml. */
+    :: d_step { self == 0 && restartCount == 0 -> emptyDisk(0); emptyDisk(1) }
+#endif
 
     /* Restarts with its disk. The next step includes this one until the limit on lost disks is reached. */
 #if MAX_RESTARTS > MAX_LOST_DISKS

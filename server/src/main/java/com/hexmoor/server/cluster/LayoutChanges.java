@@ -233,6 +233,7 @@ public final class LayoutChanges {
                         .equals(SequencerPlacement.listIndexes(current.findVoters())),
                 "a sequencer joins only as a learner, and leaves only when another replaces it");
         ClusterValidator.validateLayout(next);
+        SequencerPlacement.validateSites(current, next);
         for (NodeConfig node : next.nodes()) {
             List<Integer> hosted = node.index() < current.nodes().size()
                     ? current.nodes().get(node.index()).ledgers()

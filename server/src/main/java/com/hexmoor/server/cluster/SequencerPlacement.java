@@ -65,6 +65,20 @@ public final class SequencerPlacement {
                 .orElseGet(layout::findVoters);
     }
 
+    /**
+     * Returns the node indexes of the voters of each site that has any. It omits the voter that the next step makes a learner, because
+     * an entry that only its copy takes to a second site would then be in one.
+     */
+    public static List<List<Integer>> groupVotersBySite(Layout layout) {
+        Optional<NodeConfig> surplus = findSurplusVoter(layout);
+        return IntStream.range(0, ZONE_COUNT)
+                .mapToObj(site -> listIndexes(layout.findVoters().stream()
+                        .filter(voter -> voter.site() == site && !surplus.equals(Optional.of(voter)))
+                        .toList()))
+                .filter(voters -> !voters.isEmpty())
+                .toList();
+    }
+
     /** Returns the voters in the order in which a node of zone reads the log from them: its own zone's first. */
     public static List<NodeConfig> rankVoters(Layout layout, int zone) {
         return layout.findVoters().stream()
@@ -72,6 +86,17 @@ public final class SequencerPlacement {
                         .thenComparing(
                                 voter -> layout.sequencerChange().leaving().contains(voter.index())))
                 .toList();
+    }
+
+    /** Throws IllegalArgumentException if next takes the last voter from a second site. */
+    static void validateSites(Layout current, Layout next) {
+        require(
+                countPredictedSites(next) >= Math.min(2, countPredictedSites(current)),
+                "all voting sequencers would be in one site, but a commit needs two");
+    }
+
+    private static long countPredictedSites(Layout layout) {
+        return predictVoters(layout).stream().map(NodeConfig::site).distinct().count();
     }
 
     static void validateSequencers(Layout layout) {

@@ -1,14 +1,18 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.sequencer.log.SegmentLog;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.PromiseViolation;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * Checks directly that what clients have seen is durable on a majority of sequencers. Losing such data end to end takes
+ * Checks directly that what clients have seen is durable on a majority of sequencers, and in two sites. Losing such data end to end takes
  * a power loss on all of them within one fsync's time, which random faults almost never achieve.
  */
 final class DurabilityCheck {
@@ -35,14 +39,22 @@ final class DurabilityCheck {
     private void checkDisks() {
         long position = context.getHistory().getObservedPosition();
         // A damaged disk may have held the position before the damage.
-        List<Long> durablePositions = context.getCluster().getConfig().layout().findVoters().stream()
-                .map(voter -> context.getCluster().getMachine(voter.index()))
-                .map(machine -> supervisor.isDamaged(machine) ? Long.MAX_VALUE : recoverLastPosition(machine))
-                .sorted()
+        Layout layout = context.getCluster().getConfig().layout();
+        Map<NodeConfig, Long> durablePositions = new LinkedHashMap<>();
+        for (NodeConfig voter : layout.findVoters()) {
+            SimulatedMachine machine = context.getCluster().getMachine(voter.index());
+            durablePositions.put(voter, supervisor.isDamaged(machine) ? Long.MAX_VALUE : recoverLastPosition(machine));
+        }
+        List<NodeConfig> holders = layout.findVoters().stream()
+                .filter(voter -> durablePositions.getOrDefault(voter, 0L) >= position)
                 .toList();
+        // A fourth or sixth voter may lack what the others have committed before it joined. MembersTest checks those
+        // quorums.
+        int requiredCount = (layout.findVoters().size() + 1) / 2;
         PromiseViolation.require(
-                durablePositions.get(durablePositions.size() / 2) >= position,
-                "acknowledged means durable on a majority",
+                holders.size() >= requiredCount
+                        && holders.stream().map(NodeConfig::site).distinct().count() >= 2,
+                "acknowledged means durable on a majority, and in two sites",
                 () -> "a client saw position=" + position + ", but the sequencers' disks end at " + durablePositions);
     }
 

@@ -114,6 +114,36 @@ class RepairTest {
     }
 
     @Test
+    void siteWithAMajorityOfTheSequencersAcknowledgesNothingAloneAndItsLossLosesNothing() {
+        startCluster(TOPOLOGY.withSparesPerZone(1));
+        findMachines(node -> node.site() == 1 || node.id().equals("spare-2")).forEach(SimulatedMachine::losePower);
+        waitForLayout(
+                DELAY_SECONDS + 15,
+                layout -> layout.findVoters().contains(layout.getNode("spare-0"))
+                        && layout.sequencerChange().equals(SequencerChange.NONE));
+        changeLayout(layout -> RepairChanges.setPaused(layout, true));
+        findMachines(node -> node.site() == 1).forEach(machine -> machine.start(NodeFactory::createNode));
+        runWithTraffic(5);
+        assertThat(findLeader().getRunningProcess().sumMetric("hexmoor_raft_tolerated_failures"))
+                .isZero();
+
+        SimulatedMachine survivor = cluster.started.getMachine("sequencer-2");
+        survivor.crash();
+        int callCount = cluster.started.workload.getCalls().size();
+        cluster.started.submitTransfers(10);
+        cluster.runFor(3);
+        assertThat(cluster.started.workload.getCalls().stream().skip(callCount))
+                .noneMatch(SimulatedClient.Call::isFinished);
+
+        findMachines(node -> node.site() == 0).forEach(cluster::restartWithEmptyDisk);
+        restartMachines();
+        cluster.runFor(5);
+        LostMajorityTest.acceptDataLoss(survivor);
+        cluster.started.requireFinished(30 * SECOND);
+        cluster.auditCluster();
+    }
+
+    @Test
     void standbyKeepsALedgerAvailableWithAZoneAndAnotherReplicaDown() {
         startCluster(TOPOLOGY);
         findMachines(node -> node.site() == 2 || node.id().equals("ledger-usd-0"))

@@ -169,7 +169,7 @@ public final class Proposer {
 
     /** Returns whether a batch could be appended now, after the creation of every ledger. */
     public boolean canAppendBatch() {
-        return ledgerCreationRound == 0 && !raft.isTimeDisputed();
+        return ledgerCreationRound == 0 && !raft.isTimeDisputed() && raft.hasVotersInTwoSites();
     }
 
     /** Returns false until clockRound has given command a time, and likewise the chunks that must precede it. */

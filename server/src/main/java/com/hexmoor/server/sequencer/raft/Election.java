@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Pre-votes and votes. A candidate needs a majority of trusted votes, or the vote of every voter and the {@link LostDiskRule}.
+ * Pre-votes and votes. A candidate needs a majority of trusted votes and votes from two sites, or the vote of every voter and the {@link LostDiskRule}.
  * If a majority has several of its peers, it then asks them again on the same links. That proves that they all had its term
  * at one time, after which none can forget the term: a voter that loses its disk hears it from another.
  */
@@ -202,7 +202,8 @@ final class Election {
 
     private boolean hasQuorum() {
         hasTrustedMajority = trustedVotes.cardinality() >= state.getMembers().getMajority();
-        return hasTrustedMajority
+        // Voters of one site would elect a leader that cannot commit, and would depose it again and again.
+        return (hasTrustedMajority && state.getMembers().findQuorumValue(1, peer -> votes.get(peer) ? 1 : 0) == 1)
                 || (votes.cardinality() == state.getMembers().getVoterCount()
                         && lostDiskRule.permitsElection(emptiedVoters));
     }

@@ -4,14 +4,13 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.sequencer.raft.RaftMessage.AppendReply;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -62,28 +61,36 @@ final class Leader {
         long timeoutCount =
                 QUORUM_TIMEOUT_FACTOR * state.timeout.getNanos() / state.timeout.getHeartbeatIntervalNanos();
         return heartbeatCount
-                        - findMajorityValue(
-                                heartbeatCount, peer -> answeredHeartbeats.getOrDefault(peer, heartbeatCount))
+                        - state.getMembers()
+                                .findQuorumValue(
+                                        heartbeatCount, peer -> answeredHeartbeats.getOrDefault(peer, heartbeatCount))
                 > timeoutCount;
     }
 
     boolean hasRecentQuorum() {
         long sinceNanos = state.runtime.getNanoTime() - state.timeout.getNanos();
-        return formsMajority(replicator -> replicator.hasRepliedSince(sinceNanos));
+        return formsQuorum(replicator -> replicator.hasRepliedSince(sinceNanos));
     }
 
     boolean hasHealthyQuorum() {
-        return formsMajority(Replicator::isHealthy);
+        return formsQuorum(Replicator::isHealthy);
     }
 
     /** Returns how many more voters can fail before too few remain to commit. */
     long countToleratedFailures() {
         long sinceNanos = state.runtime.getNanoTime() - QUORUM_TIMEOUT_FACTOR * state.timeout.getNanos();
-        long followerCount = state.getMembers().votingPeers().stream()
-                .mapToLong(peer -> getValue(
-                        peer, replicator -> replicator.isHealthy() && replicator.hasRepliedSince(sinceNanos) ? 1 : 0))
-                .sum();
-        return Math.max(0, 1 + followerCount - state.getMembers().getMajority());
+        var liveVoters = new BitSet();
+        liveVoters.set(state.self);
+        for (int peer : state.getMembers().votingPeers()) {
+            liveVoters.set(
+                    peer,
+                    getValue(
+                                    peer,
+                                    replicator ->
+                                            replicator.isHealthy() && replicator.hasRepliedSince(sinceNanos) ? 1 : 0)
+                            == 1);
+        }
+        return state.getMembers().countToleratedFailures(liveVoters);
     }
 
     /** Returns the number of a heartbeat round that starts after this call. */
@@ -92,10 +99,12 @@ final class Leader {
         return round + 1;
     }
 
-    /** Returns the last round that a trusted majority has answered, and before which no node has committed more. */
+    /** Returns the last round that a trusted quorum has answered, and before which no node has committed more. */
     long getConfirmedRound() {
         long limitRound = readBarriers.isEmpty() ? round : readBarriers.getFirst().round - 1;
-        return Math.min(limitRound, findMajorityValue(round, peer -> getValue(peer, Replicator::getConfirmedRound)));
+        return Math.min(
+                limitRound,
+                state.getMembers().findQuorumValue(round, peer -> getValue(peer, Replicator::getConfirmedRound)));
     }
 
     /** Returns whether peer is trusted, answers, and lacks no more of the log than is in flight. */
@@ -129,10 +138,12 @@ final class Leader {
         nextHeartbeatNanos = 0;
     }
 
-    /** Commits what a trusted majority has made durable. The leader's own disk is just one of the copies. */
+    /** Commits what a trusted quorum has made durable. The leader's own disk is just one of the copies. */
     void advanceCommitIndex() {
-        long index = findMajorityValue(
-                state.log.getWriter().getDurableIndex(), peer -> getValue(peer, Replicator::getTrustedMatchIndex));
+        long index = state.getMembers()
+                .findQuorumValue(
+                        state.log.getWriter().getDurableIndex(),
+                        peer -> getValue(peer, Replicator::getTrustedMatchIndex));
         if (index >= firstIndexOfTerm) {
             state.commitThrough(index);
         }
@@ -181,7 +192,7 @@ final class Leader {
         }
     }
 
-    /** Returns the last entry that is durable here, and on a majority once it is on follower. A learner commits nothing by itself. */
+    /** Returns the last entry that is durable here, and on a quorum once it is on follower. A learner commits nothing by itself. */
     private long computeDurableIndex(int follower) {
         if (!state.getMembers().votingPeers().contains(follower)) {
             return 0;
@@ -189,9 +200,12 @@ final class Leader {
         long ownIndex = state.log.getWriter().getDurableIndex();
         return Math.min(
                 ownIndex,
-                findMajorityValue(
-                        ownIndex,
-                        peer -> peer == follower ? ownIndex : getValue(peer, Replicator::getTrustedMatchIndex)));
+                state.getMembers()
+                        .findQuorumValue(
+                                ownIndex,
+                                peer -> peer == follower
+                                        ? ownIndex
+                                        : getValue(peer, Replicator::getTrustedMatchIndex)));
     }
 
     private boolean isResponsive(Replicator replicator) {
@@ -222,25 +236,15 @@ final class Leader {
         }
     }
 
-    private boolean formsMajority(Predicate<Replicator> condition) {
-        return findMajorityValue(1, peer -> getValue(peer, replicator -> condition.test(replicator) ? 1 : 0)) == 1;
+    private boolean formsQuorum(Predicate<Replicator> condition) {
+        return state.getMembers()
+                        .findQuorumValue(1, peer -> getValue(peer, replicator -> condition.test(replicator) ? 1 : 0))
+                == 1;
     }
 
     /** Returns 0 for a closed link, because its follower may have restarted. */
     private long getValue(int peer, ToLongFunction<Replicator> getter) {
         Replicator replicator = replicators.get(peer);
         return replicator != null && replicator.getLink().isOpen() ? getter.applyAsLong(replicator) : 0;
-    }
-
-    /** Returns the highest value that a majority of the voters has reached. */
-    private long findMajorityValue(long ownValue, IntToLongFunction getPeerValue) {
-        Members members = state.getMembers();
-        var values = new long[members.votingPeers().size() + 1];
-        for (int slot = 0; slot < values.length - 1; slot++) {
-            values[slot] = getPeerValue.applyAsLong(members.votingPeers().get(slot));
-        }
-        values[values.length - 1] = members.isVoter() ? ownValue : 0;
-        Arrays.sort(values);
-        return values[values.length - members.getMajority()];
     }
 }

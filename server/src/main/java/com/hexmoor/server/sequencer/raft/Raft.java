@@ -172,6 +172,11 @@ public final class Raft {
         return leader != null && leader.hasHealthyQuorum();
     }
 
+    /** Returns whether a commit makes an entry durable in two sites, without which no operation may be admitted. */
+    public boolean hasVotersInTwoSites() {
+        return state.getMembers().hasTwoSites();
+    }
+
     /** Returns whether a leadership transfer is under way, during which nothing should be appended. */
     public boolean isTransferring() {
         return leader != null && leader.isTransferring();
@@ -288,7 +293,7 @@ public final class Raft {
         if (leader != null) {
             leader.advanceCommitIndex();
             if (leader.hasLostQuorum()) {
-                stepDown("no reply from a majority");
+                stepDown("no reply from a majority in two sites");
                 election.postpone();
             }
         }
@@ -333,8 +338,13 @@ public final class Raft {
             problems.add(
                     "Cannot commit: too few followers are connected, trusted since their restart and have disk space.");
         } else if (leader == null && (follower == null || !follower.hasLiveLeader())) {
-            problems.add("No leader: an election needs " + state.getMembers().getMajority()
-                    + " trusted sequencers, or all " + state.getMembers().getVoterCount() + ".");
+            problems.add(
+                    "No leader: an election needs " + state.getMembers().getMajority() + " trusted sequencers, or all "
+                            + state.getMembers().getVoterCount() + ", with votes from two sites.");
+        }
+        if (leader != null && !hasVotersInTwoSites()) {
+            problems.add("Admits nothing: all sequencers are in one site. Add one in another with"
+                    + " hexmoor cluster add-node --role sequencer --replaces.");
         }
         if (leader != null && isTimeDisputed()) {
             problems.add(

@@ -119,7 +119,7 @@ public final class RepairController {
                                 > voters.size() / 2)
                 .findFirst()
                 .ifPresent(displaced -> warnings.add("Site " + displaced.site()
-                        + " has a majority of the sequencers, so its loss can lose acknowledged operations, until a spare in zone "
+                        + " has a majority of the sequencers, so the log stops without that site, or without the sequencers outside it, until a spare in zone "
                         + displaced.zone() + " replaces " + displaced.id() + "."));
     }
 

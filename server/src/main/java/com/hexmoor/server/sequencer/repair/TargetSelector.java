@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Chooses the node that takes another's work. It is live, has the heap, and gives no machine a second vote. */
@@ -68,27 +69,35 @@ record TargetSelector(ClusterView view) {
     }
 
     private Stream<NodeConfig> streamUnusedNodes(NodeConfig source) {
-        return streamCandidates(source)
+        List<NodeConfig> unused = streamCandidates(source)
                 .filter(node -> node.role() == Role.SPARE || (isPeer(node, source) && isUnused(node)))
-                .filter(node -> source.role() != Role.SEQUENCER || mayHostSequencer(node.site(), source))
                 .filter(node -> isIndependent(node, source, source.ledgers())
-                        && (isQuotaUnknown(node) || hasHeap(node, source.ledgers())));
+                        && (isQuotaUnknown(node) || hasHeap(node, source.ledgers())))
+                .toList();
+        return source.role() == Role.SEQUENCER ? selectSequencerHosts(unused, source) : unused.stream();
     }
 
     /**
-     * Returns whether site may take the slot of the sequencer source. A site with a majority of the voters commits alone, so its
-     * loss can lose acknowledged batches. Only a silent source justifies that, and between regions only the outage of a whole one.
+     * Returns the spares that may take the slot of the sequencer source. The log stops without a site that has a majority of the
+     * voters, so a site gains one only if no other has a spare and source is silent, or between regions its whole region. No site
+     * gets all voters, since a commit needs two.
      */
-    private boolean mayHostSequencer(int site, NodeConfig source) {
+    private Stream<NodeConfig> selectSequencerHosts(List<NodeConfig> spares, NodeConfig source) {
         List<NodeConfig> voters = SequencerPlacement.predictVoters(view.layout());
-        long otherVoterCount = voters.stream()
-                .filter(voter -> voter.site() == site && voter.index() != source.index())
+        ToLongFunction<NodeConfig> countOtherVoters = spare -> voters.stream()
+                .filter(voter -> voter.site() == spare.site() && voter.index() != source.index())
                 .count();
-        return site == source.zone()
-                || otherVoterCount < voters.size() / 2
-                || (view.hasRegions()
-                        ? view.isSiteDown(source.zone())
-                        : view.getHealth(source).isSilent());
+        List<NodeConfig> balanced = spares.stream()
+                .filter(spare -> countOtherVoters.applyAsLong(spare) < voters.size() / 2)
+                .toList();
+        boolean mayGainMajority = view.hasRegions()
+                ? view.isSiteDown(source.site())
+                : view.getHealth(source).isSilent();
+        return balanced.isEmpty()
+                ? spares.stream()
+                        .filter(spare -> spare.site() == source.site()
+                                || (mayGainMajority && countOtherVoters.applyAsLong(spare) < voters.size() - 1))
+                : balanced.stream();
     }
 
     /** Puts the node that source has replaced first, and spares last, because only they can take any role. */

@@ -1,6 +1,7 @@
 package com.hexmoor.server.sequencer.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
@@ -139,6 +140,33 @@ class RepairPlannerTest {
     }
 
     @Test
+    void slotDoesNotReturnToASiteThatWouldGainAMajority() {
+        swapSitesOfTwoSequencers();
+        addSpare("home", 0);
+        assertThat(planSteps()).isEmpty();
+    }
+
+    @Test
+    void failedSequencerPrefersTheSiteWithoutAVoterToItsZonesSite() {
+        swapSitesOfTwoSequencers();
+        addSpare("home", 0);
+        addSpare("vacant", 1);
+        setLiveness(Liveness.FAILED, "in-site-1");
+        assertThat(planSteps()).containsExactly("replace in-site-1 with vacant");
+    }
+
+    @Test
+    void noSiteGetsAllSequencers() {
+        replaceFailedSequencer("sequencer-1", "second", 0);
+        addSpare("third", 0);
+        setLiveness(Liveness.FAILED, "sequencer-2");
+        assertThat(planSteps()).isEmpty();
+        assertThatThrownBy(
+                        () -> RepairChanges.replaceNode(layout, layout.getNode("sequencer-2"), layout.getNode("third")))
+                .hasMessageContaining("would be in one site");
+    }
+
+    @Test
     void nodeWithoutHeapGetsNoReplica() {
         quotasById.put("ledger-1-1", 399L);
         setLiveness(Liveness.FAILED, "ledger-0-1");
@@ -200,6 +228,21 @@ class RepairPlannerTest {
         assertThat(ClusterToml.parse(ClusterToml.format(cluster.withLayout(layout)), "test")
                         .layout())
                 .isEqualTo(layout);
+    }
+
+    private void swapSitesOfTwoSequencers() {
+        replaceFailedSequencer("sequencer-0", "in-site-1", 1);
+        replaceFailedSequencer("sequencer-1", "in-site-0", 0);
+    }
+
+    private void replaceFailedSequencer(String id, String spareId, int site) {
+        addSpare(spareId, site);
+        setLiveness(Liveness.FAILED, id);
+        assertThat(planSteps()).containsExactly("replace " + id + " with " + spareId);
+        for (String changedId : List.of(spareId, id, id)) {
+            layout = LayoutChanges.advanceSequencerChange(
+                    layout, layout.getNode(changedId).index());
+        }
     }
 
     private void addSpare(String id, int zone) {
