@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One cluster's directory in the store at url. */
 record ArchivedCluster(String url, UUID id, Archive store) {
     static ArchivedCluster open(String url, UUID id) {
-        return new ArchivedCluster(url, id, Archives.openCluster(url, id));
+        return new ArchivedCluster(url, id, Archives.openAsOperator(url, id));
     }
 
     /** Returns whether the directory has a manifest or an earlier release's state, intact or not. */

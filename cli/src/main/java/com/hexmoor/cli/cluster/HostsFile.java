@@ -4,6 +4,7 @@ import com.hexmoor.cli.io.TextFiles;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Path;
@@ -59,6 +60,13 @@ final class HostsFile {
             }
         }
         return entries.stream().anyMatch(entry -> entry.region() != null) ? assignZones(file, entries) : entries;
+    }
+
+    /** Returns the settings that follow from entries. */
+    static Map<String, String> deriveSettings(List<Entry> entries) {
+        return entries.stream().anyMatch(entry -> entry.region() != null)
+                ? Map.of(SettingKeys.ZONE_SCOPE.name(), "region")
+                : Map.of();
     }
 
     /** Makes each region a zone, in the order of their first lines. */

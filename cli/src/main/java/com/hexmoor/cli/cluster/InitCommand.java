@@ -7,13 +7,11 @@ import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.process.archive.Archives;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,8 +59,7 @@ public final class InitCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--sequencers is " + options.sequencerCount + " but the hosts file lists " + sequencerCount);
         }
-        boolean hasRegions = entries.stream().anyMatch(entry -> entry.region() != null);
-        Settings settings = new Settings(hasRegions ? Map.of(SettingKeys.ZONE_SCOPE.name(), "region") : Map.of())
+        Settings settings = new Settings(HostsFile.deriveSettings(entries))
                 .withOverrides(options.createSettings().values());
         ClusterConfig cluster = ClusterInitializer.initialize(
                 new ClusterFiles(directory.getPath()),

@@ -20,6 +20,7 @@ import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.ledger.input.HeapBudget;
+import com.hexmoor.server.objects.manifest.RestoreOrigins;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.process.tls.CertificateAuthority;
@@ -274,6 +275,10 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         point.publishInitialManifest(target, cluster, formatAbsoluteUrl(sourceUrl), destination.isRehearsal);
         point.notes().forEach(this::printProgress);
+        RestoreOrigins.listUnfencedIds(point.source().getOrigin())
+                .forEach(unfencedId ->
+                        printProgress("warning: the old cluster is a rehearsal, so the new one is too: cluster "
+                                + unfencedId + " can still commit"));
         printProgress("the last restored operation has the time " + Instant.ofEpochMilli(point.timeMillis()));
         return cluster;
     }
@@ -377,9 +382,12 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    private Settings createSettings(ClusterConfig old, Destination destination, ClusterFiles files) {
+    private Settings createSettings(ClusterConfig old, Destination destination, ClusterFiles files) throws IOException {
         Map<String, String> values = new TreeMap<>(old.settings().values());
         values.keySet().removeAll(Set.of("trusted_sequencers", "archive_url"));
+        if (hostsFile != null) {
+            values.putAll(HostsFile.deriveSettings(HostsFile.read(hostsFile)));
+        }
         values.putAll(overrides);
         values.put("hash_secret", old.getHashSecret());
         if (!destination.url.isEmpty()) {

@@ -17,15 +17,18 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.schema.LedgerRoot;
 import com.hexmoor.server.schema.Manifest;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -34,13 +37,22 @@ import java.util.stream.Stream;
  * @param tree the tree in the manifest
  * @param committedPosition tree has every record through this position, which can be after its end
  * @param proposals the descendants of tree that reach further, the furthest first; only their records are used
+ * @param hiddenEnds the positions that proposals would reach if no object were lost
  */
 record LedgerSource(
-        int ledger, LedgerTree tree, long committedPosition, List<Proposal> proposals, ObjectReader reader) {
+        int ledger,
+        LedgerTree tree,
+        long committedPosition,
+        List<Proposal> proposals,
+        List<HiddenEnd> hiddenEnds,
+        ObjectReader reader) {
     private static final int SCAN_PIECE_BYTES = 1 << 20;
 
     /** A tree that may be one copy's computation, and the last cursor through which it has every record. */
     record Proposal(LedgerTree tree, LogCursor end) {}
+
+    /** cause names the lost object. */
+    record HiddenEnd(String cause, long position) {}
 
     @FunctionalInterface
     interface PieceConsumer {
@@ -58,19 +70,27 @@ record LedgerSource(
             try {
                 LedgerTree tree = root.hasRoot() ? loadWholeTree(root, reader) : LedgerTree.createEmpty(code);
                 if (manifest.getNumber() < Manifests.FIRST_NUMBER) {
-                    // No log has committed the tree of a migrated archive.
-                    return new LedgerSource(ledger, tree, 0, List.of(new Proposal(tree, tree.getEnd())), reader);
+                    // No log has committed the tree of a migrated archive. It has a root even without a record.
+                    return getEndPosition(tree) == 0
+                            ? ofTree(ledger, LedgerTree.createEmpty(code), reader)
+                            : new LedgerSource(
+                                    ledger, tree, 0, List.of(new Proposal(tree, tree.getEnd())), List.of(), reader);
                 }
+                var hiddenEnds = new ArrayList<HiddenEnd>();
+                ObjLongConsumer<String> onLoss = (cause, position) -> hiddenEnds.add(new HiddenEnd(cause, position));
                 List<Proposal> proposals =
                         ProposedRoots.findDescendants(
-                                        store, tree, backup.manifest().getBranchId())
+                                        store, tree, Set.of(backup.manifest().getBranchId()), onLoss)
                                 .stream()
                                 .map(proposed -> new Proposal(
-                                        proposed, findLastMark(proposed, reader).orElse(LogCursor.START)))
+                                        proposed,
+                                        findLastMark(proposed, reader, onLoss)
+                                                .filter(mark -> mark.checksum() != 0)
+                                                .orElse(LogCursor.START)))
                                 .filter(proposal -> proposal.end.position() > root.getCompletePosition())
                                 .sorted(Comparator.comparingLong(proposal -> -proposal.end.position()))
                                 .toList();
-                return new LedgerSource(ledger, tree, root.getCompletePosition(), proposals, reader);
+                return new LedgerSource(ledger, tree, root.getCompletePosition(), proposals, hiddenEnds, reader);
             } catch (ArchiveException | CorruptDataException failure) {
                 ArchiveException.rethrowIfUnavailable(failure);
                 if (manifest.getNumber() == backup.manifest().getNumber()) {
@@ -97,7 +117,7 @@ record LedgerSource(
     }
 
     static LedgerSource ofTree(int ledger, LedgerTree tree, ObjectReader reader) {
-        return new LedgerSource(ledger, tree, getEndPosition(tree), List.of(), reader);
+        return new LedgerSource(ledger, tree, getEndPosition(tree), List.of(), List.of(), reader);
     }
 
     String getCode() {
@@ -114,9 +134,20 @@ record LedgerSource(
                 : proposals.getFirst().end.position();
     }
 
+    /** Describes the lost objects without which this ledger cannot pass position. */
+    Stream<String> streamLossesAfter(long position) {
+        return hasHistory() && getReachablePosition() > position
+                ? Stream.empty()
+                : hiddenEnds.stream()
+                        .filter(end -> end.position > position)
+                        .map(end -> "%s, which hides the history of ledger %s through position %d"
+                                .formatted(end.cause, getCode(), end.position));
+    }
+
     /** Returns the last cursor of tree. A migration and a restore leave none, and the input hash starts after their records. */
     LogCursor findCommittedMark(long restoredPosition) {
-        LogCursor mark = findLastMark(tree, reader).orElseGet(() -> new LogCursor(getEndPosition(tree), 0));
+        LogCursor mark =
+                findLastMark(tree, reader, (_, _) -> {}).orElseGet(() -> new LogCursor(getEndPosition(tree), 0));
         return mark.position() > restoredPosition ? mark : new LogCursor(restoredPosition, 0);
     }
 
@@ -206,11 +237,13 @@ record LedgerSource(
                 Objects.requireNonNull(firstFailure, "throughPosition is after the reachable position"));
     }
 
-    private static Optional<LogCursor> findLastMark(LedgerTree tree, ObjectReader reader) {
+    private static Optional<LogCursor> findLastMark(
+            LedgerTree tree, ObjectReader reader, ObjLongConsumer<String> onLoss) {
         try {
-            return Optional.ofNullable(new ArchivedRecords(tree, reader).findLastMark());
+            return Optional.ofNullable(new ArchivedRecords(tree, reader).searchLastMark(onLoss));
         } catch (ArchiveException | CorruptDataException lostNode) {
             ArchiveException.rethrowIfUnavailable(lostNode);
+            onLoss.accept(String.valueOf(lostNode.getMessage()), getEndPosition(tree));
             return Optional.empty();
         }
     }

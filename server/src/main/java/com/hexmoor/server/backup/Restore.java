@@ -21,7 +21,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the last complete position of a backup, and makes a target store sufficient for a cluster that starts there. */
+/**
+ * Finds the last complete position of a backup, and makes a target store sufficient for a cluster that starts there.
+ *
+ * <p>Invariant: an object that is unreadable, or referenced and missing, ends no history silently. Each one that lowers the position is
+ * in damage, and {@link #attemptCopy} returns despite damage only with consent.
+ */
 public final class Restore {
     /**
      * The choices of one restore.
@@ -192,6 +197,11 @@ public final class Restore {
         boolean isAtLimit = end == null && (position == options.limit().position() || position == laterPosition - 1);
         if (!isAtLimit && options.limit().timeMillis() != Long.MAX_VALUE) {
             notes.add("warning: the archive proves no operation after --at, so some before it may be lost");
+        }
+        if (!isAtLimit) {
+            allLedgers.stream()
+                    .flatMap(ledger -> ledger.streamLossesAfter(position))
+                    .forEach(damage::add);
         }
         long lastKnownPosition = allLedgers.stream()
                 .mapToLong(LedgerSource::getReachablePosition)

@@ -11,6 +11,7 @@ import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.manifest.RestoreOrigins;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeEntry;
@@ -39,6 +40,10 @@ public record RestorePoint(
         List<String> notes) {
     /** Writes the manifest from which the log of cluster starts. sourceUrl is the store of source. */
     public void publishInitialManifest(Archive target, ClusterConfig cluster, String sourceUrl, boolean isRehearsal) {
+        var unfencedIds = new ArrayList<>(RestoreOrigins.listUnfencedIds(source.getOrigin()));
+        if (isRehearsal) {
+            unfencedIds.add(source.getClusterId());
+        }
         Manifest.Builder manifest = Manifests.createBuilder(cluster, tokens, source.getAdminTokenHashesList())
                 .setNumber(Manifests.FIRST_NUMBER)
                 .setPosition(position)
@@ -50,7 +55,8 @@ public record RestorePoint(
                                 .setUrl(sourceUrl)
                                 .setClusterId(source.getClusterId()))
                         .addAllPendingSources(source.getOrigin().getPendingSourcesList())
-                        .setIsRehearsal(isRehearsal)
+                        .setIsRehearsal(!unfencedIds.isEmpty())
+                        .addAllUnfencedClusterIds(unfencedIds)
                         .setTokenVersion(tokens.getVersion()));
         trees.forEach(tree -> manifest.addRoots(LedgerRoot.newBuilder()
                 .setRoot(tree.getRoot().toProto())

@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -17,6 +18,9 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.backup.Backup;
 import com.hexmoor.server.backup.ItemMapper;
 import com.hexmoor.server.backup.Restore;
+import com.hexmoor.server.backup.RestorePoint;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
@@ -26,6 +30,7 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeBuilder;
@@ -261,6 +266,26 @@ class ArchiveMigrationTest {
         assertThat(Restore.copyStartObjects(backup, target, SimulatedRestores.createOptions(true))
                         .position())
                 .isEqualTo(missingPosition - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"format-v2", "format-v3-release"})
+    void restoreLeavesOutAnAddedLedgerWithoutARecord(String name) throws IOException {
+        var target = new SimulatedArchive(new SplittableRandom(1));
+        Backup original = LegacyArchive.convert(loadArchive(name), target, ItemMapper::mapSerially);
+        Layout layout = LayoutChanges.addLedger(Manifests.decodeLayout(original.manifest()), "CHF", List.of());
+        LedgerTree empty = LedgerTree.createEmpty("CHF");
+        LedgerTree converted = empty.toBuilder().build(LogCursor.START, 0, empty);
+        converted.writeNodes(target);
+        Manifest manifest = original.manifest().toBuilder()
+                .setLayout(ByteString.copyFrom(layout.toBytes()))
+                .addRoots(LedgerRoot.newBuilder().setRoot(converted.getRoot().toProto()))
+                .build();
+
+        RestorePoint point = SimulatedRestores.findPoint(new Backup(manifest, original.stores(), List.of()));
+
+        assertThat(point.position()).isEqualTo(restoreArchive(loadArchive(name), false));
+        assertThat(point.notes()).anyMatch(note -> note.contains("[CHF] were added after"));
     }
 
     private static long findSingleLedgerPosition(byte[] records) {

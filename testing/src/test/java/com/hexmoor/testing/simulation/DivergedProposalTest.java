@@ -3,6 +3,7 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
@@ -24,6 +25,7 @@ import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -152,7 +154,8 @@ class DivergedProposalTest {
         long branch = SimulatedRestores.readBackup(archive).manifest().getBranchId();
         for (int ledger = 0; ledger < BOTH.size(); ledger++) {
             LedgerTree parent = SimulatedRestores.loadTree(archive, ledger);
-            List<LedgerTree> proposals = ProposedRoots.findDescendants(archive, parent, branch);
+            List<LedgerTree> proposals =
+                    ProposedRoots.findDescendants(archive, parent, Set.of(branch), (cause, _) -> fail(cause));
             LedgerTree proposal = proposals.getLast();
             TreeEntry tail = Objects.requireNonNull(proposal.findLast(EntryKind.TAIL));
             byte[] records = archive.readAll(tail.objects().getFirst().key());
@@ -170,7 +173,9 @@ class DivergedProposalTest {
             TreeEntry alteredTail = TailObjects.storeTail(
                     archive, BOTH.get(ledger), tail.afterPosition(), tail.lastPosition(), altered.toByteArray());
             LedgerTree replacement = proposal.toBuilder().put(alteredTail).build(proposal.getEnd(), branch, parent);
-            proposals.forEach(old -> archive.getObjects().remove(old.getRoot().key()));
+            proposals.forEach(old -> archive.getObjects()
+                    .keySet()
+                    .removeIf(key -> key.startsWith(old.getRoot().key())));
             replacement.writeNodes(archive);
         }
     }

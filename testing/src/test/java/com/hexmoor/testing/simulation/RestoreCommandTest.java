@@ -17,6 +17,7 @@ import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.manifest.RestoreOrigins;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeEntry;
@@ -389,6 +390,50 @@ class RestoreCommandTest {
                     .allSatisfy(entry -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(entry)))
                             .isEqualTo(Files.isDirectory(entry) ? "rwxrwx---" : "rw-r-----"));
         }
+    }
+
+    /** The old nodes' user may be unable to read a file with the operator's owner and umask. */
+    @Test
+    void fenceGetsTheOldStoresPermissions() throws IOException {
+        Files.setPosixFilePermissions(getOldPath(""), PosixFilePermissions.fromString("rwxr-x---"));
+
+        runRestore(0, "old", "first", "--take-over");
+
+        long number = SimulatedRestores.readBackup(openOldArchive()).manifest().getNumber();
+        for (String key : List.of(ManifestStore.formatKey(number), ManifestStore.HINT_KEY)) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(getOldPath(key))))
+                    .isEqualTo("rw-r-----");
+        }
+    }
+
+    @Test
+    void restoreOfARehearsalStaysARehearsal() throws IOException {
+        runRestore(0, "old", "first");
+
+        assertThat(runRestore(0, "first", "second", "--take-over")).contains("cluster " + OLD_ID + " can still commit");
+
+        assertThat(RestoreOrigins.listWarnings(SimulatedRestores.readBackup(openNewArchive("second"))
+                        .manifest()
+                        .getOrigin()))
+                .singleElement()
+                .asString()
+                .contains("is a rehearsal", "cluster " + OLD_ID + " can still commit");
+    }
+
+    @Test
+    void hostsInRegionsSetTheZoneScope() throws IOException {
+        Files.writeString(directory.resolve("hosts"), """
+                127.0.0.1 cores=8 region=east
+                127.0.0.2 cores=8 region=west
+                127.0.0.3 cores=8 region=north
+                """);
+
+        runRestore(0, "old", "first", "--defer-copy");
+
+        assertThat(ClusterToml.read(directory.resolve("first-cluster/cluster.toml"))
+                        .settings()
+                        .values())
+                .containsEntry("zone_scope", "region");
     }
 
     @Test

@@ -13,6 +13,7 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a tree's segments and tails, without a replica. For one thread; reads block, and throw ArchiveException. */
@@ -46,13 +47,45 @@ public final class ArchivedRecords {
     }
 
     /** Returns the tree's end if that is a cursor of the log, or else the last mark of its last segment, or else null. */
-    public @Nullable LogCursor findLastMark() {
+    private @Nullable LogCursor findLastMark() {
         if (tree.getEnd().checksum() != 0) {
             return tree.getEnd();
         }
         TreeEntry last = tree.findLast(EntryKind.SEGMENT);
         ObjectRef ref = last == null ? null : last.findObject(HistoryFormat.MARKS_SUFFIX);
         return ref == null ? null : readMarks(ref).findAtOrBefore(tree.getEnd().position());
+    }
+
+    /**
+     * Like {@link #findLastMark}, but continues in earlier segments, since a segment can lack marks. It returns the start of the
+     * input hash if none has a mark, and null if the tree ends in migrated records.
+     *
+     * @param onLoss gets the cause and the segment's last position for each lost object of marks that it passes
+     */
+    public @Nullable LogCursor searchLastMark(ObjLongConsumer<String> onLoss) {
+        if (tree.getEnd().checksum() != 0) {
+            return tree.getEnd();
+        }
+        TreeEntry last = tree.findLast(EntryKind.SEGMENT);
+        if (last == null || last.findObject(HistoryFormat.MARKS_SUFFIX) == null) {
+            return null;
+        }
+        for (TreeEntry entry = last; entry != null; entry = tree.findFloor(EntryKind.SEGMENT, entry.ordinal() - 1)) {
+            ObjectRef ref = entry.findObject(HistoryFormat.MARKS_SUFFIX);
+            if (ref == null) {
+                return new LogCursor(entry.lastPosition(), 0);
+            }
+            try {
+                LogCursor mark = loadMarks(ref).findAtOrBefore(tree.getEnd().position());
+                if (mark != null) {
+                    return mark;
+                }
+            } catch (ArchiveException failure) {
+                ArchiveException.rethrowIfUnavailable(failure);
+                onLoss.accept("archive object " + ref.key() + " is missing or damaged", entry.lastPosition());
+            }
+        }
+        return LogCursor.START;
     }
 
     /**
@@ -86,12 +119,17 @@ public final class ArchivedRecords {
 
     /** Returns no mark if the object is lost. */
     private MarkList readMarks(ObjectRef ref) {
-        var marks = new MarkList();
         try {
-            marks.addEncoded(HistoryFormat.readBlock(new ByteArrayFile(reader.readAll(ref)), ref.key(), 0));
+            return loadMarks(ref);
         } catch (ArchiveException failure) {
             ArchiveException.rethrowIfUnavailable(failure);
+            return new MarkList();
         }
+    }
+
+    private MarkList loadMarks(ObjectRef ref) {
+        var marks = new MarkList();
+        marks.addEncoded(HistoryFormat.readBlock(new ByteArrayFile(reader.readAll(ref)), ref.key(), 0));
         return marks;
     }
 

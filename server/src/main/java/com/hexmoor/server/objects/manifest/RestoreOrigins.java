@@ -31,6 +31,13 @@ public final class RestoreOrigins {
                 : origin;
     }
 
+    /** Returns the ids of the clusters from which the cluster descends, and which can still commit. */
+    public static List<String> listUnfencedIds(RestoreOrigin origin) {
+        return origin.getIsRehearsal() && origin.getUnfencedClusterIdsCount() == 0
+                ? List.of(origin.getClusterId())
+                : origin.getUnfencedClusterIdsList();
+    }
+
     public static List<String> listWarnings(RestoreOrigin origin) {
         var warnings = new ArrayList<String>();
         origin.getPendingSourcesList()
@@ -38,7 +45,8 @@ public final class RestoreOrigins {
                         + " until restore has copied it; if that has stopped, run restore --resume"));
         if (origin.getIsRehearsal()) {
             warnings.add("the cluster is a rehearsal: it was restored without --take-over, so cluster "
-                    + origin.getClusterId() + " can still commit; give it no real payments");
+                    + String.join(" and cluster ", listUnfencedIds(origin))
+                    + " can still commit; give it no real payments");
         }
         return warnings;
     }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** An immutable B-tree of one ledger's archived objects, in which each node is an object that its parent references. */
 public final class LedgerTree {
     static final int FORMAT_VERSION = 4;
+    static final String COPY_SUFFIX = ".copy";
 
     /** Returns the verified content of a root or a node, or throws ArchiveException. */
     @FunctionalInterface
@@ -285,7 +286,7 @@ public final class LedgerTree {
     }
 
     private static ObjectRef getSecondCopy(ObjectRef ref) {
-        return new ObjectRef(ref.key() + ".copy", ref.size(), ref.hash(), ref.indexHash());
+        return new ObjectRef(ref.key() + COPY_SUFFIX, ref.size(), ref.hash(), ref.indexHash());
     }
 
     /** Returns the content of the root or of a node. */

@@ -69,11 +69,19 @@ public record ObjectKeys(String ledgerCode, long incarnation) {
     }
 
     static long parseGeneration(ObjectRef root) {
-        return parseRootField(root, 0);
+        return parseGeneration(root.key());
+    }
+
+    static long parseGeneration(String rootKey) {
+        return parseRootField(rootKey, 0);
     }
 
     static long parseEndPosition(ObjectRef root) {
-        return parseRootField(root, 1);
+        return parseEndPosition(root.key());
+    }
+
+    static long parseEndPosition(String rootKey) {
+        return parseRootField(rootKey, 1);
     }
 
     static long parseIncarnation(String key) {
@@ -85,9 +93,9 @@ public record ObjectKeys(String ledgerCode, long incarnation) {
         return incarnation == 0 ? hash.toString() : "i%016x-%s".formatted(incarnation, hash);
     }
 
-    private static long parseRootField(ObjectRef root, int index) {
+    private static long parseRootField(String rootKey, int index) {
         return HexFormat.fromHexDigitsToLong(
-                root.key().substring(root.key().lastIndexOf('/') + 1).split("-", -1)[index]);
+                rootKey.substring(rootKey.lastIndexOf('/') + 1).split("-", -1)[index]);
     }
 
     String getDirectory(String name) {

@@ -33,6 +33,15 @@ public final class Archives {
     /** Like {@link #openConfigured}, for a command that writes objects and may run as another user than the nodes. */
     public static @Nullable Archive openAsOperator(ClusterConfig cluster, Path clusterDirectory) {
         Archive archive = openConfigured(cluster, clusterDirectory);
+        return archive == null ? null : addRootAccess(archive);
+    }
+
+    /** Like {@link #openCluster}, for a command that writes objects and may run as another user than the nodes. */
+    public static Archive openAsOperator(String url, UUID clusterId) {
+        return addRootAccess(openCluster(url, clusterId));
+    }
+
+    private static Archive addRootAccess(Archive archive) {
         return archive instanceof DirectoryArchive directory ? directory.withRootAccess() : archive;
     }
 

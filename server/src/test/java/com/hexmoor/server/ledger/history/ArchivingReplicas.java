@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -162,7 +163,9 @@ final class ArchivingReplicas {
     /** Returns the committed or proposed tree that reaches furthest, as a restore finds it. */
     LedgerTree findNewestTree() {
         LedgerTree committed = loadCommittedTree();
-        return ProposedRoots.findDescendants(cluster.getArchive(), committed, ScriptedLeader.BRANCH).stream()
+        return ProposedRoots.findDescendants(
+                        cluster.getArchive(), committed, Set.of(ScriptedLeader.BRANCH), (_, _) -> {})
+                .stream()
                 .max(Comparator.comparingLong(tree -> tree.getEnd().position()))
                 .orElse(committed);
     }
