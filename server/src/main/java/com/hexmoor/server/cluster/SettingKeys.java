@@ -539,6 +539,14 @@ public final class SettingKeys {
                     "Above this, a replica takes no more slices, even if they [fit its "
                             + "heap](internals/architecture.md#memory-of-a-ledger-node). At half of it, a stalled replica is saturated."));
 
+    /** An account's tag has 24 bits, the tags in use span 1.5 times their number, and one slice can exceed this limit. */
+    public static final Setting.WithDefault<Integer> MAX_UNDECIDED_ACCOUNTS = register(new Setting.WithDefault<>(
+            "max_undecided_accounts",
+            SettingType.ofInt(1, 7_500_000),
+            7_500_000,
+            DEVELOPER,
+            "The same limit, for the accounts of a ledger that have undecided operations."));
+
     public static final Setting.WithDefault<Integer> MAX_UNSETTLED_PER_ACCOUNT = register(new Setting.WithDefault<>(
             "max_unsettled_per_account",
             SettingType.ofInt(1, MAX_INT),

@@ -123,7 +123,7 @@ public final class GatewayNode implements Node {
                 resolution -> lookups.mayNeedArchive(TokenTable.SYSTEM_PRINCIPAL, resolution),
                 this::tryAdmitResolution);
         holds = new HoldRequests(holdServices);
-        expirer = new HoldExpirer(holdServices, relayViews);
+        expirer = new HoldExpirer(holdServices, relayViews, admission);
         requests = new RequestHandler(
                 runtime,
                 settings,

@@ -80,9 +80,9 @@ public sealed interface Query {
     record AccountHolds(long position, long account, long afterPosition, int limit) implements Query {}
 
     /**
-     * The parts of one replica's open holds with deadlines through timeMicros. It is a hint. cursor is 0, or the position of the previous page's reply.
+     * The parts of one replica's open holds with deadlines in (afterMicros, timeMicros]. It is a hint. cursor is 0, or the position of the previous page's reply.
      */
-    record DueHolds(long timeMicros, int cursor, int limit) implements Query {
+    record DueHolds(long afterMicros, long timeMicros, int cursor, int limit) implements Query {
         @Override
         public long position() {
             return 0;

@@ -58,6 +58,7 @@ public final class QueryRequests {
                         .setLimit(holds.limit()));
             case Query.DueHolds holds ->
                 request.setDueHolds(QueryRequest.DueHolds.newBuilder()
+                        .setAfterMicros(holds.afterMicros())
                         .setTimeMicros(holds.timeMicros())
                         .setCursor(holds.cursor())
                         .setLimit(holds.limit()));
@@ -139,7 +140,8 @@ public final class QueryRequests {
             }
             case DUE_HOLDS -> {
                 QueryRequest.DueHolds holds = request.getDueHolds();
-                yield new Query.DueHolds(holds.getTimeMicros(), holds.getCursor(), holds.getLimit());
+                yield new Query.DueHolds(
+                        holds.getAfterMicros(), holds.getTimeMicros(), holds.getCursor(), holds.getLimit());
             }
             case KIND_NOT_SET ->
                 throw new MalformedDataException("the query for position=" + position + " has no kind");

@@ -71,6 +71,11 @@ public final class PendingSums extends Padded {
         pool.sums = this;
     }
 
+    /** Returns the number of accounts that have a tag. */
+    public int getTagCount() {
+        return tags.getUsedCount();
+    }
+
     /** Returns a new tag. The caller must give the account a leg or a queue. */
     public int createTag(long account) {
         int tag = tags.allocateId();
@@ -353,6 +358,11 @@ public final class PendingSums extends Padded {
 
     private int getQueueId(int tag) {
         return (int) (records[tag * STRIDE + STATE] >>> 32);
+    }
+
+    /** Returns whether a positive amount is summable even if its transfer nets legCount such amounts on one account. */
+    public static boolean isSummableWhenNetted(long amount, int legCount) {
+        return amount <= Bounds.WIDTH_UNIT && amount * legCount <= Bounds.WIDTH_UNIT;
     }
 
     /** Returns whether amount adds exactly 1 to the width of a {@link Bounds}. */

@@ -19,7 +19,7 @@ class QueryRequestsTest {
                 new Query.LogPositionAt(1, 2, 3, BitSet.valueOf(new long[] {5})),
                 new Query.HoldRecords(2, List.of(1L, 2L)),
                 new Query.AccountHolds(1, 2, 3, 4),
-                new Query.DueHolds(1, 3, 4),
+                new Query.DueHolds(1, 2, 3, 4),
                 new Query.Events(1, 2, List.of(new ScopeRange(3, 4, 5)), List.of(-7L), 6),
                 new Query.Log(1, 2, 3));
 

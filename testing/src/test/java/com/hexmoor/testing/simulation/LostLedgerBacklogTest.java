@@ -133,6 +133,34 @@ class LostLedgerBacklogTest {
         requireRecovery();
     }
 
+    /** A net credit above 2^40 takes a queue although its check has passed. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void burstOfLargeCreditsFitsTheHeap(int legsPerPayee) {
+        int transferCount = 130 * legsPerPayee;
+        int payeeCount = PAYEE_COUNT / legsPerPayee;
+        long amount = (1L << 40) / legsPerPayee + 1;
+        long payer = FIRST_CUSTOMER - 1;
+        cluster.workload.submitOperations(
+                cluster.workload.getAdmin(), List.of(new AccountOpening("USD", payer, 1L << 60, 0)));
+        openCustomers("USD", transferCount * payeeCount);
+        loseLedger();
+        submitOperations(transferCount, index -> {
+            var legs = new ArrayList<>(List.of(
+                    new Leg("EUR", MAKER + 1, -1),
+                    new Leg("EUR", MAKER, 1),
+                    new Leg("USD", payer, -PAYEE_COUNT * amount)));
+            IntStream.range(0, PAYEE_COUNT)
+                    .forEach(leg -> legs.add(
+                            new Leg("USD", FIRST_CUSTOMER + (long) index * payeeCount + leg % payeeCount, amount)));
+            return Transfer.of(createId(), legs.toArray(Leg[]::new));
+        });
+        scheduler.runFor(2 * SECOND);
+
+        requireIndependentWork();
+        requireRecovery();
+    }
+
     @Test
     void burstOfDependentDebitsBeforeTheLossIsNoticedFitsTheHeap() {
         openCustomers("USD", 130 * PAYEE_COUNT);

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -25,8 +26,8 @@ class ReplicaLimitsTest {
     private static final long FUNDED = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
     private static final long EMPTY = 3_000_000;
 
-    private final StartedCluster cluster =
-            new StartedCluster(Map.of("max_undecided_operations", "1000", "max_unsettled_per_account", "100"));
+    private final StartedCluster cluster = new StartedCluster(Map.of(
+            "max_undecided_operations", "1000", "max_undecided_accounts", "2000", "max_unsettled_per_account", "100"));
     private long nextId = 1L << 40;
 
     @Test
@@ -74,14 +75,50 @@ class ReplicaLimitsTest {
         assertThat(credits).allMatch(call -> call.getLastResult().isCommitted());
     }
 
+    /** The operations and their heap stay far below their own limits. */
+    @Test
+    void waitingWideTransfersStayBelowTheLimitOfUndecidedAccounts() {
+        int payeeCount = 500;
+        int transferCount = 15;
+        submitAndRun(LongStream.rangeClosed(1, (long) payeeCount * transferCount)
+                .<LedgerOperation>mapToObj(offset -> new AccountOpening("USD", EMPTY + offset, 0, 0))
+                .toList());
+        cluster.requireFinished(10 * SECOND);
+        stallCredit(payeeCount);
+
+        for (long index = 0; index < transferCount; index++) {
+            long firstPayee = EMPTY + 1 + index * payeeCount;
+            submitAndRun(List.of(Transfer.of(
+                    createId(),
+                    Stream.concat(
+                                    Stream.of(new Leg("USD", EMPTY, -payeeCount)),
+                                    LongStream.range(firstPayee, firstPayee + payeeCount)
+                                            .mapToObj(payee -> new Leg("USD", payee, 1)))
+                            .toArray(Leg[]::new))));
+        }
+
+        requireOtherTransferCommitted();
+        assertThat(cluster.getMachine("ledger-usd-0")
+                        .getStatus()
+                        .replicas()
+                        .getFirst()
+                        .waitingCount())
+                .isBetween(2L, 1 + 2000L / payeeCount);
+        resumeEuroLedger();
+    }
+
     /** Leaves a credit of 5 to a new USD account waiting for EUR. */
     private void stallCreditToEmptyAccount() {
+        stallCredit(5);
+    }
+
+    private void stallCredit(long amount) {
         submitAndRun(List.of(new AccountOpening("USD", EMPTY, 0, 0, AccountState.OPEN)));
         listEuroMachines().forEach(SimulatedMachine::pause);
         submitAndRun(List.of(Transfer.of(
                 createId(),
-                new Leg("USD", FUNDED, -5),
-                new Leg("USD", EMPTY, 5),
+                new Leg("USD", FUNDED, -amount),
+                new Leg("USD", EMPTY, amount),
                 new Leg("EUR", FUNDED, -5),
                 new Leg("EUR", FUNDED + 1, 5))));
     }

@@ -17,6 +17,8 @@ import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.rpc.FairBudget;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.PendingSums;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -211,6 +213,53 @@ public final class AdmissionControl {
         return heapCharges;
     }
 
+    /** Returns whether each ledger of operation executes its input. */
+    public boolean hasAvailableLedgers(Operation operation) {
+        for (int index = 0; index < operation.participantCount; index++) {
+            int ledger = operation.participants[index];
+            if (ledger >= gates.length || !gates[ledger].isAvailable || sequencer.isLedgerRefused(ledger)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Charges the heap allowances for a hold's expiry, or returns false if it must wait for the next report. Whatever enters the log and can wait
+     * for another ledger is charged, by this method or by {@link #admitOperation}.
+     */
+    public boolean tryAdmitExpiry(Operation expiry) {
+        if (!hasAvailableLedgers(expiry) || checkHeapAllowances(expiry) != null || awaitsExpiryReport(expiry)) {
+            return false;
+        }
+        for (int index = 0; index < expiry.participantCount; index++) {
+            gates[expiry.participants[index]].unreportedExpiryBytes.addUnits(DependencyGraph.OPERATION_BYTES);
+        }
+        for (int leg = 0; leg < expiry.legCount; leg++) {
+            gates[expiry.legLedgers[leg]].unreportedExpiryBytes.addUnits(LedgerAdmission.MAX_CHECK_BYTES);
+        }
+        return true;
+    }
+
+    /** Notes that every expiry admitted so far has been passed to the sequencer client. */
+    public void onExpiriesAppended() {
+        for (LedgerAdmission gate : gates) {
+            gate.unreportedExpiryBytes.onChunkAppended(runtime.getNanoTime());
+        }
+    }
+
+    /** A saturated ledger's minimum allowance is renewed without end, so each other ledger must show that it still executes. */
+    private boolean awaitsExpiryReport(Operation expiry) {
+        boolean hasSaturation = false;
+        boolean hasUnreportedExpiries = false;
+        for (int index = 0; index < expiry.participantCount; index++) {
+            LedgerAdmission gate = gates[expiry.participants[index]];
+            hasSaturation |= gate.hasSaturation();
+            hasUnreportedExpiries |= gate.unreportedExpiryBytes.hasAppendedUnits();
+        }
+        return expiry.participantCount > 1 && hasSaturation && hasUnreportedExpiries;
+    }
+
     /** Counts an operation of submission as answered with outcome. */
     public void completeOperation(AdmittedOperations submission, int outcome) {
         changeOperationsInFlight(submission.connection(), -1);
@@ -358,6 +407,7 @@ public final class AdmissionControl {
             long reportedPosition = gate.allowance.isKnown() ? gate.allowance.position() : Long.MAX_VALUE;
             gate.unreportedBytes.removeReported(reportedPosition, nowNanos);
             gate.unreportedHoldParts.removeReported(reportedPosition, nowNanos);
+            gate.unreportedExpiryBytes.removeReported(reportedPosition, nowNanos);
             allowanceRenewalCount += gate.hasSaturation() && gate.unreportedBytes.getCount() < chargedBytes ? 1 : 0;
             gate.updateExpiredBytes(expiredCost);
             double limit = window.computeLimit(gate.backlogMillis);
@@ -482,9 +532,12 @@ public final class AdmissionControl {
             gates[operation.participants[index]].chargeOperation();
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
+            long amount = operation.legAmounts[leg];
             gates[operation.legLedgers[leg]].chargeCheck(
                     operation.legAccounts[leg],
-                    operation.legAmounts[leg] < 0 || operation.getHoldEffect() != HoldEffect.NONE);
+                    amount < 0
+                            || operation.getHoldEffect() != HoldEffect.NONE
+                            || !PendingSums.isSummableWhenNetted(amount, operation.legCount));
         }
         for (int index = 0; index < operation.conditionCount; index++) {
             gates[operation.conditionLedgers[index]].chargeCheck(operation.conditionAccounts[index], true);

@@ -34,7 +34,7 @@ final class HeapAllowancePools {
                 .toArray(LedgerAdmission[][][]::new);
     }
 
-    /** Returns whether ledger may take another operation. No ledger is charged more than maxUnansweredBytes and its expiredBytes. */
+    /** Returns whether ledger may take another operation. Apart from expiries, no ledger is charged more than maxUnansweredBytes and its expiredBytes. */
     boolean hasAllowance(int ledger, long maxUnansweredBytes) {
         if (computePooledBytes(gates[ledger], maxUnansweredBytes) == 0) {
             return true;
@@ -55,9 +55,10 @@ final class HeapAllowancePools {
 
     /** Returns what gate uses beyond the half of its allowance that it keeps, as if every gateway used as much. */
     private long computePooledBytes(LedgerAdmission gate, long maxUnansweredBytes) {
-        long usedBytes =
-                (gate.expiredBytes + Math.min(gate.unreportedBytes.getCount() - gate.expiredBytes, maxUnansweredBytes))
-                        * gatewayCount;
+        long usedBytes = (gate.unreportedExpiryBytes.getCount()
+                        + gate.expiredBytes
+                        + Math.min(gate.unreportedBytes.getCount() - gate.expiredBytes, maxUnansweredBytes))
+                * gatewayCount;
         return Math.max(0, usedBytes - gate.allowance.byteCount() / 2);
     }
 }

@@ -16,9 +16,10 @@ final class LedgerAdmission {
     /** The window keeps overload far below this backlog, so such a replica has stopped although it still reports. */
     private static final int STALL_MILLIS = 2000;
 
+    /** The most that is charged for one leg or condition. */
+    static final int MAX_CHECK_BYTES = DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.WAITING_ENTRY_BYTES;
     /** The most that is charged for one unit of an operation's cost, which is at least 2. */
-    static final int MAX_HEAP_BYTES_PER_COST =
-            DependencyGraph.OPERATION_BYTES / 2 + DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.WAITING_ENTRY_BYTES;
+    static final int MAX_HEAP_BYTES_PER_COST = DependencyGraph.OPERATION_BYTES / 2 + MAX_CHECK_BYTES;
 
     private static final int RECENT_ACCOUNT_COUNT = 64;
 
@@ -36,6 +37,8 @@ final class LedgerAdmission {
     /** The heap of the admitted operations that allowance does not reflect. */
     final UnreportedUsage unreportedBytes;
 
+    /** The same for expiries, which have chunks of their own and are outside the admission window. */
+    final UnreportedUsage unreportedExpiryBytes;
     /** The legs of the admitted holds that load does not reflect. */
     final UnreportedUsage unreportedHoldParts;
 
@@ -61,6 +64,7 @@ final class LedgerAdmission {
     LedgerAdmission(NodeRuntime runtime, int ledger, SequencerClient sequencer) {
         this.ledger = ledger;
         unreportedBytes = new UnreportedUsage(sequencer);
+        unreportedExpiryBytes = new UnreportedUsage(sequencer);
         unreportedHoldParts = new UnreportedUsage(sequencer);
         String code = runtime.getCluster().ledgers().get(ledger);
         String subject = "ledger " + code;
@@ -157,7 +161,7 @@ final class LedgerAdmission {
 
     /** Returns whether an operation on this ledger alone could find one to wait for, as far as this gateway knows. */
     boolean mayHaveUndecided() {
-        return allowance.hasUndecided() || unreportedBytes.getCount() > 0;
+        return allowance.hasUndecided() || unreportedBytes.getCount() > 0 || unreportedExpiryBytes.getCount() > 0;
     }
 
     void updateExpiredBytes(long newlyExpiredCost) {
@@ -168,11 +172,11 @@ final class LedgerAdmission {
         unreportedBytes.addUnits(DependencyGraph.OPERATION_BYTES);
     }
 
-    /** Any check gets an entry behind a waiting one. If it may wait itself, its account also needs a queue. */
-    void chargeCheck(long account, boolean mayWait) {
+    /** Any check gets an entry behind a waiting one. mayNeedQueue says that it may also be its account's first entry. */
+    void chargeCheck(long account, boolean mayNeedQueue) {
         unreportedBytes.addUnits(DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.ENTRY_BYTES);
         int index = Long.hashCode(account) & (RECENT_ACCOUNT_COUNT - 1);
-        if (mayWait && recentAccounts[index] != account) {
+        if (mayNeedQueue && recentAccounts[index] != account) {
             recentAccounts[index] = account;
             unreportedBytes.addUnits(QueuePool.QUEUE_BYTES);
         }

@@ -1,8 +1,10 @@
 package com.hexmoor.server.gateway.read;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.HoldPart;
 import com.hexmoor.protocol.frame.RecordPage;
@@ -11,6 +13,7 @@ import com.hexmoor.protocol.frame.SubmitFrame;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.gateway.admission.AdmissionControl;
 import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.messages.ChunkTokens;
@@ -22,8 +25,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Submits the expiry of due holds as the principal system. Every gateway does so, each with its own delay, and the hold's key makes all but the
@@ -49,22 +50,48 @@ public final class HoldExpirer {
 
     private record Expiry(long holdPosition, byte[] encoded) {}
 
+    /**
+     * One ledger's sweeps. The first takes each deadline once, and the second repeats those that the first has passed. Holds that stay open, for
+     * example because another of their ledgers is down, therefore delay no later one.
+     */
+    private final class LedgerSweeps {
+        private final Sweeper firstSweeper;
+        private final Sweeper retrySweeper;
+
+        LedgerSweeps(int ledger) {
+            var submissionNanosByPosition = new HashMap<Long, Long>();
+            firstSweeper = new Sweeper(ledger, submissionNanosByPosition);
+            retrySweeper = new Sweeper(ledger, submissionNanosByPosition);
+        }
+
+        void startIdleSweeps(ClusterHealth.Ledger health, long dueMicros, long nowNanos) {
+            long sweptMicros = Math.min(firstSweeper.sweptMicros, dueMicros);
+            firstSweeper.startIfIdle(health.liveNodes(), sweptMicros, dueMicros, nowNanos);
+            if (health.load().holds().firstDeadlineMicros() <= sweptMicros) {
+                retrySweeper.startIfIdle(health.liveNodes(), 0, sweptMicros, nowNanos);
+            }
+        }
+    }
+
     private final NodeRuntime runtime;
     private final SequencerClient sequencer;
     private final RelayViews relayViews;
+    private final AdmissionControl admission;
     private final QueryService queries;
     private final Predicate<Operation> mayNeedArchive;
     private final CommittedHold hold = new CommittedHold();
-    private final Map<Integer, Sweeper> sweepersByLedger = new HashMap<>();
+    private final Operation decodedExpiry = new Operation();
+    private final Map<Integer, LedgerSweeps> sweepsByLedger = new HashMap<>();
     private long nextPollNanos;
     private long submittedCount;
 
-    public HoldExpirer(HoldRequests.Services services, RelayViews relayViews) {
+    public HoldExpirer(HoldRequests.Services services, RelayViews relayViews, AdmissionControl admission) {
         runtime = services.runtime();
         sequencer = services.sequencer();
         queries = services.queries();
         mayNeedArchive = services.mayNeedArchive();
         this.relayViews = relayViews;
+        this.admission = admission;
         runtime.registerMetric(
                 "hexmoor_gateway_hold_expiries_total",
                 "Expiries of holds that the gateway has submitted",
@@ -86,9 +113,9 @@ public final class HoldExpirer {
                     && !health.liveNodes().isEmpty()) {
                 long dueMicros = nowMicros - getDelayMicros(ledger);
                 if (deadlineMicros <= dueMicros) {
-                    sweepersByLedger
-                            .computeIfAbsent(ledger, Sweeper::new)
-                            .startIfIdle(health.liveNodes(), dueMicros, nowNanos);
+                    sweepsByLedger
+                            .computeIfAbsent(ledger, LedgerSweeps::new)
+                            .startIdleSweeps(health, dueMicros, nowNanos);
                 }
             }
         }
@@ -102,30 +129,39 @@ public final class HoldExpirer {
         return Math.min(rank, MAX_DELAY_STEPS) * DELAY_STEP_MICROS;
     }
 
-    /** Goes through one ledger's due holds a page at a time. Any failure ends the sweep, and the next one asks another replica. */
+    /** Goes through one ledger's holds in a range of deadlines, a page at a time. Any failure ends the sweep, and the next one asks another replica. */
     private final class Sweeper {
         private final int ledger;
-        private final Map<Long, Long> submissionNanosByPosition = new HashMap<>();
+        private final Map<Long, Long> submissionNanosByPosition;
+        /** The end of the range of the last complete sweep. */
+        long sweptMicros;
+
         private long nextSweepNanos;
         private int sweepCount;
 
         // The current sweep.
         private String nodeId = "";
+        private long afterMicros;
         private long dueMicros;
         private long branchId;
+        /** Whether admission has deferred an expiry, so that the sweep is incomplete. */
+        private boolean hasDeferredExpiry;
 
-        Sweeper(int ledger) {
+        Sweeper(int ledger, Map<Long, Long> submissionNanosByPosition) {
             this.ledger = ledger;
+            this.submissionNanosByPosition = submissionNanosByPosition;
         }
 
-        void startIfIdle(List<Integer> liveNodes, long newDueMicros, long nowNanos) {
+        void startIfIdle(List<Integer> liveNodes, long newAfterMicros, long newDueMicros, long nowNanos) {
             if (nowNanos >= nextSweepNanos) {
                 nextSweepNanos = Long.MAX_VALUE;
                 submissionNanosByPosition.values().removeIf(nanos -> nowNanos - nanos >= RESUBMISSION_INTERVAL_NANOS);
                 nodeId = runtime.getCluster()
                         .getPeer(liveNodes.get(Math.floorMod(sweepCount++, liveNodes.size())))
                         .id();
+                afterMicros = newAfterMicros;
                 dueMicros = newDueMicros;
+                hasDeferredExpiry = false;
                 branchId = sequencer.getHistory().getCurrentBranchId();
                 listPage(0);
             }
@@ -133,7 +169,11 @@ public final class HoldExpirer {
 
         private void listPage(int cursor) {
             queries.sendToNode(
-                    ledger, nodeId, new Query.DueHolds(dueMicros, cursor, PAGE_PART_COUNT), createCaller(), reply -> {
+                    ledger,
+                    nodeId,
+                    new Query.DueHolds(afterMicros, dueMicros, cursor, PAGE_PART_COUNT),
+                    createCaller(),
+                    reply -> {
                         if (reply instanceof Reply.Holds page) {
                             readHolds(page);
                         } else {
@@ -183,8 +223,7 @@ public final class HoldExpirer {
                     endSweep();
                     return;
                 }
-                Stream.concat(recent.stream(), archived.stream())
-                        .forEach(expiry -> submissionNanosByPosition.put(expiry.holdPosition, runtime.getNanoTime()));
+                archived.forEach(expiry -> submissionNanosByPosition.put(expiry.holdPosition, runtime.getNanoTime()));
                 submitExpiries(recent, pageBranchId);
                 if (!archived.isEmpty()) {
                     submitIfArchiveAnswers(archived, pageBranchId);
@@ -209,6 +248,13 @@ public final class HoldExpirer {
             var records = new ByteWriter();
             var tokens = new ChunkTokens();
             for (Expiry expiry : expiries) {
+                OperationCodec.decode(new ByteReader(expiry.encoded), decodedExpiry);
+                if (!admission.tryAdmitExpiry(decodedExpiry)) {
+                    submissionNanosByPosition.remove(expiry.holdPosition);
+                    hasDeferredExpiry = true;
+                    continue;
+                }
+                submissionNanosByPosition.put(expiry.holdPosition, runtime.getNanoTime());
                 int prefixOffset = SubmitFrame.startItem(records);
                 records.writeVarint(TokenTable.SYSTEM_PRINCIPAL).writeBytes(expiry.encoded, 0, expiry.encoded.length);
                 SubmitFrame.finishItem(records, prefixOffset);
@@ -217,6 +263,7 @@ public final class HoldExpirer {
             }
             if (!records.isEmpty()) {
                 sequencer.appendChunk(tokens, records.getArray(), 0, records.getLength());
+                admission.onExpiriesAppended();
             }
         }
 
@@ -224,18 +271,14 @@ public final class HoldExpirer {
         private boolean mayExpire(Operation due) {
             return due.holdUntilMicros <= dueMicros
                     && due.legLedgers[0] == ledger
-                    && IntStream.range(0, due.legCount)
-                            .map(leg -> due.legLedgers[leg])
-                            .allMatch(participant ->
-                                    participant < runtime.getCluster().ledgers().size()
-                                            && relayViews.getLedger(participant).available()
-                                            && !sequencer.isLedgerRefused(participant));
+                    && admission.hasAvailableLedgers(due);
         }
 
         private void continueAfter(Reply.Holds page) {
             if (page.hasMore() && sequencer.getUnplacedBytes() < MAX_UNPLACED_BYTES) {
                 listPage(Math.toIntExact(page.position()));
             } else {
+                sweptMicros = page.hasMore() || hasDeferredExpiry ? sweptMicros : dueMicros;
                 endSweep();
             }
         }

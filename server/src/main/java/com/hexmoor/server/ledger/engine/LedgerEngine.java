@@ -153,6 +153,10 @@ public final class LedgerEngine {
         return graph.getUndecidedCount();
     }
 
+    public int getUndecidedAccountCount() {
+        return accounts.getUndecidedCount();
+    }
+
     /** Returns the heap that the undecided operations take. */
     public long estimateUndecidedBytes() {
         return graph.estimateBytes();

@@ -25,6 +25,8 @@ public final class HeapBudget {
 
     private static final long MIN_USABLE_BYTES = 1 << 20;
     private static final long MIN_GRAPH_BYTES = 8 << 20;
+    /** At 2.5 times this, the graph's arrays and its encoding in a checkpoint still have indexes of 31 bits. */
+    private static final long MAX_GRAPH_BYTES = 2L << 30;
 
     // Percentages of the rest. The remaining 4 are for the young generation and the histories' recent records.
     private static final int INBOX_PERCENT = 4;
@@ -79,7 +81,7 @@ public final class HeapBudget {
     public void updateShares() {
         usableBytes = computeUsableBytes(
                 runtime.getMemoryBytes(), runtime.getSelf().ledgers().size());
-        maxGraphBytes = Math.max(MIN_GRAPH_BYTES, getNodeBytes(GRAPH_PERCENT));
+        maxGraphBytes = Math.clamp(getNodeBytes(GRAPH_PERCENT), MIN_GRAPH_BYTES, MAX_GRAPH_BYTES);
         List<Integer> hosted = runtime.getSelf().ledgers();
         // The node that runs a shadow has reserved its accounts in its own budget.
         accountLimit = NodeConfig.isShadow(runtime.getSelf().index())

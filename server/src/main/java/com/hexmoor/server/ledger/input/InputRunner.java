@@ -16,6 +16,7 @@ import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.QueuePool;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -55,6 +56,7 @@ public final class InputRunner {
 
     private final long repairDelayNanos;
     private final int maxUndecidedCount;
+    private final int maxUndecidedAccountCount;
     /** Slices that are joined pass no check of the memory limits between them. */
     private final long maxJoinedBytes;
 
@@ -92,6 +94,7 @@ public final class InputRunner {
 
         this.repairDelayNanos = repairDelayNanos;
         maxUndecidedCount = runtime.getCluster().settings().get(SettingKeys.MAX_UNDECIDED_OPERATIONS);
+        maxUndecidedAccountCount = runtime.getCluster().settings().get(SettingKeys.MAX_UNDECIDED_ACCOUNTS);
         maxUnsettledPerAccount = runtime.getCluster().settings().get(SettingKeys.MAX_UNSETTLED_PER_ACCOUNT);
         this.memory = memory;
         engine.setMaxNewChainBytes(memory::getFreeGraphBytes);
@@ -170,7 +173,7 @@ public final class InputRunner {
         int stalledCheckCount = engine.getWaitProbes().findSaturatedAccounts(maxUnsettledPerAccount, saturatedAccounts);
         boolean saturated = memory.isSaturated()
                 || stalledCheckCount >= MAX_STALLED_CHECKS
-                || (memory.isStalled() && engine.getUndecidedCount() >= maxUndecidedCount / 2);
+                || (memory.isStalled() && getCountRatio() >= 0.5);
         memory.setAccountCount(engine.getAccountCount());
         return new ReplicaReport(
                 engine.getCursor().position(),
@@ -187,6 +190,10 @@ public final class InputRunner {
     public HeapAllowance computeAllowance() {
         long byteCount =
                 isStallSuspected && !memory.isSaturated() ? memory.getFreeGraphBytes() : memory.getAllowanceBytes();
+        // Gateways charge each check at least an entry, and one check takes at most one account.
+        double freeAccountCount = Math.max(
+                maxUndecidedAccountCount * 0.6 - engine.getUndecidedAccountCount(), maxUndecidedAccountCount * 0.1);
+        byteCount = Math.min(byteCount, (long) (freeAccountCount * QueuePool.ENTRY_BYTES));
         return new HeapAllowance(
                 engine.getCursor().position(),
                 balances.reserveQueueAllowance(byteCount),
@@ -229,8 +236,7 @@ public final class InputRunner {
                         && waitNanos >= SUSPECTED_STALL_NANOS
                         && waitNanos < 5 * STALL_NANOS);
         return memory.needsStrictProbes(hasRecentStall)
-                || (memory.isStalled()
-                        && engine.getUndecidedCount() >= maxUndecidedCount * (hasRecentStall ? 0.6 : 0.8));
+                || (memory.isStalled() && getCountRatio() >= (hasRecentStall ? 0.6 : 0.8));
     }
 
     /** Returns about how much input {@link #executeOnWorker} would execute. */
@@ -307,7 +313,14 @@ public final class InputRunner {
     }
 
     private boolean isAboveCap() {
-        return memory.checkGraphFull(estimateOperationBytes()) || engine.getUndecidedCount() > maxUndecidedCount;
+        return memory.checkGraphFull(estimateOperationBytes()) || getCountRatio() > 1;
+    }
+
+    /** Returns the undecided operations or their accounts, whichever are nearer to their limit, as a share of that limit. */
+    private double getCountRatio() {
+        return Math.max(
+                (double) engine.getUndecidedCount() / maxUndecidedCount,
+                (double) engine.getUndecidedAccountCount() / maxUndecidedAccountCount);
     }
 
     /** Returns whether there is input to execute now. */

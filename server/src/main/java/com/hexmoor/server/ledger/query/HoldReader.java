@@ -53,7 +53,8 @@ final class HoldReader {
     }
 
     static Reply listDueHolds(ReplicaView view, Query.DueHolds query) {
-        OpenHolds.DuePage page = view.getOpenHolds().listDueParts(query.timeMicros(), query.cursor(), query.limit());
+        OpenHolds.DuePage page = view.getOpenHolds()
+                .listDueParts(query.afterMicros(), query.timeMicros(), query.cursor(), query.limit());
         return new Reply.Holds(
                 page.nextCursor(),
                 page.parts().stream().map(HoldReader::createPart).toList(),

@@ -346,7 +346,7 @@ class HoldExecutionTest {
                                 .as("position %d", position)
                                 .isEqualTo(Outcome.isDuplicate(expected) ? Outcome.REPEAT : expected);
                     });
-            assertThat(engine.getOpenHolds().listDueParts(Long.MAX_VALUE, 0, Integer.MAX_VALUE).parts().stream()
+            assertThat(engine.getOpenHolds().listDueParts(0, Long.MAX_VALUE, 0, Integer.MAX_VALUE).parts().stream()
                             .map(HoldChange::holdPosition)
                             .distinct())
                     .containsExactlyInAnyOrderElementsOf(log.serial.getOpenHoldPositions());

@@ -73,6 +73,11 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         return table.getAccountCount();
     }
 
+    /** Returns the number of accounts that have undecided operations or waiting reads. */
+    public int getUndecidedCount() {
+        return sums.getTagCount();
+    }
+
     /** Returns the hash of the table, which is the hash of the accounts when no operation is undecided. */
     public long getHash() {
         return table.getHash();

@@ -41,17 +41,20 @@ final class HoldParts {
 
         // The bounds of the open parts. A removal leaves them as they are.
         long minUntilMicros = Long.MAX_VALUE;
+        long maxUntilMicros = Long.MIN_VALUE;
         long minPosition = Long.MAX_VALUE;
         long maxPosition;
         boolean hasRemovals;
 
         void widenBounds(long holdPosition, long untilMicros) {
             minUntilMicros = Math.min(minUntilMicros, untilMicros);
+            maxUntilMicros = Math.max(maxUntilMicros, untilMicros);
             minPosition = Math.min(minPosition, holdPosition);
             maxPosition = Math.max(maxPosition, holdPosition);
         }
 
         void recomputeBounds() {
+            maxUntilMicros = Long.MIN_VALUE;
             minUntilMicros = Long.MAX_VALUE;
             minPosition = Long.MAX_VALUE;
             maxPosition = 0;
@@ -176,12 +179,14 @@ final class HoldParts {
         return firstMicros;
     }
 
-    /** Returns the first open part after afterPart whose deadline is at or before timeMicros, or NONE. */
-    int findDuePart(int afterPart, long timeMicros) {
+    /** Returns the first open part after afterPart whose deadline is in (afterMicros, timeMicros], or NONE. */
+    int findDuePart(int afterPart, long afterMicros, long timeMicros) {
         for (int part = afterPart + 1; part < endPart; part++) {
-            if (getPage(part).minUntilMicros > timeMicros) {
+            if (getPage(part).minUntilMicros > timeMicros || getPage(part).maxUntilMicros <= afterMicros) {
                 part |= PAGE_ROWS - 1;
-            } else if (getPage(part).accountTags[getRow(part)] != 0 && getCell(part, UNTIL) <= timeMicros) {
+            } else if (getPage(part).accountTags[getRow(part)] != 0
+                    && getCell(part, UNTIL) > afterMicros
+                    && getCell(part, UNTIL) <= timeMicros) {
                 return part;
             }
         }

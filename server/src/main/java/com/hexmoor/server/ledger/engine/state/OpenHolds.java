@@ -65,11 +65,11 @@ public final class OpenHolds {
                 parts.findFirstDeadline(), isFull ? 0 : freeBytes / PART_BYTES, isFull ? List.of() : refusedPrincipals);
     }
 
-    /** Returns up to limit parts whose deadline is at or before timeMicros, in no order. cursor is 0 for the first page. */
-    public DuePage listDueParts(long timeMicros, int cursor, int limit) {
+    /** Returns up to limit parts whose deadline is in (afterMicros, timeMicros], in no order. cursor is 0 for the first page. */
+    public DuePage listDueParts(long afterMicros, long timeMicros, int cursor, int limit) {
         var due = new ArrayList<HoldChange>();
         int part = cursor;
-        while (due.size() < limit && (part = parts.findDuePart(part, timeMicros)) != HoldParts.NONE) {
+        while (due.size() < limit && (part = parts.findDuePart(part, afterMicros, timeMicros)) != HoldParts.NONE) {
             due.add(parts.readChange(part));
         }
         return new DuePage(due, part);

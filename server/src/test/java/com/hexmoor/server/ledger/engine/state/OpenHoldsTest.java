@@ -97,7 +97,7 @@ class OpenHoldsTest {
         var due = new ArrayList<HoldChange>();
         int cursor = 0;
         do {
-            OpenHolds.DuePage page = holds.listDueParts(timeMicros, cursor, 7);
+            OpenHolds.DuePage page = holds.listDueParts(Long.MIN_VALUE, timeMicros, cursor, 7);
             due.addAll(page.parts());
             cursor = page.nextCursor();
         } while (cursor != 0);
