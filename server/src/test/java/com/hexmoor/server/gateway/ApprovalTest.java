@@ -173,6 +173,24 @@ class ApprovalTest {
         assertForbidden(createExchange(2, 92, 100, quote), rotatesKey ? "key was rotated" : "token was revoked");
     }
 
+    @Test
+    void retryDuringItsTokensRevocationIsNotToldThatItsApprovalHasEnded() {
+        String quote = createApproval(maker, createTerms(0, -92, 100));
+        assertCommitted(createExchange(1, 92, 100, quote));
+        Reply.CreatedToken token = createToken("payer", 1);
+        FrameClient retrying = fixture.connectClient(1, token.secret());
+        endApprovals(true);
+        fixture.runForMillis(50);
+        isolatePayersGateway();
+        fixture.admin.callGateway(new Request.RevokeToken(token.token().id()), Reply.Tokens.class);
+
+        long retry = retrying.sendOperations(FrameClient.TIMEOUT_MILLIS, createExchange(1, 92, 100, quote));
+        fixture.runForMillis(10);
+        fixture.cluster.getNetwork().heal();
+
+        assertThat(retrying.waitForResult(retry).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void gatewayThatMissedTheEndSequencesNothing(boolean rotatesKey) {

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
@@ -125,7 +126,7 @@ public final class ApprovalFilter {
         var lookup = new Request.LookupTransfer(
                 Request.LATEST, operation.participants[0], operation.idHigh, operation.idLow, "");
         requests.runRequest(connection, timeoutMillis, lookup, reply -> {
-            if (reply instanceof Reply.Failure failure && failure.code().isRetryable()) {
+            if (reply instanceof Reply.Failure failure && !provesNoVisibleOriginal(failure)) {
                 output.addError(connection, operationNumber, failure);
             } else if (!(reply instanceof Reply.Records records
                     && tryAnswerDuplicate(
@@ -134,6 +135,11 @@ public final class ApprovalFilter {
             }
             output.flushLargeResults(connection);
         });
+    }
+
+    /** After any other failure of the lookup, such as the token's revocation, the id may have a first result. */
+    private static boolean provesNoVisibleOriginal(Reply.Failure failure) {
+        return failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.FORBIDDEN;
     }
 
     private boolean tryAnswerDuplicate(
