@@ -39,12 +39,12 @@ import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,6 @@ import org.jspecify.annotations.Nullable;
  * yet queued.
  */
 public final class HexmoorClient implements AutoCloseable {
-    private static final int TOKEN_PAGE_COUNT = 500;
 
     /** As a position: the sequencer's latest commit, which makes a read linearizable. */
     public static final long LATEST = Request.LATEST;
@@ -454,17 +453,24 @@ public final class HexmoorClient implements AutoCloseable {
 
     /** Returns the valid tokens that this client's token may manage. It reads them in pages, which are no single snapshot. */
     public CompletableFuture<List<AccessToken>> listTokens() {
-        return listRemainingTokens(new ArrayList<>());
+        return listTokens(null, 0, Integer.MAX_VALUE);
     }
 
     /** Returns the first limit of those tokens whose ids exceed afterId, and that belong to principal unless it is null. */
     public CompletableFuture<List<AccessToken>> listTokens(@Nullable String principal, long afterId, int limit) {
+        return listTokens(principal, afterId, limit, page -> {});
+    }
+
+    /** Also passes each page to onPage as it arrives. An exception from onPage fails the call. */
+    public CompletableFuture<List<AccessToken>> listTokens(
+            @Nullable String principal, long afterId, int limit, Consumer<List<AccessToken>> onPage) {
         if (afterId < 0 || limit < 1) {
             return CompletableFuture.failedFuture(new HexmoorException(
                     ResultCode.INVALID_REQUEST,
                     "afterId=" + afterId + " must not be negative, and limit=" + limit + " must be positive"));
         }
-        return sendTokenRequest(new Request.ListTokens(principal == null ? "" : principal, afterId, limit));
+        return new TokenPages(this::sendTokenRequest, principal == null ? "" : principal, limit, onPage)
+                .readTokens(afterId);
     }
 
     /** Revokes a token and returns it, or fails with not_found. */
@@ -481,18 +487,6 @@ public final class HexmoorClient implements AutoCloseable {
     @Override
     public void close() {
         dispatcher.close();
-    }
-
-    private CompletableFuture<List<AccessToken>> listRemainingTokens(List<AccessToken> listed) {
-        long afterId = listed.isEmpty()
-                ? 0
-                : Long.parseLong(listed.get(listed.size() - 1).id());
-        return listTokens(null, afterId, TOKEN_PAGE_COUNT).thenCompose(page -> {
-            listed.addAll(page);
-            return page.size() < TOKEN_PAGE_COUNT
-                    ? CompletableFuture.completedFuture(List.copyOf(listed))
-                    : listRemainingTokens(listed);
-        });
     }
 
     private CompletableFuture<List<AccessToken>> sendTokenRequest(Request request) {

@@ -118,6 +118,22 @@ class MemberAdminTest {
     }
 
     @Test
+    void listThatWouldNotFitTheHeapIsRefusedWithALimitThatDoes() {
+        ScopeRange[] scope = LongStream.range(0, FrameLimits.MAX_SCOPE_RANGES / 2)
+                .mapToObj(index -> new ScopeRange(ScopeRange.EVERY_LEDGER, 2 * index, 2 * index))
+                .toArray(ScopeRange[]::new);
+        for (int count = 0; count < 70; count++) {
+            createAsAdmin(createRequest("wide", TokenRole.READ, EXPIRY_MILLIS, scope));
+        }
+
+        assertThat(fixture.admin
+                        .callGateway(new Request.ListTokens("wide", 0, 70), Reply.Failure.class)
+                        .message())
+                .contains("limit=63");
+        assertThat(listTokens(fixture.admin, "wide", 0, 63)).hasSize(63);
+    }
+
+    @Test
     void oneMemberCannotFillTheTokenTable() {
         ScopeRange[] scope = LongStream.range(0, FrameLimits.MAX_SCOPE_RANGES)
                 .mapToObj(index -> new ScopeRange(USD, (1L << 62) + 2 * index, (1L << 62) + 2 * index))

@@ -2,6 +2,7 @@ package com.hexmoor.server.cluster.tokens;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.ScopeRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,18 @@ public final class Scope {
     public static final Scope UNRESTRICTED = new Scope(List.of());
 
     private record Run(int firstLedger, int ledgerCount, long firstAccount, long lastAccount) {
+        static Run decode(ByteReader in) {
+            int firstLedger = in.readVarintAsInt();
+            int ledgerCount = in.readVarintAsInt();
+            long firstAccount = in.readVarint();
+            return new Run(firstLedger, ledgerCount, firstAccount, firstAccount + in.readVarint());
+        }
+
+        void encode(ByteWriter out) {
+            out.writeVarint(firstLedger).writeVarint(ledgerCount);
+            out.writeVarint(firstAccount).writeVarint(lastAccount - firstAccount);
+        }
+
         boolean coversLedger(int ledger) {
             return firstLedger == ScopeRange.EVERY_LEDGER
                     || (ledger >= firstLedger && ledger - firstLedger < ledgerCount);
@@ -32,7 +45,8 @@ public final class Scope {
         }
     }
 
-    private final Run[] runs;
+    /** The runs stay encoded, so that a scope takes as much heap as {@link #countBytes} says. */
+    private final byte[] encodedRuns;
 
     public Scope(List<ScopeRange> ranges) {
         var merged = new ArrayList<Run>();
@@ -44,37 +58,57 @@ public final class Scope {
                 merged.add(new Run(range.ledger(), 1, range.firstAccount(), range.lastAccount()));
             }
         }
-        runs = merged.toArray(Run[]::new);
+        var out = new ByteWriter(32).writeVarint(merged.size());
+        merged.forEach(run -> run.encode(out));
+        encodedRuns = out.toByteArray();
     }
 
-    private Scope(Run[] runs) {
-        this.runs = runs;
+    private Scope(byte[] encodedRuns) {
+        this.encodedRuns = encodedRuns;
+    }
+
+    private Stream<Run> streamRuns() {
+        var in = new ByteReader(encodedRuns);
+        return IntStream.range(0, in.readCount()).mapToObj(_ -> Run.decode(in));
+    }
+
+    /** Returns the number of ranges in a reply, which has one for each of ledgerCount ledgers in place of EVERY_LEDGER. */
+    public long countExpandedRanges(int ledgerCount) {
+        long rangeCount = streamRuns()
+                .mapToLong(run -> run.firstLedger == ScopeRange.EVERY_LEDGER ? ledgerCount : run.ledgerCount)
+                .sum();
+        return Math.min(rangeCount, FrameLimits.MAX_SCOPE_RANGES);
     }
 
     /** Returns a new list with the ranges in their original order. */
     public List<ScopeRange> ranges() {
-        return Stream.of(runs)
+        return streamRuns()
                 .flatMap(run -> IntStream.range(0, run.ledgerCount)
                         .mapToObj(index -> new ScopeRange(run.firstLedger + index, run.firstAccount, run.lastAccount)))
                 .toList();
     }
 
     public boolean isUnrestricted() {
-        return runs.length == 0;
+        return encodedRuns.length == 1;
     }
 
     public boolean allowsAccount(int ledger, long account) {
-        for (Run run : runs) {
+        if (isUnrestricted()) {
+            return true;
+        }
+        var in = new ByteReader(encodedRuns);
+        for (int remainingCount = in.readCount(); remainingCount > 0; remainingCount--) {
+            Run run = Run.decode(in);
             if (run.coversLedger(ledger) && run.firstAccount <= account && account <= run.lastAccount) {
                 return true;
             }
         }
-        return isUnrestricted();
+        return false;
     }
 
     /** Returns whether any account of ledger is allowed. */
     public boolean allowsLedger(int ledger) {
-        return isUnrestricted() || Stream.of(runs).anyMatch(run -> run.coversLedger(ledger));
+        return isUnrestricted() || streamRuns().anyMatch(run -> run.coversLedger(ledger));
     }
 
     /** Returns whether this scope allows every account that other allows, also on ledgers that are added later. */
@@ -110,38 +144,30 @@ public final class Scope {
         return new Scope(ScopeRange.decodeList(in));
     }
 
-    ByteWriter encodeRuns(ByteWriter out) {
-        out.writeVarint(runs.length);
-        for (Run run : runs) {
-            out.writeVarint(run.firstLedger).writeVarint(run.ledgerCount);
-            out.writeVarint(run.firstAccount).writeVarint(run.lastAccount - run.firstAccount);
-        }
-        return out;
+    void encodeRuns(ByteWriter out) {
+        out.writeBytes(encodedRuns, 0, encodedRuns.length);
     }
 
     static Scope decodeRuns(ByteReader in) {
-        var runs = new Run[in.readCount()];
-        for (int index = 0; index < runs.length; index++) {
-            int firstLedger = in.readVarintAsInt();
-            int ledgerCount = in.readVarintAsInt();
-            long firstAccount = in.readVarint();
-            runs[index] = new Run(firstLedger, ledgerCount, firstAccount, firstAccount + in.readVarint());
+        int startOffset = in.getOffset();
+        for (int remainingCount = in.readCount(); remainingCount > 0; remainingCount--) {
+            Run.decode(in);
         }
-        return new Scope(runs);
+        return new Scope(Arrays.copyOfRange(in.getArray(), startOffset, in.getOffset()));
     }
 
     int countBytes() {
-        return encodeRuns(new ByteWriter(32)).getLength();
+        return encodedRuns.length;
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Scope scope && Arrays.equals(runs, scope.runs);
+        return other instanceof Scope scope && Arrays.equals(encodedRuns, scope.encodedRuns);
     }
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(runs);
+        return Arrays.hashCode(encodedRuns);
     }
 
     @Override

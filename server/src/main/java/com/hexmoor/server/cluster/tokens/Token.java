@@ -25,7 +25,7 @@ public record Token(
     public static final long NO_EXPIRY = Reply.TokenInfo.NO_EXPIRY;
     private static final int REVOKED = 1;
     private static final int HAS_EXPIRY = 2;
-    private static final long FIXED_BYTES = 110;
+    private static final long FIXED_BYTES = 170;
 
     public boolean isExpired(long nowMillis) {
         return nowMillis >= expiresAtMillis;

@@ -74,14 +74,21 @@ record TokenIndex(
                 Objects.requireNonNullElse(validByPrincipal.get(principalNumber), List.of()));
     }
 
+    /** Returns the valid tokens whose ids exceed afterId, in id order. It sorts only the pages. */
+    Stream<Token> streamValidTokens(long afterId) {
+        return pages.streamValues()
+                .mapToLong(Page::number)
+                .filter(number -> number >= afterId / PAGE_ID_COUNT)
+                .sorted()
+                .flatMap(number -> LongStream.range(number * PAGE_ID_COUNT, (number + 1) * PAGE_ID_COUNT))
+                .boxed()
+                .flatMap(id -> Stream.ofNullable(byId.get(id)))
+                .filter(token -> !token.revoked() && token.id() > afterId);
+    }
+
     /** Returns the valid tokens in id order, and then revokedTokens. */
     List<Token> listTokens() {
-        return Stream.concat(
-                        byId.streamValues()
-                                .filter(token -> !token.revoked())
-                                .sorted(Comparator.comparingLong(Token::id)),
-                        revokedTokens.stream())
-                .toList();
+        return Stream.concat(streamValidTokens(0), revokedTokens.stream()).toList();
     }
 
     TokenIndex addToken(Token token) {

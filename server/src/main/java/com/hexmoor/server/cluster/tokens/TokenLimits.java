@@ -22,7 +22,7 @@ public final class TokenLimits {
     /** By principal number, the time at which its token bucket is full again. */
     private final Map<Long, Long> refillNanos = new HashMap<>();
 
-    /** A token takes up to five times its counted size on the heap of heapBytes. */
+    /** A token takes up to six times its counted size on the heap of heapBytes, and a leader has two tables. */
     public TokenLimits(long heapBytes) {
         maxTokenBytes = Math.clamp(heapBytes / 24, 256 << 10, MAX_TABLE_BYTES);
     }

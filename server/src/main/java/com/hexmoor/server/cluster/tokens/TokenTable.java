@@ -25,11 +25,21 @@ public final class TokenTable {
 
     static final List<String> FIRST_PRINCIPALS = List.of("system", "admin");
     private static final int RETAINED_CHANGE_COUNT = 1024;
+    private static final int RETAINED_SCOPE_BYTES = 256 << 10;
+
+    /** More than the tokens that a log can create while its archive is unreachable. */
+    private static final long LOST_ID_COUNT = 1_000_000_000;
 
     public static final TokenTable EMPTY =
             create(new StoredTokens(0, 0, StoredTokens.NO_CHECKSUM, FIRST_PRINCIPALS, List.of()));
 
-    private record Change(long previousChecksum, TokenCommand command) {}
+    private record Change(long previousChecksum, TokenCommand command) {
+        int countScopeBytes() {
+            return command instanceof TokenCommand.Create creation
+                    ? creation.scope().countBytes()
+                    : 0;
+        }
+    }
 
     private final TokenIndex index;
     private final Principals principals;
@@ -71,10 +81,7 @@ public final class TokenTable {
 
     /** Returns the valid tokens whose ids exceed afterId, in id order. */
     public Stream<Token> streamValidTokens(long afterId) {
-        return index.byId()
-                .streamValues()
-                .filter(token -> !token.revoked() && token.id() > afterId)
-                .sorted(Comparator.comparingLong(Token::id));
+        return index.streamValidTokens(afterId);
     }
 
     /** Returns the valid tokens of one principal, in id order. */
@@ -237,6 +244,11 @@ public final class TokenTable {
         });
     }
 
+    /** Returns the table for a restored log, whose new tokens get no id that the old log may have assigned after this version. */
+    public TokenTable skipLostIds() {
+        return create(index, principals, creationCount + LOST_ID_COUNT, revocationCount, StoredTokens.NO_CHECKSUM);
+    }
+
     /** Returns the table with the same principals, and no valid token. */
     public TokenTable revokeAllTokens() {
         return replaceTokens(token -> token.toRevoked(token.principalNumber()));
@@ -291,16 +303,29 @@ public final class TokenTable {
             long newRevocationCount) {
         var input = new ByteWriter().writeLong(checksum);
         command.encode(input);
-        var newChanges =
-                new ArrayList<>(changes.subList(changes.size() < RETAINED_CHANGE_COUNT ? 0 : 1, changes.size()));
-        newChanges.add(new Change(checksum, command));
         return new TokenTable(
                 newIndex,
                 names,
                 newCreationCount,
                 newRevocationCount,
                 computeChecksum(input.toByteArray()),
-                newChanges);
+                appendChange(new Change(checksum, command)));
+    }
+
+    /** A retained creation keeps its scope after the token's revocation, so their bytes are limited too. */
+    private List<Change> appendChange(Change change) {
+        int firstIndex = changes.size();
+        long scopeBytes = change.countScopeBytes();
+        while (firstIndex > 0 && changes.size() - firstIndex + 1 < RETAINED_CHANGE_COUNT) {
+            scopeBytes += changes.get(firstIndex - 1).countScopeBytes();
+            if (scopeBytes > RETAINED_SCOPE_BYTES) {
+                break;
+            }
+            firstIndex--;
+        }
+        var retained = new ArrayList<>(changes.subList(firstIndex, changes.size()));
+        retained.add(change);
+        return retained;
     }
 
     private TokenTable replaceTokens(UnaryOperator<Token> replacement) {

@@ -44,6 +44,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The routes of the HTTP API. Each translates a request into one call of the Java client. */
 final class ApiHandlers {
@@ -338,11 +339,16 @@ final class ApiHandlers {
     private static CompletableFuture<FullHttpResponse> listTokens(ApiRequest request) {
         int limit = (int) request.getLong("limit", 1, FrameLimits.MAX_ITEMS, Integer.MAX_VALUE);
         long afterId = request.getLong("cursor", 0, Long.MAX_VALUE, 0);
+        var listedBytes = new AtomicLong();
         return request.respondWithElements(
                 FrameLimits.MAX_ITEMS,
-                request.reserveResult(
-                        request.client().listTokens(request.findString("principal"), afterId, limit),
-                        ApiHandlers::estimateTokenBytes),
+                request.client()
+                        .listTokens(
+                                request.findString("principal"),
+                                afterId,
+                                limit,
+                                page -> request.exchange()
+                                        .reserveResult(listedBytes.addAndGet(estimateTokenBytes(page)))),
                 (json, tokens) -> {
                     json.writeArrayField("tokens", tokens, JsonOutput::writeToken);
                     json.writeOptionalField(

@@ -27,6 +27,13 @@ import java.util.stream.Stream;
 public final class TokenAdministration {
     private static final Pattern TOKEN_ID = Pattern.compile("[0-9]{1,18}");
 
+    /** The heap that a listed token and each of its ranges take, in the reply, its encoding and the HTTP API's copy together. */
+    private static final long LISTED_TOKEN_BYTES = 512;
+
+    private static final long LISTED_RANGE_BYTES = 128;
+    private static final long PAGE_HEAP_DIVISOR = 8;
+    private static final long MIN_PAGE_BYTES = 2 << 20;
+
     private final NodeRuntime runtime;
     private final SequencerClient sequencer;
     private final ReadPositions positions;
@@ -70,12 +77,29 @@ public final class TokenAdministration {
     void listTokens(PendingCall call, Request.ListTokens request) {
         runWithCurrentTable(
                 call,
-                table -> call.sendReply(describeTokens(streamCandidates(call.getToken(), table, request)
+                table -> call.sendReply(describePage(streamCandidates(call.getToken(), table, request)
                         .filter(token -> request.principal().isEmpty()
                                 || token.principal().equals(request.principal()))
                         .filter(token -> AccessPolicy.mayManage(call.getToken(), token))
                         .limit(request.limit())
                         .toList())));
+    }
+
+    /** A page that would not fit the heap is refused and not shortened, because clients take a short page for the last one. */
+    private Reply describePage(List<Token> tokens) {
+        int ledgerCount = runtime.getCluster().ledgers().size();
+        long remainingBytes = Math.max(MIN_PAGE_BYTES, runtime.getMemoryBytes() / PAGE_HEAP_DIVISOR);
+        for (int index = 0; index < tokens.size(); index++) {
+            remainingBytes -= LISTED_TOKEN_BYTES
+                    + LISTED_RANGE_BYTES * tokens.get(index).scope().countExpandedRanges(ledgerCount);
+            if (remainingBytes < 0 && index > 0) {
+                return new Reply.Failure(
+                        ErrorCode.INVALID_REQUEST,
+                        "these tokens and their scopes are too large for one reply; list them with limit=" + index
+                                + " or less");
+            }
+        }
+        return describeTokens(tokens);
     }
 
     void revokeToken(PendingCall call, String tokenId) {

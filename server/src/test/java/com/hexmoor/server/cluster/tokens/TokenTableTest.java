@@ -97,6 +97,19 @@ class TokenTableTest {
     }
 
     @Test
+    void restoredTableAssignsNoIdThatTheLostLogHad() {
+        TokenTable archived =
+                TokenTable.EMPTY.addToken(new TokenCommand.Create("first", "bank", TokenRole.READ, SCOPE));
+        TokenTable lost = archived.addToken(new TokenCommand.Create("lost", "bank", TokenRole.READ, SCOPE));
+        TokenTable restored = TokenTable.decode(
+                        new ByteReader(archived.skipLostIds().toBytes().toByteArray()))
+                .addToken(new TokenCommand.Create("new", "bank", TokenRole.READ, SCOPE));
+
+        assertThat(restored.findById(lost.findByHash("lost").id())).isNull();
+        assertThat(restored.streamValidTokens(0)).map(Token::hash).containsExactly("first", "new");
+    }
+
+    @Test
     void decodedTableContinuesLikeTheOriginal() {
         var random = new Random(1);
         TokenTable original = TokenTable.EMPTY;
