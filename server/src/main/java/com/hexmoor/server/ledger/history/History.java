@@ -359,7 +359,7 @@ public final class History {
     /**
      * Runs reader on queue over the records through the last mark, with the outcomes that are set so far. A reader
      * that throws {@link CorruptDataException} fails only itself, because the same request may fail on every replica. The
-     * unsealed records are then verified, and only their damage is rethrown from {@link #doWork}.
+     * unsealed records are then verified, and only their damage, or that of the {@link SegmentDigests}, is rethrown from {@link #doWork}.
      */
     public <T> void scan(
             BackgroundQueue queue,
@@ -380,6 +380,8 @@ public final class History {
         Supplier<T> task = () -> {
             try {
                 return reader.apply(scanner);
+            } catch (SegmentDigests.DamagedEntryException damage) {
+                throw damage;
             } catch (CorruptDataException failure) {
                 scanner.verifyUnsealedBlocks();
                 throw new HistoryUnavailableException(failure);

@@ -56,9 +56,16 @@ final class HistoryScrubber {
     private void startStep(long decidedPosition) {
         long fromPosition = Math.max(nextPosition, history.getLocalPosition() + 1);
         long throughPosition = passEndPosition;
+        boolean startsPass = nextPosition == passStartPosition;
         history.scan(
                 queue,
-                scanner -> verifyRecords(scanner, fromPosition, throughPosition, decidedPosition),
+                scanner -> {
+                    if (startsPass) {
+                        // No step reads the entries of the deleted segments, but snapshots copy them.
+                        scanner.store.digests.verifyEntries(scanner.store.deleted.segmentCount());
+                    }
+                    return verifyRecords(scanner, fromPosition, throughPosition, decidedPosition);
+                },
                 this::finishStep,
                 _ -> schedule.retryStep());
     }

@@ -57,6 +57,9 @@ public final class HistoryVerifier {
             long checkpointDigest,
             long checkpointInputHash) {
         SegmentPrefix deleted = journal.deleted.selectLonger(omitted);
+        try (SharedFile digests = openIfPresent(SegmentDigests.FILE_NAME)) {
+            SegmentDigests.verifyEntries(digests, owner, deleted.segmentCount());
+        }
         var digest = new long[] {readPrefixDigest(deleted.segmentCount())};
         var laterInputHash = new long[1];
         var record = new HistoryRecord();

@@ -11,9 +11,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file with the {@link RecordDigest} of the history through each sealed segment, at a fixed offset. An entry is durable before its
  * segment counts as sealed, and each checkpoint compares the last one with the certified state. Thread-safe. Methods block, and
- * throw {@link CorruptDataException} for a missing or damaged entry.
+ * throw {@link DamagedEntryException} for a missing or damaged entry.
  */
 final class SegmentDigests {
+    /** No other file can replace an entry, so the replica must rebuild, whoever has read it. */
+    static final class DamagedEntryException extends CorruptDataException {
+        private static final long serialVersionUID = 1;
+
+        DamagedEntryException(String message) {
+            super(message);
+        }
+    }
+
     static final String FILE_NAME = "digests";
 
     private static final int ENTRY_BYTES = ChecksummedBlock.HEADER_BYTES + Long.BYTES;
@@ -30,13 +39,30 @@ final class SegmentDigests {
             return 0;
         }
         if (file == null) {
-            throw new CorruptDataException("the history of " + owner.root() + " lacks the file " + FILE_NAME);
+            throw new DamagedEntryException("the history of " + owner.root() + " lacks the file " + FILE_NAME);
         }
         long fileOffset = (segmentCount - 1) * ENTRY_BYTES;
         var entry = new byte[ENTRY_BYTES];
-        ChecksummedBlock.readFully(file.file, file.path, fileOffset, entry, ENTRY_BYTES);
-        ChecksummedBlock.verify(entry, 0, ENTRY_BYTES, file.path, saltOffset(owner, fileOffset));
+        try {
+            ChecksummedBlock.readFully(file.file, file.path, fileOffset, entry, ENTRY_BYTES);
+            ChecksummedBlock.verify(entry, 0, ENTRY_BYTES, file.path, saltOffset(owner, fileOffset));
+        } catch (CorruptDataException damage) {
+            throw new DamagedEntryException(String.valueOf(damage.getMessage()));
+        }
         return Bytes.getLong(entry, ChecksummedBlock.HEADER_BYTES);
+    }
+
+    /** Reads the entries of the first segmentCount segments in file, which is null if it is absent. */
+    static void verifyEntries(@Nullable SharedFile file, FileOwner owner, long segmentCount) {
+        for (long count = 1; count <= segmentCount; count++) {
+            readPrefixDigest(file, owner, count);
+        }
+    }
+
+    void verifyEntries(long segmentCount) {
+        try (SharedFile file = directory.openIfPresent(FILE_NAME)) {
+            verifyEntries(file, directory.owner, segmentCount);
+        }
     }
 
     long readPrefixDigest(long segmentCount) {
