@@ -335,6 +335,16 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     }
 
     @Override
+    public void announceBranch(long branchId) {
+        membership.announceBranch(branchId);
+    }
+
+    @Override
+    public int getBranchCount() {
+        return membership.getBranchCount();
+    }
+
+    @Override
     public boolean hasPeerArchive(int peer) {
         return membership.hasPeerArchive(peer);
     }

@@ -145,7 +145,15 @@ public final class LedgerNode implements HostingNode {
                 hosts.remove(host);
                 unopenedHosts.remove(host);
                 hostsByLedger[host.ledger] = null;
-                host.deleteReplica();
+                if (isShadow()) {
+                    host.closeHost(() -> {});
+                    host.deleteFiles();
+                } else {
+                    host.closeHost(() -> {
+                        retiredReplicas.addLedger(host.ledger);
+                        nextHousekeepingNanos = 0;
+                    });
+                }
             }
         }
         retiredReplicas.excludeHostedLedgers();

@@ -72,6 +72,19 @@ public record ReplicaReport(
         }
     }
 
+    public ReplicaReport withoutHashes() {
+        return new ReplicaReport(
+                executedPosition,
+                serving,
+                saturated,
+                saturatedAccounts,
+                List.of(),
+                coldCheckDelayMillis,
+                ids,
+                accountCount,
+                holds);
+    }
+
     public static boolean hasContradiction(List<Hash> hashes) {
         return hashes.stream().anyMatch(first -> hashes.stream().anyMatch(first::contradicts));
     }

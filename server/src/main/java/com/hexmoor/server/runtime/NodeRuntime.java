@@ -39,6 +39,14 @@ public interface NodeRuntime {
         return false;
     }
 
+    /** On a sequencer, tells every node that the committed log has the branch with branchId. */
+    default void announceBranch(long branchId) {}
+
+    /** Returns the number of the log's branches that this process has heard of. A peer announces one before any message that depends on it. */
+    default int getBranchCount() {
+        return 0;
+    }
+
     /** Returns monotonic time, which is positive and never wraps. */
     long getNanoTime();
 

@@ -48,6 +48,11 @@ public final class ObservedRuntime implements NodeRuntime {
     }
 
     @Override
+    public int getBranchCount() {
+        return parent.getBranchCount();
+    }
+
+    @Override
     public boolean hasPeerArchive(int peer) {
         return parent.hasPeerArchive(peer);
     }

@@ -31,7 +31,7 @@ final class SliceService {
     private static final int MAX_SCANNED_STEPS = 32;
     private static final long MAX_QUEUED_BYTES = 8 << 20;
 
-    private record Requester(int peer, int ledger) {}
+    private record Requester(int peer, int ledger, boolean isBranchCheck) {}
 
     /** One request in progress. The background queue changes it only while the node thread waits for that step. */
     private static final class Scan {
@@ -47,6 +47,7 @@ final class SliceService {
         int maxBytes;
         long lastUnhashedPosition;
         long requestId;
+        boolean isBranchCheck;
 
         Scan(Link link, int ledger, LogCursor start) {
             inputHash = start.inputHash();
@@ -110,7 +111,8 @@ final class SliceService {
         scan.requestId = requestId;
         scan.lastUnhashedPosition = request.getLastUnhashedPosition();
         scan.maxBytes = Math.clamp(request.getMaxBytes(), 1, maxSliceBytes);
-        waitingScans.put(new Requester(link.getPeer(), ledger), scan);
+        scan.isBranchCheck = request.getIsBranchCheck();
+        waitingScans.put(new Requester(link.getPeer(), ledger, scan.isBranchCheck), scan);
     }
 
     /** Starts waiting requests whose links have room, until one needs the background queue. */
@@ -130,7 +132,12 @@ final class SliceService {
         hasher.completePendingEntries();
         LogCursor committed =
                 committedState.getCursor().withInputHash(hasher.getHead().getHash(scan.ledger));
-        if (scan.end.position() < committed.position()) {
+        if (scan.isBranchCheck && !raft.isCurrent()) {
+            // This log may itself be the abandoned one.
+            sendReply(scan, Slice.STATUS_NOT_REACHED);
+        } else if (scan.isBranchCheck && scan.end.equals(committed)) {
+            sendReply(scan, Slice.STATUS_OK);
+        } else if (scan.end.position() < committed.position()) {
             isScanning = true;
             hasher.findHashes(
                     readQueue,

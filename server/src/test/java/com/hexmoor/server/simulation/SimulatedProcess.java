@@ -99,6 +99,16 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     }
 
     @Override
+    public void announceBranch(long branchId) {
+        getMembership().announceBranch(branchId);
+    }
+
+    @Override
+    public int getBranchCount() {
+        return getMembership().getBranchCount();
+    }
+
+    @Override
     public boolean hasPeerArchive(int peer) {
         return getMembership().hasPeerArchive(peer);
     }

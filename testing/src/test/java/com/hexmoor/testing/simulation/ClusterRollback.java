@@ -5,6 +5,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Result;
+import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -20,11 +21,15 @@ final class ClusterRollback {
     /** Longer than any client's timeout, so that no read of the abandoned log is pending. */
     private static final long DRAIN_NANOS = 6 * SECOND;
 
+    /** The supervisor resumes a paused node within 500 ms, which is longer than a gateway waits before it asks a standby. */
+    private static final long PAUSE_INTERVAL_NANOS = 50 * MILLISECOND;
+
     private final ClusterRun run;
     private final SimulationContext context;
     private final RandomChoices random;
     private final List<SimulatedMachine> machines;
     private final Map<SimulatedMachine, SimulatedDisk> diskCopies = new LinkedHashMap<>();
+    private final Map<SimulatedMachine, SimulatedDisk> abandonedDisks = new LinkedHashMap<>();
     private int acknowledgedPositionAtCopy;
 
     ClusterRollback(ClusterRun run) {
@@ -38,6 +43,9 @@ final class ClusterRollback {
         List<LogEntry> abandonedLog = runAbandonedLog();
         diskCopies.forEach((machine, disk) -> {
             machine.losePower();
+            if (machine.getConfig().role() == Role.STANDBY) {
+                abandonedDisks.put(machine, machine.getDisk());
+            }
             machine.setDisk(disk);
         });
         run.stores.abandonCurrent();
@@ -60,6 +68,9 @@ final class ClusterRollback {
                 "copies of the disks have what was acknowledged before",
                 () -> "position=" + acknowledgedPositionAtCopy);
         run.requireBackup(log);
+        if (!abandonedDisks.isEmpty()) {
+            returnStaleCopies(abandonedLog, log.size());
+        }
         if (random.drawChance(0.6)) {
             StoreChange.returnToAbandonedStore(run);
         }
@@ -86,6 +97,46 @@ final class ClusterRollback {
             diskCopies.put(machine, disk);
         }
         run.getDiskDamage().pinDamagedZones();
+    }
+
+    /** The standbys run on their disks of the abandoned log while two zones' replicas pause. The operator then returns their current disks. */
+    private void returnStaleCopies(List<LogEntry> abandonedLog, long logEndPosition) {
+        run.recordFault("STALE_COPY");
+        // A copy that is past the log's end would stop the admission.
+        for (long position = logEndPosition; position <= abandonedLog.size(); position++) {
+            run.submitNewTransfer();
+        }
+        run.requireFinished("operations finish after a rollback");
+        swapStandbyDisks();
+        context.getScheduler().runFor(random.drawLogUniform(100, 3000) * MILLISECOND);
+        int runningZone = random.drawInt(0, ClusterConfig.ZONE_COUNT - 1);
+        List<SimulatedMachine> paused =
+                context.findMachines(node -> node.role() == Role.LEDGER && node.zone() != runningZone);
+        long trafficNanos = run.drawTrafficNanos();
+        for (long delayNanos = 0; delayNanos < trafficNanos; delayNanos += PAUSE_INTERVAL_NANOS) {
+            context.getScheduler()
+                    .schedule(
+                            delayNanos,
+                            () -> paused.stream()
+                                    .filter(SimulatedMachine::isActive)
+                                    .forEach(SimulatedMachine::pause));
+        }
+        run.submitRetries(abandonedLog);
+        run.getWorkload().scheduleTraffic((int) random.drawLogUniform(50, 400), trafficNanos);
+        context.findHoldTraffic().ifPresent(holds -> holds.scheduleFurtherTraffic(trafficNanos));
+        context.getScheduler().runFor(trafficNanos);
+        swapStandbyDisks();
+        run.requireBackup(run.auditCluster("operations finish beside stale copies"));
+    }
+
+    private void swapStandbyDisks() {
+        abandonedDisks.replaceAll((machine, disk) -> {
+            machine.losePower();
+            SimulatedDisk previous = machine.getDisk();
+            machine.setDisk(disk);
+            run.supervisor.scheduleStart(machine, random.drawLogUniform(1, 300) * MILLISECOND);
+            return previous;
+        });
     }
 
     private void requireNoAdmission() {

@@ -11,6 +11,8 @@ import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move ends with one complete, serving replica in its zone. */
 class MoveSafetyTest {
@@ -59,8 +61,10 @@ class MoveSafetyTest {
         assertThat(listSegmentNames(target)).hasSizeGreaterThan(10).containsAll(expectedNames);
     }
 
-    @Test
-    void stoppedSourceDeletesItsReplicaOnceAllVotersAreReady() {
+    /** Without the current file, the source opens its replica, and then learns of the move. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppedSourceDeletesItsReplicaOnceAllVotersAreReady(boolean hasCurrentLayout) {
         cluster.submitTransfers(500);
         cluster.requireFinished(10 * SECOND);
         cluster.context.getScheduler().runFor(5 * SECOND);
@@ -69,7 +73,12 @@ class MoveSafetyTest {
         operator.requireFinished();
 
         cluster.getMachine("ledger-usd-1").crash();
-        source.setFileConfig(cluster.context.getCluster().getConfig());
+        if (hasCurrentLayout) {
+            source.getDisk().listPaths().stream()
+                    .filter(path -> path.startsWith("layout/"))
+                    .forEach(source.getDisk()::loseFile);
+            source.setFileConfig(cluster.context.getCluster().getConfig());
+        }
         source.start(NodeFactory::createNode);
         cluster.context.getScheduler().runFor(10 * SECOND);
         assertThat(listSegmentNames(source)).isNotEmpty();

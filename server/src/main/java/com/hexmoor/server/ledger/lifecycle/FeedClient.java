@@ -47,6 +47,7 @@ final class FeedClient {
 
     private @Nullable RelayConnection source;
     private int subscriptionNumber;
+    private int subscriptionBranchCount;
     private boolean accepted;
     /** The relay's position when it accepted the subscription. */
     private long acceptedPosition;
@@ -75,8 +76,12 @@ final class FeedClient {
     void reset() {
         unsubscribe();
         balanceAnswers.clear();
-        restartsPublication = true;
         publicationNumber++;
+        interruptPublication();
+    }
+
+    private void interruptPublication() {
+        restartsPublication = true;
         subscribers.forEach(subscriber -> subscriber.awaitsRestart = true);
     }
 
@@ -115,7 +120,7 @@ final class FeedClient {
                                 message.getArray(), message.getOffset(), message.getOffset() + message.getRemaining())),
                         balanceAnswers.computeIfAbsent(relay, key -> new ResultStream()),
                         nowNanos);
-                if (!replica.isRecovering()) {
+                if (!replica.isRecovering() && (replica.branchCheck.isConfirmed() || (relay == source && accepted))) {
                     replica.input.addBalanceReads(request);
                 }
             }
@@ -123,6 +128,7 @@ final class FeedClient {
                 FeedSubscribed reply = SchemaMessages.parseBody(FeedSubscribed.parser(), message);
                 if (reply.getSubscriptionNumber() == subscriptionNumber && relay == source) {
                     accepted = true;
+                    replica.branchCheck.confirmInput(subscriptionBranchCount);
                     acceptedPosition = reply.getRelayPosition();
                     replica.catchUp.finish();
                 }
@@ -173,6 +179,7 @@ final class FeedClient {
         if (source == null && preferred != null && canSubscribe) {
             source = preferred;
             accepted = false;
+            subscriptionBranchCount = replica.branchCheck.getBranchCount();
             SubscribeFeed request = SubscribeFeed.newBuilder()
                     .setSubscriptionNumber(++subscriptionNumber)
                     .setPosition(cursor.position())
@@ -204,6 +211,11 @@ final class FeedClient {
 
     void publish(Replica replica) {
         LedgerEngine engine = replica.engine;
+        if (!replica.branchCheck.isConfirmed()) {
+            engine.collectPublication(false).clear();
+            interruptPublication();
+            return;
+        }
         for (Subscriber subscriber : subscribers) {
             RelayConnection relay = subscriber.relay;
             // A relay that is merely overloaded still has the reads, and a republication would add to its load.

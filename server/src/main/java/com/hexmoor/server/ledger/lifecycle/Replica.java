@@ -23,6 +23,7 @@ import com.hexmoor.server.ledger.query.CapturedBalance;
 import com.hexmoor.server.ledger.query.ReplicaQueries;
 import com.hexmoor.server.ledger.query.ReplicaView;
 import com.hexmoor.server.ledger.query.SegmentSummary;
+import com.hexmoor.server.ledger.recovery.BranchCheck;
 import com.hexmoor.server.ledger.recovery.CatchUp;
 import com.hexmoor.server.ledger.recovery.ConservationCheck;
 import com.hexmoor.server.ledger.recovery.HistoryServer;
@@ -59,6 +60,8 @@ public final class Replica implements ReplicaView {
     final LedgerEngine engine;
     final IdIndex idIndex;
     final Inbox inbox = new Inbox();
+    final BranchCheck branchCheck;
+    final DeferredRequests deferredRequests = new DeferredRequests(this);
     final CatchUp catchUp;
     final OutcomeDigestCheck outcomeCheck;
     final OutcomeDigestServer digestServer;
@@ -169,11 +172,20 @@ public final class Replica implements ReplicaView {
                 memory,
                 directory.hasUnverifiedOutcomes() ? outcomeCheck : OutcomeCheck.ACCEPT_ALL,
                 OutcomeRepair.DELAY_NANOS);
+        branchCheck = new BranchCheck(
+                runtime,
+                ledger,
+                () -> inbox.getCursor().position() < history.getEndPosition()
+                        ? history.getEndMark()
+                        : inbox.getCursor(),
+                engine.getHashes()::getLastUnhashedPosition,
+                services.peers());
         catchUp = new CatchUp(
                 runtime,
                 ledger,
                 inbox,
                 outcomeCheck,
+                branchCheck,
                 engine.getHashes()::getLastUnhashedPosition,
                 services.transferLinks(),
                 memory.getTotalBytes());
@@ -231,8 +243,9 @@ public final class Replica implements ReplicaView {
         return input.isReplaying();
     }
 
+    /** Returns 0 for a history that the log contradicts, because the log must not drop its own operations for that. */
     public long getDurablePosition() {
-        return durablePosition;
+        return branchCheck.isContradicted() ? 0 : durablePosition;
     }
 
     /** Skips the wait for the next sync if that sync would make position durable. */

@@ -14,6 +14,7 @@ import com.hexmoor.server.ledger.recovery.RebuildWatchdog;
 import com.hexmoor.server.ledger.recovery.ReopenBackoff;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
+import com.hexmoor.server.ledger.recovery.RetiredReplicas;
 import com.hexmoor.server.ledger.recovery.SiblingStatus;
 import com.hexmoor.server.ledger.snapshot.SnapshotClient;
 import com.hexmoor.server.messages.FeedProtocol;
@@ -56,7 +57,7 @@ public final class ReplicaHost {
     private final MoveAdmission admission;
     private final ReplicaLoader loader;
     private final ReopenBackoff backoff = new ReopenBackoff();
-    /** Null during the backoff, while its checkpoint loads, and after its deletion. */
+    /** Null during the backoff, while its checkpoint loads, and after the host is closed. */
     private @Nullable Replica replica;
 
     private DurabilityTarget durabilityTarget;
@@ -129,13 +130,18 @@ public final class ReplicaHost {
         return replica != null && replica.idIndex.isShrinking();
     }
 
-    /** Ends this node's copy of the ledger for good. */
-    public void deleteReplica() {
+    /** Ends this host for good, and keeps its files. It runs onClosed once nothing uses them. */
+    public void closeHost(Runnable onClosed) {
         snapshots.cancel("the ledger has moved");
         runtime.removeMetrics("ledger", code);
         if (replica != null) {
             closeReplica();
         }
+        loader.close(onClosed);
+    }
+
+    /** Must follow {@link #closeHost}. Only a shadow's files need no {@link RetiredReplicas}. */
+    public void deleteFiles() {
         loader.deleteFiles();
     }
 
@@ -195,6 +201,11 @@ public final class ReplicaHost {
             return backoff.isScheduled() ? advanceBackoff(nowNanos) : Long.MAX_VALUE;
         }
         try {
+            long checkDeadline = current.branchCheck.doWork(nowNanos);
+            for (DeferredRequests.Request request;
+                    (request = current.deferredRequests.pollRequest(nowNanos)) != null; ) {
+                routeMessage(current, request.link(), request.type(), request.body(), nowNanos);
+            }
             conflicts.onDecided(current.getDecidedPosition());
             if (conflicts.isOutvoted(nowNanos)) {
                 throw new CorruptDataException(OUTVOTED_CAUSE);
@@ -205,10 +216,10 @@ public final class ReplicaHost {
             }
             hasReachedTarget |= current.getDurablePosition() >= durabilityTarget.getPosition();
             current.expediteSync(durabilityTarget.getPosition());
-            if (isServing()) {
+            if (isServing() && current.branchCheck.isConfirmed()) {
                 current.confirmBranch();
             }
-            long deadline = current.doWork(nowNanos, diskFull);
+            long deadline = Math.min(checkDeadline, current.doWork(nowNanos, diskFull));
             feed.publish(current);
             // The cleanup of earlier generations waits until this replica serves. Being durable is not enough: every
             // replica is
@@ -266,30 +277,37 @@ public final class ReplicaHost {
             return;
         }
         try {
-            switch (type) {
-                case OUTCOME_CONFLICT -> conflicts.onVotes(message, nowNanos);
-                case FETCH_POSITION -> sendStatus(link, current);
-                case POSITION -> onSiblingStatus(link, SiblingStatus.decode(message));
-                case SNAPSHOT_MANIFEST, SNAPSHOT_RANGE -> snapshots.onReply(message);
-                case PROBE_WAITS -> {
-                    // Only a replica that has caught up answers a probe, because a replica that is catching up does not
-                    // know what waits.
-                    if (feed.isCaughtUp(getExecutedPosition())) {
-                        current.input.onProbeWaits(link, message, nowNanos);
-                    }
-                }
-                default -> ReplicaMessages.routeMessage(current, link, type, message, nowNanos);
+            if (!current.deferredRequests.deferIfUnconfirmed(link, type, message, nowNanos)) {
+                routeMessage(current, link, type, message, nowNanos);
             }
         } catch (CorruptDataException cause) {
             rebuild(cause);
         }
     }
 
+    private void routeMessage(Replica current, Link link, MessageType type, ByteReader message, long nowNanos) {
+        switch (type) {
+            case OUTCOME_CONFLICT -> conflicts.onVotes(message, nowNanos);
+            case FETCH_POSITION -> sendStatus(link, current);
+            case POSITION -> onSiblingStatus(link, SiblingStatus.decode(message));
+            case SNAPSHOT_MANIFEST, SNAPSHOT_RANGE -> snapshots.onReply(message);
+            case PROBE_WAITS -> {
+                // Only a replica that has caught up answers a probe, because a replica that is catching up does not
+                // know what waits.
+                if (feed.isCaughtUp(getExecutedPosition())) {
+                    current.input.onProbeWaits(link, message, nowNanos);
+                }
+            }
+            default -> ReplicaMessages.routeMessage(current, link, type, message, nowNanos);
+        }
+    }
+
     private void sendStatus(Link link, Replica current) {
+        boolean isConfirmed = current.branchCheck.isConfirmed();
         var status = new SiblingStatus(
-                isReady(),
-                getHistoryBytes(),
-                current.createReport(countsTowardMajority()),
+                isConfirmed && isReady(),
+                isConfirmed ? getHistoryBytes() : 0,
+                isConfirmed ? current.createReport(countsTowardMajority()) : LOADING_REPORT,
                 current.catchUp.isBehindLog(),
                 current.checkpointer.hasUncertifiedInput());
         MessageFragments.sendMessage(link, status.encodeMessage(ledger));
@@ -315,10 +333,12 @@ public final class ReplicaHost {
     }
 
     public ReplicaReport createReport(boolean hasDiskSpace) {
-        if (replica == null) {
+        if (replica == null || !(replica.branchCheck.isConfirmed() || feed.isFed())) {
             return LOADING_REPORT;
         }
-        return replica.createReport(hasDiskSpace && countsTowardMajority());
+        ReplicaReport report = replica.createReport(hasDiskSpace && countsTowardMajority());
+        // A replica that is fed keeps its ledger available during the check that follows a new branch, but has no vote.
+        return replica.branchCheck.isConfirmed() ? report : report.withoutHashes();
     }
 
     private boolean countsTowardMajority() {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a ledger's replica from one generation of its files. The checkpoint loads in the background, and one of the two
- * callbacks then runs on the node thread, unless the files have been deleted meanwhile.
+ * callbacks then runs on the node thread, unless the loader has been closed meanwhile.
  */
 final class ReplicaLoader {
     private final NodeRuntime runtime;
@@ -24,7 +24,7 @@ final class ReplicaLoader {
     private final ConservationCheck conservation = new ConservationCheck();
     private final HeapBudget.Share memory;
     private @Nullable DeferredLoad deferredLoad;
-    private boolean isDeleted;
+    private boolean isClosed;
 
     /** A load that waits for the heap for accountCount accounts. */
     private record DeferredLoad(long accountCount, Runnable retry) {}
@@ -96,9 +96,14 @@ final class ReplicaLoader {
                 onCorrupt);
     }
 
+    /** Opens no further replica, and runs onIdle once no load uses the files. */
+    void close(Runnable onIdle) {
+        isClosed = true;
+        getQueue().execute(() -> {}, onIdle);
+    }
+
     /** Deletes every generation, after any load in progress. */
     void deleteFiles() {
-        isDeleted = true;
         directory.startGeneration();
         getQueue().execute(directory.takeDeletionTask(), () -> {});
     }
@@ -120,7 +125,7 @@ final class ReplicaLoader {
         };
         getQueue().compute(() -> deferCorruption(task), completion -> {
             try {
-                if (!isDeleted) {
+                if (!isClosed) {
                     completion.run();
                 }
             } catch (CorruptDataException cause) {

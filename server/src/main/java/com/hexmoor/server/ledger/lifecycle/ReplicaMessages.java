@@ -14,7 +14,12 @@ final class ReplicaMessages {
             case FETCH_OUTCOMES -> replica.outcomeServer.onFetchOutcomes(link, message);
             case OUTCOMES -> replica.repair.onOutcomes(link.getPeer(), message, nowNanos);
             case FETCH_HISTORY -> replica.onFetchHistory(link, message);
-            case HISTORY, SLICE -> replica.catchUp.onReply(link, message);
+            case HISTORY -> replica.catchUp.onReply(link, message);
+            case SLICE -> {
+                if (!replica.branchCheck.onReply(message)) {
+                    replica.catchUp.onReply(link, message);
+                }
+            }
             case OPEN_SNAPSHOT -> replica.snapshotServer.onOpenSnapshot(link, message.readVarint(), nowNanos);
             case FETCH_SNAPSHOT_RANGE -> replica.snapshotServer.onFetchRange(link, message, nowNanos);
             case CLOSE_SNAPSHOT -> replica.snapshotServer.onCloseSnapshot(link);

@@ -11,6 +11,7 @@ import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.ledger.history.HistoryUnavailableException;
 import com.hexmoor.server.ledger.ids.IdIndex;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.messages.QueryRequests;
 import com.hexmoor.server.messages.SchemaMessages;
@@ -120,6 +121,13 @@ public final class ReplicaQueries {
                     ErrorCode.OVERLOADED,
                     describeReplica() + " has " + ownCount + " unanswered queries of this principal");
         }
+    }
+
+    /** Answers a QUERY message, after its ledger, with a retryable failure. cause continues a sentence about the replica. */
+    public void refuseQuery(Link link, ByteReader message, String cause) {
+        ByteWriter reply = MessageType.QUERY_REPLY.startMessage().writeVarint(message.readVarint());
+        new Reply.Failure(ErrorCode.LEDGER_UNAVAILABLE, describeReplica() + " " + cause).encode(reply);
+        link.send(reply);
     }
 
     /** Returns the number of times that a query has found a common checkpoint damaged. */

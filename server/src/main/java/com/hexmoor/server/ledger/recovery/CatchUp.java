@@ -47,6 +47,7 @@ public final class CatchUp {
     private final OutcomeCheck outcomeCheck;
 
     private final UnhashedHistoryCheck unhashedCheck;
+    private final BranchCheck branchCheck;
     private final ReplicaClient client;
     /** The size of a request, and of the inbox below which the next one is sent. */
     private final int windowBytes;
@@ -76,6 +77,7 @@ public final class CatchUp {
             int ledger,
             Inbox inbox,
             OutcomeCheck outcomeCheck,
+            BranchCheck branchCheck,
             LongSupplier lastUnhashedPosition,
             PeerLinks peers,
             long memoryBytes) {
@@ -84,6 +86,7 @@ public final class CatchUp {
         this.ledger = ledger;
         this.inbox = inbox;
         this.outcomeCheck = outcomeCheck;
+        this.branchCheck = branchCheck;
 
         unhashedCheck = new UnhashedHistoryCheck(runtime, ledger, inbox, lastUnhashedPosition);
         client = new ReplicaClient(runtime, peers, MAX_QUEUED_BYTES);
@@ -143,8 +146,9 @@ public final class CatchUp {
     }
 
     public void setContradicted() {
+        branchCheck.setContradicted();
         problem = "the log contradicts what it has executed through position "
-                + inbox.getCursor().position() + ", so it refuses to follow the log";
+                + inbox.getCursor().position() + ", so it refuses to follow the log, and answers nothing";
     }
 
     /** Reports that the inbox has refused input from the node with index peer. */

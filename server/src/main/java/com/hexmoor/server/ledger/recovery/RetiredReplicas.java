@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Deletes the replicas that moved away while this node was stopped. The node's layout may be old, so it first waits until
- * the ledger's three voters are ready.
+ * Deletes the replicas that have moved away. The move may be long past, and its target lost since, so <b>a replica's files stay until
+ * the ledger's three voters are ready.</b>
  */
 public final class RetiredReplicas {
     private final NodeRuntime runtime;
@@ -32,6 +32,12 @@ public final class RetiredReplicas {
                 readyVoters.put(ledger, new HashSet<>());
             }
         }
+        excludeHostedLedgers();
+    }
+
+    /** Reports that the host of ledger has closed. */
+    public void addLedger(int ledger) {
+        readyVoters.put(ledger, new HashSet<>());
         excludeHostedLedgers();
     }
 

@@ -44,6 +44,11 @@ final class ShadowRuntime implements NodeRuntime {
     }
 
     @Override
+    public int getBranchCount() {
+        return parent.getBranchCount();
+    }
+
+    @Override
     public boolean hasPeerArchive(int peer) {
         return parent.hasPeerArchive(peer);
     }

@@ -220,7 +220,7 @@ public final class LedgerMonitor {
                 isAllowanceSaturated || saturatedCount >= 2 || (fastest != null && fastest.saturated()),
                 fastest == null ? List.of() : fastest.saturatedAccounts(),
                 liveNodes,
-                describeLoad(),
+                describeLoad(majorityLagNanos + MAX_ALLOWANCE_LAG_NANOS),
                 allowanceSource == null ? HeapAllowance.UNKNOWN : computeAllowance(allowanceSource, majorityLagNanos));
     }
 
@@ -260,7 +260,8 @@ public final class LedgerMonitor {
                 : current;
     }
 
-    private ClusterHealth.Load describeLoad() {
+    /** A report describes its own position, so the holds of a copy with over maxLagNanos are not the ledger's. */
+    private ClusterHealth.Load describeLoad(long maxLagNanos) {
         long backlogMillis = Integer.MAX_VALUE;
         ReplicaReport newest = null;
         IdStatus ids = IdStatus.NONE;
@@ -278,7 +279,7 @@ public final class LedgerMonitor {
                 unstalledCount += report.serving() && !report.ids().isArchiveStalled() ? 1 : 0;
                 withDigestsCount += report.serving() && !report.ids().lacksDigests() ? 1 : 0;
             }
-            holds = holds.mergeWith(report.holds());
+            holds = replica.lagNanos <= maxLagNanos ? holds.mergeWith(report.holds()) : holds;
             if (report.accountCount() != ReplicaReport.UNKNOWN_COUNT
                     && (newest == null || report.executedPosition() > newest.executedPosition())) {
                 newest = report;

@@ -7,6 +7,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.ForwardedLink;
 import com.hexmoor.server.messages.MessageFragments;
@@ -51,6 +52,7 @@ public final class Membership implements Node {
     private final Map<Link, LinkState> links = new LinkedHashMap<>();
     private final LinkRefusals refusals;
     private final Map<Integer, Boolean> hasArchiveByPeer = new ConcurrentHashMap<>();
+    private final BranchAnnouncements branches = new BranchAnnouncements();
     private @Nullable Node node;
 
     private boolean hasSeenEarlierLayout;
@@ -225,6 +227,18 @@ public final class Membership implements Node {
         return hasArchiveByPeer.getOrDefault(peer, false);
     }
 
+    /** See {@link NodeRuntime#announceBranch}. */
+    public void announceBranch(long branchId) {
+        if (branches.announceId(branchId)) {
+            List.copyOf(links.keySet()).forEach(this::sendHandshake);
+        }
+    }
+
+    /** See {@link NodeRuntime#getBranchCount}. */
+    public int getBranchCount() {
+        return branches.getHeardCount();
+    }
+
     /** See {@link NodeRuntime#isLayoutDisputed}. */
     public boolean isLayoutDisputed() {
         return !current.isConfirmed() && hasSeenEarlierLayout;
@@ -242,6 +256,7 @@ public final class Membership implements Node {
         HandshakeDetails details = HandshakeDetails.newBuilder()
                 .setIsLayoutConfirmed(current.isConfirmed())
                 .setHasArchive(hasArchive())
+                .addAllBranchIds(branches.listAnnouncedIds())
                 .setFixedSettings(SchemaMessages.toField(fixedSettings.encode(new ByteWriter())))
                 .build();
         link.send(SchemaMessages.appendBody(
@@ -349,6 +364,10 @@ public final class Membership implements Node {
         state.peerHasArchive = details.getHasArchive();
         hasArchiveByPeer.put(link.getPeer(), state.peerHasArchive);
         state.peerHandshake = peer;
+        branches.addHeardIds(details.getBranchIdsList());
+        if (isSequencer(link.getPeer()) && !isSequencer(getSelf().index()) && details.getBranchIdsCount() > 0) {
+            announceBranch(details.getBranchIdsList().getLast());
+        }
         hasSeenEarlierLayout |= peer.layoutVersion() < current.getVersion();
         if (peer.layoutVersion() == current.getVersion() && details.getIsLayoutConfirmed()) {
             adoptLayout(current.getLayout());
@@ -358,6 +377,12 @@ public final class Membership implements Node {
         } else {
             refusals.removeRefusal(link.getPeer());
         }
+    }
+
+    /** A node of a later layout counts as none until its next handshake. */
+    private boolean isSequencer(int index) {
+        List<NodeConfig> nodes = getCluster().nodes();
+        return index < nodes.size() && nodes.get(index).role() == Role.SEQUENCER;
     }
 
     private void onLayout(Link source, Layout next) {

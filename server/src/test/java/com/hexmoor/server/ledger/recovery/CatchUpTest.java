@@ -111,8 +111,7 @@ class CatchUpTest {
             var links = new PeerLinks(runtime);
             var reply = new ByteWriter().writeVarint(0).writeByte(Slice.STATUS_OK);
             new Slice(LogCursor.START).drainTo(new LogCursor(LOG_POSITION, 0), reply);
-            new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, () -> 0, links, 1 << 20)
-                    .onReply(links.getLink(0), new ByteReader(reply.toByteArray()));
+            createCatchUp(runtime, links).onReply(links.getLink(0), new ByteReader(reply.toByteArray()));
             return new ScriptedNode((_, _) -> {});
         });
         cluster.getScheduler().runFor(MILLISECOND);
@@ -163,9 +162,14 @@ class CatchUpTest {
         link.send(reply);
     }
 
+    private CatchUp createCatchUp(NodeRuntime runtime, PeerLinks links) {
+        var branchCheck = new BranchCheck(runtime, 0, inbox::getCursor, () -> 0, links);
+        return new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, branchCheck, () -> 0, links, 1 << 20);
+    }
+
     private Node createReplica(NodeRuntime runtime) {
 
-        var catchUp = new CatchUp(runtime, 0, inbox, OutcomeCheck.ACCEPT_ALL, () -> 0, new PeerLinks(runtime), 1 << 20);
+        var catchUp = createCatchUp(runtime, new PeerLinks(runtime));
         return new ScriptedNode(
                 (link, message) -> {
                     // As on a ledger node, a shadow that is not running drops its messages.
