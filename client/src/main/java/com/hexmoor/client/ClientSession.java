@@ -341,9 +341,11 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         }
         request.isInFlight = false;
         Reply.Failure failure = request.acceptReply(frame.reply());
-        long position = ReplyMapper.getPosition(frame.reply());
-        // Some resolutions of a request can have results while others fail.
-        if (failure == null || position > 0) {
+        long position = frame.reply().position();
+        if (StallDetector.isStalledPage(request.request, frame.reply())) {
+            stalls.getProgress(request.request).recordFailure(nowNanos);
+        } else if (failure == null || position > 0) {
+            // Some resolutions of a request can have results while others fail.
             recordProgress(stalls.getProgress(request.request), position);
         }
         if (failure != null) {

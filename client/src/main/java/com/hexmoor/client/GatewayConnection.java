@@ -183,7 +183,7 @@ final class GatewayConnection implements GatewayTransport.Listener {
         return true;
     }
 
-    private void fail(ResultCode code, String reason) {
+    void fail(ResultCode code, String reason) {
         if (!isClosed) {
             close();
             owner.onFailure(this, code, reason);

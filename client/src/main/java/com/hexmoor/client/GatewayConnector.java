@@ -56,6 +56,10 @@ final class GatewayConnector implements GatewayConnection.Owner {
 
     private Refusal latestFailure =
             new Refusal(ResultCode.GATEWAY_UNAVAILABLE, "no gateway answered before the deadline");
+
+    /** That of the first gateway that has named one. A client talks to one cluster, because an id can commit once in each. */
+    private String clusterId = "";
+
     private int ledgerCount;
     private int nextGateway;
     private int ticksUntilNextAttempt;
@@ -226,6 +230,15 @@ final class GatewayConnector implements GatewayConnection.Owner {
 
     @Override
     public void onWelcome(GatewayConnection connection, Welcome welcome) {
+        clusterId = clusterId.isEmpty() ? welcome.clusterId() : clusterId;
+        if (!welcome.clusterId().isEmpty() && !welcome.clusterId().equals(clusterId)) {
+            connection.fail(
+                    ResultCode.HISTORY_LOST,
+                    "gateway " + transport.getGatewayNames().get(connection.gateway) + " has cluster_id="
+                            + welcome.clusterId() + ", but this client has used cluster_id=" + clusterId
+                            + "; after a restore, reconcile and create a new client");
+            return;
+        }
         if (welcome.ledgers().size() < ledgerCount) {
             // It would refuse operations on the newer ledgers as invalid, and they would not be retried.
             connection.onClosed("it has not learned of the newest ledger");

@@ -35,28 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReplyMapper {
     private ReplyMapper() {}
 
-    /** Returns the position that reply reflects, or 0. */
-    static long getPosition(Reply reply) {
-        if (reply instanceof Reply.Balances balances) {
-            return balances.position();
-        } else if (reply instanceof Reply.Position position) {
-            return position.position();
-        } else if (reply instanceof Reply.Records records) {
-            return records.position();
-        } else if (reply instanceof Reply.Resolutions resolutions) {
-            return resolutions.position();
-        } else if (reply instanceof Reply.Hold hold) {
-            return hold.position();
-        } else if (reply instanceof Reply.Holds holds) {
-            return holds.position();
-        } else if (reply instanceof Reply.Statement statement) {
-            return statement.position();
-        } else if (reply instanceof Reply.Accounts accounts) {
-            return accounts.position();
-        }
-        return reply instanceof Reply.Totals totals ? totals.position() : 0;
-    }
-
     public static Balances createBalances(Reply.Balances reply, List<AccountKey> keys) {
         List<@Nullable Account> accounts = new ArrayList<>(keys.size());
         for (int index = 0; index < keys.size(); index++) {

@@ -1,5 +1,6 @@
 package com.hexmoor.client;
 
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import java.util.concurrent.TimeUnit;
 
@@ -56,6 +57,16 @@ final class StallDetector {
                 || request instanceof Request.ResolveHolds
                 || request instanceof Request.ReadEvents
                 || request instanceof Request.ReadLog;
+    }
+
+    /** Returns whether reply is an empty page of events from a gateway that cannot read further, or cannot tell where the log ends. */
+    static boolean isStalledPage(Request request, Reply reply) {
+        return request instanceof Request.ReadEvents read
+                && reply instanceof Reply.Events events
+                && events.page().getRecordCount() == 0
+                && !events.isCaughtUp()
+                && (!events.unavailableLedgers().isEmpty()
+                        || events.nextCursor().equals(read.cursor()));
     }
 
     Progress getProgress(Request request) {

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.entry;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,48 @@ class ClientSessionTest implements ResultListener {
         assertThat(results).hasSize(6).allSatisfy((id, code) -> assertThat(code).isEqualTo(ResultCode.COMMITTED));
         assertThat(session.getHighestPosition()).isEqualTo(6);
         assertThat(session.hasPendingCalls()).isFalse();
+    }
+
+    @Test
+    void sendsNothingToAGatewayOfAnotherCluster() {
+        FakeGateways.Link first = connect(2, true).sendWelcomeOfCluster("source");
+        submit(1);
+        first.listener.onClosed("reset");
+        FakeGateways.Link foreign = gateways.getLastLink().sendWelcomeOfCluster("restored");
+
+        assertThat(foreign.isClosed).isTrue();
+        assertThat(foreign.receivedIds).isEmpty();
+        assertThat(gateways.getLastLink().sendWelcomeOfCluster("source").receivedIds)
+                .containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, cursor, false, false",
+        "false, later, false, false",
+        "false, cursor, false, true",
+        "false, later, true, true"
+    })
+    void leavesAGatewayWhosePagesOfEventsAreStalled(
+            boolean isCaughtUp, String nextCursor, boolean hasUnavailableLedger, boolean expectsFailover) {
+        FakeGateways.Link link = connect(2, true);
+        var page = new Reply.Events(
+                List.of(),
+                new RecordPage.Builder().buildPage(),
+                new BitSet(),
+                nextCursor,
+                isCaughtUp,
+                hasUnavailableLedger ? List.of(0) : List.of(),
+                0);
+        for (int index = 0; index < 5 && !link.isClosed; index++) {
+            sendRequest(new Request.ReadEvents("cursor", 0, List.of(), 10, 1000));
+            if (!link.isClosed) {
+                advanceTime(1000, true);
+                link.sendReply(index, page);
+            }
+        }
+
+        assertThat(link.isClosed).isEqualTo(expectsFailover);
     }
 
     @Test

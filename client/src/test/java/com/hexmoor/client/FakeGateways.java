@@ -101,6 +101,12 @@ final class FakeGateways implements GatewayTransport {
             return this;
         }
 
+        Link sendWelcomeOfCluster(String clusterId) {
+            isWelcomed = true;
+            sendFrame(new Welcome(List.of("USD"), "admin", TokenRole.ADMIN, List.of(), List.of(), clusterId)::encode);
+            return this;
+        }
+
         void sendGoodbye(ErrorCode code) {
             sendFrame(out -> new Reply.Failure(code, "goodbye").encodeBody(out.writeByte(FrameType.GOODBYE)));
         }

@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.HexmoorException;
@@ -67,6 +68,14 @@ public final class LibraryConnection implements Connection {
                 windowBytes,
                 new MemoryBudget(Long.MAX_VALUE),
                 scheduler::getNowNanos);
+    }
+
+    public HistoryMark getHistoryMark() {
+        return session.getHistoryMark();
+    }
+
+    public long getHighestPosition() {
+        return session.getHighestPosition();
     }
 
     public boolean retriesRefusals() {

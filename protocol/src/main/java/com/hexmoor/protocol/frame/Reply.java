@@ -15,6 +15,12 @@ import java.util.Optional;
 public sealed interface Reply {
     void encode(ByteWriter out);
 
+    /**
+     * Returns the highest position of the log that this reply reflects, or 0 if it reflects none. The gateway's history mark and a
+     * client's highest position both follow it, so it has no default.
+     */
+    long position();
+
     static Reply decode(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -55,6 +61,11 @@ public sealed interface Reply {
 
         public void encodeBody(ByteWriter out) {
             out.writeByte(code.getWireValue()).writeString(message);
+        }
+
+        @Override
+        public long position() {
+            return 0;
         }
 
         public static Failure decodeBody(ByteReader in) {
@@ -108,6 +119,7 @@ public sealed interface Reply {
      * @param redactedIndexes the records of page that have only the fields and legs that the token may see, and no rejection code
      * @param isCaughtUp whether nextCursor has passed every position that was committed when the request arrived
      * @param unavailableLedgers the requested ledgers that the gateway cannot read further
+     * @param position the highest position that nextCursor has passed; gateways of release 3.0.0 omit it
      */
     record Events(
             List<String> principals,
@@ -115,7 +127,8 @@ public sealed interface Reply {
             BitSet redactedIndexes,
             String nextCursor,
             boolean isCaughtUp,
-            List<Integer> unavailableLedgers)
+            List<Integer> unavailableLedgers,
+            long position)
             implements Reply {
         private static final int KIND = 60;
 
@@ -127,6 +140,7 @@ public sealed interface Reply {
                     .writeString(nextCursor)
                     .writeBoolean(isCaughtUp);
             Lists.encode(unavailableLedgers, out, ledger -> out.writeVarint(ledger));
+            out.writeVarint(position);
         }
 
         private static Events decodeBody(ByteReader in) {
@@ -136,7 +150,8 @@ public sealed interface Reply {
                     BitSet.valueOf(in.readSizedBytes()),
                     in.readString(),
                     in.readBoolean(),
-                    Lists.decode(in, in::readVarintAsInt));
+                    Lists.decode(in, in::readVarintAsInt),
+                    in.hasRemaining() ? in.readVarint() : 0);
         }
     }
 
@@ -201,6 +216,11 @@ public sealed interface Reply {
         private static final int KIND = 20;
 
         @Override
+        public long position() {
+            return 0;
+        }
+
+        @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeSizedBytes(layout);
         }
@@ -211,8 +231,15 @@ public sealed interface Reply {
         }
     }
 
-    /** Another reply that a gateway forwards without decoding it. {@link #decode} never returns one. */
+    /** A reply that starts with its position, and that a gateway forwards without decoding it. {@link #decode} never returns one. */
     record Encoded(ByteReader bytes) implements Reply {
+        @Override
+        public long position() {
+            return new ByteReader()
+                    .wrap(bytes.getArray(), bytes.getOffset() + 1, bytes.getRemaining() - 1)
+                    .readVarint();
+        }
+
         /** Takes the rest of in, which must stay unchanged, and decodes only a failure. */
         public static Reply wrapUnlessFailure(ByteReader in) {
             return in.getArray()[in.getOffset()] == Failure.KIND ? decode(in) : new Encoded(in);
@@ -227,6 +254,11 @@ public sealed interface Reply {
     /** An opaque approval, for the submitter that its terms name. */
     record Approval(String approval) implements Reply {
         private static final int KIND = 30;
+
+        @Override
+        public long position() {
+            return 0;
+        }
 
         @Override
         public void encode(ByteWriter out) {
@@ -270,6 +302,11 @@ public sealed interface Reply {
         private static final int KIND = 7;
 
         @Override
+        public long position() {
+            return 0;
+        }
+
+        @Override
         public void encode(ByteWriter out) {
             Lists.encode(nodes, out.writeByte(KIND), node -> node.encode(out));
         }
@@ -278,6 +315,11 @@ public sealed interface Reply {
     /** A new token. Only its hash is stored, so secret cannot be read again. */
     record CreatedToken(TokenInfo token, String secret) implements Reply {
         private static final int KIND = 8;
+
+        @Override
+        public long position() {
+            return 0;
+        }
 
         @Override
         public void encode(ByteWriter out) {
@@ -304,6 +346,11 @@ public sealed interface Reply {
      */
     record Tokens(List<TokenInfo> tokens, int ledgerCount) implements Reply {
         private static final int KIND = 9;
+
+        @Override
+        public long position() {
+            return 0;
+        }
 
         @Override
         public void encode(ByteWriter out) {

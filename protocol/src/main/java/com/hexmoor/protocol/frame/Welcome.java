@@ -9,11 +9,17 @@ import java.util.List;
  *
  * @param ledgers the ledger codes; all other frames name a ledger by its index in this list
  * @param gateways every gateway's binary port, as host:port
+ * @param clusterId empty from gateways of release 3.0.0 and earlier
  */
 public record Welcome(
-        List<String> ledgers, String principal, TokenRole role, List<ScopeRange> scope, List<String> gateways) {
+        List<String> ledgers,
+        String principal,
+        TokenRole role,
+        List<ScopeRange> scope,
+        List<String> gateways,
+        String clusterId) {
     public Welcome(List<String> ledgers, String principal, TokenRole role, List<ScopeRange> scope) {
-        this(ledgers, principal, role, scope, List.of());
+        this(ledgers, principal, role, scope, List.of(), "");
     }
 
     public void encode(ByteWriter out) {
@@ -23,7 +29,7 @@ public record Welcome(
         ScopeRange.encodeList(ScopeRange.expandLedgers(scope, ledgers.size()), out);
         Lists.encode(gateways, out, out::writeString);
         ScopeRange.encodeList(scope, out);
-        out.writeByte(role.getWireValue());
+        out.writeByte(role.getWireValue()).writeString(clusterId);
     }
 
     /** Decodes the frame after its type byte. */
@@ -34,6 +40,7 @@ public record Welcome(
         List<ScopeRange> expandedScope = ScopeRange.decodeList(in);
         List<String> gateways = in.hasRemaining() ? Lists.decode(in, in::readString) : List.of();
         List<ScopeRange> scope = in.hasRemaining() ? ScopeRange.decodeList(in) : expandedScope;
-        return new Welcome(ledgers, principal, in.hasRemaining() ? TokenRole.decode(in) : role, scope, gateways);
+        TokenRole exactRole = in.hasRemaining() ? TokenRole.decode(in) : role;
+        return new Welcome(ledgers, principal, exactRole, scope, gateways, in.hasRemaining() ? in.readString() : "");
     }
 }

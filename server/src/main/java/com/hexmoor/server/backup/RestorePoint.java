@@ -48,6 +48,7 @@ public record RestorePoint(
                 .setNumber(Manifests.FIRST_NUMBER)
                 .setPosition(position)
                 .setTimeMillis(timeMillis)
+                .setLineage(source.getLineage())
                 .setOrigin(RestoreOrigin.newBuilder()
                         .setClusterId(source.getClusterId())
                         .setPosition(position)

@@ -4,7 +4,7 @@ import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.server.schema.LeaderState;
 import java.util.List;
 
-/** The most recent branches of a log, the oldest first. Two logs are equal through a position only if it is in the same branch of both. */
+/** The branches of a log, the oldest first. Two logs are equal through a position only if it is in the same branch of both. */
 public record LogBranches(List<Branch> branches) {
     private static final long NO_BRANCH_ID = -1;
 
@@ -26,20 +26,24 @@ public record LogBranches(List<Branch> branches) {
                 .toList();
     }
 
-    /** Returns the mark of position, or NONE if it precedes every branch. */
+    /** Returns the mark of position, or NONE for 0 and without branches. The first branch also has the positions before its start. */
     public HistoryMark createMark(long position) {
-        for (int index = branches.size() - 1; index >= 0; index--) {
-            if (branches.get(index).startPosition < position) {
+        for (int index = branches.size() - 1; index >= 0 && position > 0; index--) {
+            if (index == 0 || branches.get(index).startPosition < position) {
                 return new HistoryMark(position, branches.get(index).id);
             }
         }
         return HistoryMark.NONE;
     }
 
-    /** Returns whether this log has, or will have, another operation at the position of mark. */
+    /** Returns whether this log has, or will have, another operation at the position of mark, or cannot tell. */
     public boolean contradicts(HistoryMark mark) {
-        HistoryMark ownMark = createMark(mark.position());
-        return !ownMark.equals(HistoryMark.NONE) && !ownMark.equals(mark);
+        return mark.position() > 0 && !createMark(mark.position()).equals(mark);
+    }
+
+    /** Returns whether the operation after position would be the first of a branch that follows another. */
+    public boolean startsBranchAfter(long position) {
+        return branches.size() > 1 && branches.getLast().startPosition == position;
     }
 
     /**

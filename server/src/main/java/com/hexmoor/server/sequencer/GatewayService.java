@@ -172,6 +172,10 @@ final class GatewayService {
             if (sender != null && !sender.hasTokenUpdate) {
                 sender.tableChecksum = check.getTableChecksum();
             }
+            if (sender != null && proposer == null && !raft.isCurrent()) {
+                // Without a leader, only this tells the gateway the branch of the last committed positions.
+                sendLeaderState(sender);
+            }
             answerTokenCheck(link, check);
             return;
         }
@@ -337,7 +341,8 @@ final class GatewayService {
         if (isUnknown) {
             unconfirmedChecks.put(link, check);
         } else {
-            reply.setTableVersion(tokens.getVersion());
+            reply.setTableVersion(tokens.getVersion())
+                    .setBranchId(committedState.getLogBranches().getCurrentId());
             if (tokens.getVersion() > check.getTableVersion()) {
                 reply.setUpdate(TokenUpdates.createUpdate(tokens, check.getTableChecksum()));
             }

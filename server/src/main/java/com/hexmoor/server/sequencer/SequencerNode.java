@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.messages.AccountQuotas;
+import com.hexmoor.server.messages.GatewayProtocol;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
@@ -82,6 +83,7 @@ public final class SequencerNode implements Node {
     private boolean hasBeenCurrent;
 
     private long nextTransferNanos;
+    private long admissionStartNanos;
     private boolean isStopping;
     private long stopDeadlineNanos;
     private @Nullable Runnable onStopped;
@@ -395,6 +397,10 @@ public final class SequencerNode implements Node {
             // hold.
             boolean isRestart = !(hasBeenCurrent && raft.wasElectedByTrustedMajority());
             proposer = new Proposer(runtime, raft, log, hasher, state, isRestart);
+            boolean startsBranch = proposer.getState()
+                    .getLogBranches()
+                    .startsBranchAfter(proposer.getState().getPosition());
+            admissionStartNanos = runtime.getNanoTime() + (startsBranch ? GatewayProtocol.BRANCH_DELAY_NANOS : 0);
             catalog.setProposer(proposer);
             gateways.setProposer(proposer);
         }
@@ -416,6 +422,7 @@ public final class SequencerNode implements Node {
         gateways.setRefusedLedgers(retention.getRefusedLedgers(), retention.isIndexReserveExhausted());
         gateways.setAdmitting(hasSpace
                 && hasMemory
+                && nowNanos >= admissionStartNanos
                 && raft.hasHealthyQuorum()
                 && !isStopping
                 && isLogVerified()

@@ -73,7 +73,8 @@ class AccessControlTest {
                         "bank",
                         TokenRole.TRANSFER,
                         List.of(),
-                        List.of("127.0.0.1:0", "127.0.0.1:0")));
+                        List.of("127.0.0.1:0", "127.0.0.1:0"),
+                        fixture.cluster.getConfig().clusterId().toString()));
     }
 
     @Test

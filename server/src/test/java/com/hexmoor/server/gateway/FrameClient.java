@@ -8,6 +8,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameType;
+import com.hexmoor.protocol.frame.HistoryMark;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ReplyFrame;
 import com.hexmoor.protocol.frame.Request;
@@ -38,6 +39,7 @@ final class FrameClient implements ResultFrame.Handler {
     final Link link;
     final Map<Long, Result> results = new LinkedHashMap<>();
     final Map<Long, Reply> replies = new LinkedHashMap<>();
+    HistoryMark mark = HistoryMark.NONE;
     Welcome welcome;
     Reply.Failure goodbye;
     int resultFrameCount;
@@ -152,6 +154,7 @@ final class FrameClient implements ResultFrame.Handler {
         switch (type) {
             case FrameType.WELCOME -> welcome = Welcome.decode(frame);
             case FrameType.GOODBYE -> goodbye = Reply.Failure.decodeBody(frame);
+            case FrameType.HISTORY_MARK -> mark = HistoryMark.decode(frame);
             case FrameType.PONG -> pongCount++;
             case FrameType.RESUMED -> resumedCount++;
             case FrameType.RESULTS -> {

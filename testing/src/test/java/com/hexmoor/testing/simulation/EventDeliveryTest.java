@@ -134,6 +134,7 @@ class EventDeliveryTest {
         var scope = List.of(new ScopeRange(USD, 1L << 50, 1L << 50));
         Connection resolver =
                 connect((Reply.CreatedToken) sendAsAdmin(new Request.CreateToken("Aa", TokenRole.READ, scope)));
+        String resolverCursor = toPage(awaitReply(startRead(resolver, "", 0))).nextCursor();
         Instant until = Instant.parse("2200-01-01T00:00:00Z");
         long otherPosition = submitOperation(createPayment("EUR").withHold(until, "BB"));
         Hold hold = createPayment("EUR").withHold(until, "Aa");
@@ -144,7 +145,7 @@ class EventDeliveryTest {
             scheduler.runFor(20 * MILLISECOND);
         }
 
-        assertThat(toPage(awaitReply(startRead(resolver, firstCursor, 0))).events())
+        assertThat(toPage(awaitReply(startRead(resolver, resolverCursor, 0))).events())
                 .singleElement()
                 .extracting(Event::position, Event::operation, Event::entry)
                 .containsExactly(position, Transfer.of(hold.id()).withHold(until, "Aa"), null);
@@ -162,7 +163,9 @@ class EventDeliveryTest {
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,
                         failure -> assertThat(failure.message()).contains("gateway_event_reader_bytes"));
-        List<Reply> otherReplies = startRead(connect(createToken("other")), firstCursor, MAX_WAIT_MILLIS);
+        Connection other = connect(createToken("other"));
+        String otherCursor = toPage(awaitReply(startRead(other, "", 0))).nextCursor();
+        List<Reply> otherReplies = startRead(other, otherCursor, MAX_WAIT_MILLIS);
         scheduler.runFor(SECOND);
         long position = submitPayment("USD");
         scheduler.runFor(SECOND);
@@ -195,6 +198,34 @@ class EventDeliveryTest {
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.SEQUENCER_UNAVAILABLE));
+    }
+
+    @Test
+    void cursorContinuesOnlyWithTheSamePrincipalAndScope() {
+        var unscoped = (Reply.CreatedToken) sendAsAdmin(new Request.CreateToken("payee", TokenRole.READ, List.of()));
+
+        assertThat(List.of(unscoped, createToken("other")))
+                .allSatisfy(other -> assertThat(awaitReply(startRead(connect(other), firstCursor, 0)))
+                        .isInstanceOfSatisfying(
+                                Reply.Failure.class,
+                                failure -> assertThat(failure.message()).contains("another principal or scope")));
+        assertThat(awaitReply(startRead(connect(createToken("payee")), firstCursor, 0)))
+                .isInstanceOf(Reply.Events.class);
+    }
+
+    @Test
+    void gatewayThatIsCutOffDoesNotClaimToHaveCaughtUp() {
+        assertThat(readEvents(firstCursor, 100).caughtUp()).isTrue();
+        int gatewayIndex = gateway.getConfig().index();
+        cluster.context
+                .getCluster()
+                .getMachines()
+                .forEach(machine -> cluster.context
+                        .getCluster()
+                        .getNetwork()
+                        .block(machine.getConfig().index(), gatewayIndex));
+
+        assertThat(readEvents(firstCursor, 3000).caughtUp()).isFalse();
     }
 
     private Reply.CreatedToken createToken(String principal) {

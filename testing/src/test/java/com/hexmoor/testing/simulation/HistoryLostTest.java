@@ -16,12 +16,15 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,6 +96,44 @@ class HistoryLostTest {
     }
 
     @Test
+    void eventRaisesThePositionOfMonotonicReads() {
+        long position = submitPayment(client).position();
+        LibraryConnection reader = createClient();
+
+        sendRequest(reader, new Request.ReadEvents("", position, List.of(), 10, 0));
+
+        assertThat(reader.getHighestPosition()).isEqualTo(position);
+    }
+
+    @Test
+    void secondRestoreRefusesOnlyTheMarksThatTheFirstHasLost() {
+        var marks = new MarkCheck();
+        SimulationContext context = new StartedCluster(RestoredBackupTest.SETTINGS).context;
+        var ids = new IdGenerator(1);
+        ClusterRun run = ClusterRun.startCluster(context, ids);
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            run.requireFinished("the setup finishes");
+            run.context.getScheduler().runFor(10 * SECOND);
+            marks.recordMark(run.context);
+            var source = new SimulatedArchive(new SplittableRandom(1));
+            source.getObjects().putAll(run.stores.getCurrentStore().getObjects());
+            run.submitNewTransfer();
+            run.requireFinished("the transfer that is lost finishes");
+            marks.recordMark(run.context);
+
+            SimulatedCluster restored = SimulatedRestores.createCluster(
+                    2 + restoreCount, SimulatedRestores.readBackup(source), SimulatedRestores.createOptions(false));
+            restored.getScheduler().runFor(run.context.getScheduler().getNowNanos());
+            run = ClusterRun.startCluster(
+                    new SimulationContext(restored, Scenario.NO_FAULTS, run.context.getRandom()), ids);
+            run.submitNewTransfer();
+            run.requireFinished("the restored log passes the lost position");
+            run.resumeRestore(source);
+            marks.requireVerdicts(run.context, SimulatedRestores.findPosition(source));
+        }
+    }
+
+    @Test
     void clientThatSawNothingLostContinues() {
         submitPayment(client);
         Map<SimulatedMachine, SimulatedDisk> disks = copyDisks(false);
@@ -129,7 +170,7 @@ class HistoryLostTest {
         return ReplyMapper.createEventPage((Reply.Events) reply, cluster.context.getLedgers());
     }
 
-    private Connection createClient() {
+    private LibraryConnection createClient() {
         LibraryConnection connection;
         do {
             connection = new LibraryConnection(

@@ -107,6 +107,16 @@ class OldHistoryTest {
     }
 
     @Test
+    void firstReadOfEventsWaitsForASlowArchive() {
+        restartReplicas();
+        archive.setCallNanos(3 * SECOND / 10);
+
+        var page = (Reply.Events) send(new Request.ReadEvents("", 1100, List.of(), 1, 0));
+
+        assertThat(page.page().getRecordCount()).isOne();
+    }
+
+    @Test
     void cutoffIgnoresForeignNames() {
         var request = new Request.ReadTotals(1100, 0, "");
         Reply expected = send(request);

@@ -23,18 +23,19 @@ final class RecoveryProcedures {
             return;
         }
         ClusterRun run = firstRun;
+        var marks = new MarkCheck();
         for (int remaining = random.drawInt(1, MAX_PROCEDURE_COUNT); remaining > 0; remaining--) {
             Procedure procedure = remaining == 1 ? Procedure.RESTORE : random.pickElement(List.of(Procedure.values()));
             run.recordFault(procedure.name());
             switch (procedure) {
                 case STORE_CHANGE -> StoreChange.changeStore(run);
                 case ROLLBACK -> new ClusterRollback(run).rollBackDisks();
-                case RESTORE -> run = new RestoreCheck(run, false).restoreCluster();
+                case RESTORE -> run = new RestoreCheck(run, false, marks).restoreCluster();
             }
         }
         if (random.drawChance(EARLIER_POINT_PROBABILITY)) {
             run.recordFault("RESTORE_EARLIER_POINT");
-            new RestoreCheck(run, true).restoreCluster();
+            new RestoreCheck(run, true, marks).restoreCluster();
         }
     }
 }

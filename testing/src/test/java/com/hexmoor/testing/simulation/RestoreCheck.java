@@ -24,10 +24,12 @@ import java.util.UUID;
 final class RestoreCheck {
     private final ClusterRun old;
     private final boolean choosesPoint;
+    private final MarkCheck marks;
     private final RandomChoices random;
     private final SimulatedArchive source;
 
-    RestoreCheck(ClusterRun old, boolean choosesPoint) {
+    RestoreCheck(ClusterRun old, boolean choosesPoint, MarkCheck marks) {
+        this.marks = marks;
         this.choosesPoint = choosesPoint;
         this.old = old;
         random = old.context.getRandom();
@@ -37,10 +39,12 @@ final class RestoreCheck {
     /** The archive of old must hold its whole log. Returns the restored cluster, healed, idle and independent of old. */
     ClusterRun restoreCluster() {
         long archivedPosition = old.context.getHistory().getObservedPosition();
+        marks.recordMark(old.context);
         long trafficNanos = old.drawTrafficNanos();
         old.scheduleWithin(trafficNanos, () -> source.getObjects().putAll(old.copyUndamagedObjects()));
         old.runTrafficUnderFaults(trafficNanos);
         List<LogEntry> oldLog = old.auditCluster("a healed cluster finishes every operation");
+        marks.recordMark(old.context);
         if (random.drawChance(0.3)) {
             requireFence();
         }
@@ -79,6 +83,7 @@ final class RestoreCheck {
                 log.subList(0, position),
                 "a restore is a prefix",
                 () -> "position=" + position);
+        marks.requireVerdicts(restored.context, position);
         restored.requireBackup(log);
         return restored;
     }

@@ -33,7 +33,7 @@ public final class ClientConnection {
     @Nullable
     HistoryMark historyMark;
 
-    /** The highest position of a new operation among the unsent results. */
+    /** The highest position among the unsent results and replies. */
     long highestUnsentPosition;
 
     boolean awaitsHistoryCheck;

@@ -262,7 +262,8 @@ public final class ClientConnections {
                         token.principal(),
                         token.role(),
                         token.scope().ranges(),
-                        endpoints));
+                        endpoints,
+                        cluster.clusterId().toString()));
     }
 
     private static List<String> listEndpoints(ClusterConfig cluster) {

@@ -2,7 +2,6 @@ package com.hexmoor.server.gateway.connection;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.HistoryMark;
@@ -60,9 +59,7 @@ public final class ClientOutput {
         if (connection.unsentOutcomeCount++ == 0) {
             connection.firstOutcomeNanos = runtime.getNanoTime();
         }
-        if (position > connection.highestUnsentPosition && !Outcome.isDuplicate(outcome)) {
-            connection.highestUnsentPosition = position;
-        }
+        raiseMark(connection, position);
         prepareResults(connection).addOutcome(operationNumber, outcome, position, timeMillis);
     }
 
@@ -87,6 +84,7 @@ public final class ClientOutput {
     /** Sends reply at once, except that a small one with balances shares the next write of results. */
     public void sendReply(ClientConnection connection, long requestId, Reply reply) {
         metrics.countReply(reply);
+        raiseMark(connection, reply.position());
         new ReplyFrame(requestId, reply).encode(out.clear());
         if (reply instanceof Reply.Balances && connection.replies.getLength() + out.getLength() <= MAX_RETAINED_BYTES) {
             connection.replies.writeVarint(out.getLength()).writeBytes(out);
@@ -146,6 +144,16 @@ public final class ClientOutput {
     private void flushOutput(ClientConnection connection) {
         flushResults(connection);
         flushReplies(connection);
+    }
+
+    /** Every outcome and reply passes here, so the mark that precedes it covers position. The branch of position must be known. */
+    private static void raiseMark(ClientConnection connection, long position) {
+        connection.highestUnsentPosition = Math.max(connection.highestUnsentPosition, position);
+    }
+
+    /** Returns whether an outcome that a replica has reported at position may be added. */
+    public boolean canMarkPosition(long position) {
+        return history.tryAssignBranch(position);
     }
 
     /** A client whose own mark is lost or unchecked gets no later one, which would replace it. */

@@ -12,17 +12,25 @@ import org.jspecify.annotations.Nullable;
 
 /** For each ledger, the position through which a reader has had its events. Instances are immutable. */
 final class EventCursor {
+    /** The first cluster version whose gateways all parse a filter hash. */
+    static final int FILTER_HASH_VERSION = 5;
+
+    static final int NO_FILTER_HASH = 0;
+
     private static final int MAX_TEXT_LENGTH = 64 << 10;
 
-    /** Covers the positions as far as the leader had reported their branch, so that a reader detects a rollback. */
-    final HistoryMark mark;
+    private final HistoryMark mark;
 
     /** The position of each ledger beyond positions, such as one that is added later. */
     private final long startPosition;
 
     private final long[] positions;
 
-    private EventCursor(HistoryMark mark, long startPosition, long[] positions) {
+    /** See {@link Subscription#filterHash}. */
+    private final int filterHash;
+
+    private EventCursor(HistoryMark mark, long startPosition, long[] positions, int filterHash) {
+        this.filterHash = filterHash;
         this.mark = mark;
         this.startPosition = startPosition;
         this.positions = positions;
@@ -30,7 +38,7 @@ final class EventCursor {
 
     /** Returns the cursor whose first event is at or after firstPosition. */
     static EventCursor startAt(long firstPosition) {
-        return new EventCursor(HistoryMark.NONE, Math.max(0, firstPosition - 1), new long[0]);
+        return new EventCursor(HistoryMark.NONE, Math.max(0, firstPosition - 1), new long[0], NO_FILTER_HASH);
     }
 
     /** Returns null unless text is a result of {@link #formatText}. */
@@ -51,8 +59,9 @@ final class EventCursor {
                 positions[ledger] = position;
                 isValid &= position >= 0;
             }
+            int filterHash = in.getRemaining() > Integer.BYTES ? in.readInt() : NO_FILTER_HASH;
             isValid &= computeChecksum(bytes, in.getOffset()) == in.readInt() && !in.hasRemaining();
-            return isValid ? new EventCursor(mark, startPosition, positions) : null;
+            return isValid ? new EventCursor(mark, startPosition, positions, filterHash) : null;
         } catch (IllegalArgumentException | MalformedDataException _) {
             return null;
         }
@@ -67,6 +76,9 @@ final class EventCursor {
             out.writeSignedVarint(position - previousPosition);
             previousPosition = position;
         }
+        if (filterHash != NO_FILTER_HASH) {
+            out.writeInt(filterHash);
+        }
         out.writeInt(computeChecksum(out.getArray(), out.getLength()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toByteArray());
     }
@@ -78,14 +90,24 @@ final class EventCursor {
         return copy;
     }
 
+    /** Returns whether this cursor may have passed events of subscription without returning them. */
+    boolean hasOtherFilter(Subscription subscription) {
+        return filterHash != NO_FILTER_HASH && filterHash != subscription.filterHash;
+    }
+
     long getHighestPosition() {
         return findMaximum(positions);
     }
 
+    /** Returns the mark that the log must include, or NONE if the cursor is from no page. Release 3.0.0 stored a lower one. */
+    HistoryMark getMark() {
+        return positions.length == 0 ? HistoryMark.NONE : new HistoryMark(getHighestPosition(), mark.branchId());
+    }
+
     /** Returns the cursor at newPositions, which the caller must not change afterwards. */
-    EventCursor advanceTo(long[] newPositions, KnownHistory history) {
-        HistoryMark newMark = history.createMarkThrough(findMaximum(newPositions));
-        return new EventCursor(newMark.position() > mark.position() ? newMark : mark, startPosition, newPositions);
+    EventCursor advanceTo(long[] newPositions, KnownHistory history, int newFilterHash) {
+        return new EventCursor(
+                history.createMarkAt(findMaximum(newPositions)), startPosition, newPositions, newFilterHash);
     }
 
     private long findMaximum(long[] ledgerPositions) {
@@ -96,7 +118,7 @@ final class EventCursor {
         return maximum;
     }
 
-    private static int computeChecksum(byte[] bytes, int length) {
+    static int computeChecksum(byte[] bytes, int length) {
         var crc = new CRC32C();
         crc.update(bytes, 0, length);
         return (int) crc.getValue();

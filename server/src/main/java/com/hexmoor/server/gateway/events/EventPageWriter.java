@@ -140,7 +140,13 @@ final class EventPageWriter {
 
     Reply.Events buildReply(EventCursor nextCursor, boolean isCaughtUp, List<Integer> unavailableLedgers) {
         return new Reply.Events(
-                principals, page.buildPage(), redactedIndexes, nextCursor.formatText(), isCaughtUp, unavailableLedgers);
+                principals,
+                page.buildPage(),
+                redactedIndexes,
+                nextCursor.formatText(),
+                isCaughtUp,
+                unavailableLedgers,
+                nextCursor.getHighestPosition());
     }
 
     /** An opening or an update has only the values of an account in the scope, which the token may read. No lookup finds a resolution. */

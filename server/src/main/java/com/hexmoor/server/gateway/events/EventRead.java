@@ -5,6 +5,7 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.read.PendingCall;
+import com.hexmoor.server.gateway.sequencing.KnownHistory;
 import com.hexmoor.server.rpc.FairQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,9 @@ final class EventRead implements EventTurn {
 
     /** A reply precedes the call's deadline by this much, or by a quarter of its timeout. */
     private static final long DEADLINE_MARGIN_NANOS = 1_000_000_000;
+
+    /** A gateway that no sequencer has confirmed for this long, as in a partition or a fenced cluster, does not know the log's end. */
+    private static final long MAX_CONFIRMATION_AGE_NANOS = 2_000_000_000;
 
     private static final long NAME_RETRY_NANOS = 20_000_000;
 
@@ -281,7 +285,8 @@ final class EventRead implements EventTurn {
     }
 
     private void sendPage(EventPageWriter writer) {
-        boolean isCaughtUp = true;
+        KnownHistory log = context.sequencer().getHistory();
+        boolean isCaughtUp = !waitsForEvents || log.getBranchLeaseAgeNanos() < MAX_CONFIRMATION_AGE_NANOS;
         var unavailableLedgers = new ArrayList<Integer>();
         for (int ledger = ledgers.nextSetBit(0); ledger >= 0; ledger = ledgers.nextSetBit(ledger + 1)) {
             if (positions[ledger] < targetPosition) {
@@ -293,8 +298,12 @@ final class EventRead implements EventTurn {
         }
         context.metrics().pageCount++;
         context.metrics().eventCount += writer.getEventCount();
-        EventCursor nextCursor =
-                firstCursor.advanceTo(positions, context.sequencer().getHistory());
+        EventCursor nextCursor = firstCursor.advanceTo(
+                positions,
+                log,
+                context.runtime().getCluster().layout().clusterVersion() >= EventCursor.FILTER_HASH_VERSION
+                        ? subscription.filterHash
+                        : EventCursor.NO_FILTER_HASH);
         call.sendReply(writer.buildReply(nextCursor, isCaughtUp, unavailableLedgers));
     }
 

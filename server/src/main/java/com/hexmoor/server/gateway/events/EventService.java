@@ -115,7 +115,7 @@ public final class EventService {
             return;
         }
         call.addCleanup(() -> context.budget().release(principal, byteCount));
-        HistoryChecks.checkMark(context.sequencer(), cursor.mark, refusal -> {
+        HistoryChecks.checkMark(context.sequencer(), cursor.getMark(), refusal -> {
             if (refusal != null) {
                 call.sendReply(refusal);
             } else {
@@ -213,6 +213,12 @@ public final class EventService {
         Subscription subscription = findOrAddSubscription(call.getToken());
         if (subscription == null) {
             call.sendReply(OVERLOADED);
+            return;
+        }
+        if (cursor.hasOtherFilter(subscription)) {
+            call.sendFailure(
+                    ErrorCode.INVALID_REQUEST,
+                    "the cursor is from a token with another principal or scope, and could skip events; start again with from");
             return;
         }
         var read = new EventRead(context, feeds, subscription, call, request, cursor, targetPosition);

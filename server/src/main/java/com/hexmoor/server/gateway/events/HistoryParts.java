@@ -23,15 +23,22 @@ final class HistoryParts {
     private static final long RETRY_DELAY_NANOS = 250_000_000;
 
     private static final class Part {
+        final LedgerFeed feed;
+        final long startNanos;
         long reservedBytes;
 
-        /** Until this time a pending query delays the page, and a failed one is not repeated. */
+        /** Until this time a failed query is not repeated. */
         long deadlineNanos;
 
         boolean hasFailed;
 
         @Nullable
         EventChunk chunk;
+
+        Part(LedgerFeed feed, long startNanos) {
+            this.feed = feed;
+            this.startNanos = startNanos;
+        }
     }
 
     private final EventContext context;
@@ -83,7 +90,11 @@ final class HistoryParts {
             return endNanos;
         }
         for (Part part : partsByLedger.values()) {
-            endNanos = part.chunk == null && !part.hasFailed ? Math.max(endNanos, part.deadlineNanos) : endNanos;
+            // A new feed gets its first answer after the query has started.
+            long waitNanos =
+                    part.feed.isHistoryReadable() ? maxWaitNanos : Math.min(maxWaitNanos, UNCONFIRMED_WAIT_NANOS);
+            endNanos =
+                    part.chunk == null && !part.hasFailed ? Math.max(endNanos, part.startNanos + waitNanos) : endNanos;
         }
         return endNanos;
     }
@@ -119,13 +130,11 @@ final class HistoryParts {
 
     /** Asks for the records of subscription from after afterPosition to the ring of feed. Returns false if the principal lacks the memory. */
     boolean requestPart(int ledger, LedgerFeed feed, Subscription subscription, long afterPosition, int partBytes) {
-        var part = new Part();
+        var part = new Part(feed, context.runtime().getNanoTime());
         part.reservedBytes = (long) EXPANSION_FACTOR * partBytes;
         if (!context.budget().tryAcquire(getPrincipal(), part.reservedBytes)) {
             return false;
         }
-        part.deadlineNanos = context.runtime().getNanoTime()
-                + (feed.isHistoryReadable() ? maxWaitNanos : Math.min(maxWaitNanos, UNCONFIRMED_WAIT_NANOS));
         partsByLedger.put(ledger, part);
         context.metrics().historyQueryCount++;
         context.queries()

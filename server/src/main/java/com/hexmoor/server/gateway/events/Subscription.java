@@ -1,11 +1,13 @@
 package com.hexmoor.server.gateway.events;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.messages.AccountRanges;
 import com.hexmoor.server.messages.ResolverKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /** What a gateway caches for a token that has recently read events: its scope by ledger, and where that last matched. */
@@ -18,6 +20,9 @@ final class Subscription {
     final AccountRanges[] accountsByLedger;
 
     final List<Long> resolverKeys;
+
+    /** A hash of the principal and the scope, which select the events. It is never {@link EventCursor#NO_FILTER_HASH}. */
+    final int filterHash;
 
     /** For each ledger, a position after which its feed has had no record for this token. */
     final long[] lastMatchPositions;
@@ -36,6 +41,20 @@ final class Subscription {
                 ledger -> AccountRanges.fromScope(token.scope().ranges(), ledger));
         resolverKeys = ResolverKeys.listKeys(token.principal(), token.principalNumber());
         lastMatchPositions = new long[ledgerCount];
+        filterHash = computeFilterHash(token);
+    }
+
+    /** The order of the ranges does not matter. */
+    private static int computeFilterHash(Token token) {
+        var out = new ByteWriter().writeString(token.principal());
+        ScopeRange.encodeList(
+                token.scope().ranges().stream()
+                        .sorted(Comparator.comparingInt(ScopeRange::ledger)
+                                .thenComparingLong(ScopeRange::firstAccount)
+                                .thenComparingLong(ScopeRange::lastAccount))
+                        .toList(),
+                out);
+        return EventCursor.computeChecksum(out.getArray(), out.getLength()) | 1;
     }
 
     /** Returns an upper bound on the memory of a subscription of token, with its entries in the feeds' indexes. */

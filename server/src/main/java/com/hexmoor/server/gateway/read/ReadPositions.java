@@ -10,6 +10,7 @@ import com.hexmoor.server.gateway.sequencing.HistoryChecks;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.gateway.submission.OutcomeTracker;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -73,6 +74,28 @@ public final class ReadPositions {
                 call.sendFailure(ErrorCode.INVALID_REQUEST, message);
             }
         });
+    }
+
+    /** Returns whether the branch of the position of reply is known. A chunk is sent only to a leader whose branches are known. */
+    boolean canMarkReply(Reply reply) {
+        return reply.position() <= tracker.getHighestPosition()
+                || sequencer.getHistory().tryAssignBranch(reply.position());
+    }
+
+    /** Passes onReply reply once the leader has confirmed that its position is in the known branches, or else a failure. */
+    void confirmBranch(Reply reply, Consumer<Reply> onReply) {
+        HistoryMark mark = sequencer.getHistory().createMarkAt(reply.position());
+        // Resolutions may have taken effect, so their failure must not be a refusal.
+        ErrorCode code = reply instanceof Reply.Resolutions ? ErrorCode.TIMEOUT : ErrorCode.SEQUENCER_UNAVAILABLE;
+        HistoryChecks.checkMark(
+                sequencer,
+                mark,
+                refusal -> onReply.accept(
+                        refusal == null
+                                ? reply
+                                : new Reply.Failure(
+                                        code,
+                                        "no sequencer confirms the log's branch at position=" + reply.position())));
     }
 
     /** Answers call with the position of mark if the log includes it, and otherwise fails it. */

@@ -129,8 +129,15 @@ public final class RequestHandler {
             return;
         }
         var call = new PendingCall(connection, timeoutMillis, runtime.getNanoTime(), timers, reply -> {
-            permits.releasePermits(connection, kind, permitCount);
-            onReply.accept(reply);
+            if (positions.canMarkReply(reply)) {
+                permits.releasePermits(connection, kind, permitCount);
+                onReply.accept(reply);
+            } else {
+                positions.confirmBranch(reply, confirmed -> {
+                    permits.releasePermits(connection, kind, permitCount);
+                    onReply.accept(confirmed);
+                });
+            }
         });
         routeRequest(call, request);
     }

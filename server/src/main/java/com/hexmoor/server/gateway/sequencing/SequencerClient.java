@@ -25,6 +25,7 @@ import com.hexmoor.server.schema.ChunkRefused;
 import com.hexmoor.server.schema.GatewayHello;
 import com.hexmoor.server.schema.LeaderState;
 import com.hexmoor.server.schema.TokenTableUpdate;
+import com.hexmoor.server.schema.TokenVersion;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +84,7 @@ public final class SequencerClient {
     private final ChunkQueue chunks;
     private final TokenCache tokens;
     private final ReadIndexRequests reads = new ReadIndexRequests();
-    private final KnownHistory history = new KnownHistory();
+    private final KnownHistory history;
     private final ByteWriter out = new ByteWriter();
 
     private @Nullable Layout layout;
@@ -106,6 +107,7 @@ public final class SequencerClient {
         this.runtime = runtime;
         this.session = session;
         this.listener = listener;
+        history = new KnownHistory(runtime::getNanoTime);
         copier = new ChunkCopier(runtime, peerLinks);
         chunks = new ChunkQueue(session, copier);
         tokens = new TokenCache(listener::onTokenTableChanged);
@@ -232,7 +234,7 @@ public final class SequencerClient {
     /** Handles a message whose first byte, type, has already been read. */
     public void onMessage(Link link, MessageType type, ByteReader message) {
         if (type == MessageType.TOKEN_VERSION) {
-            tokens.onTokenVersion(message);
+            onTokenVersion(link, SchemaMessages.parseBody(TokenVersion.parser(), message));
             return;
         }
         if (type == MessageType.LEADER_STATE) {
@@ -303,12 +305,23 @@ public final class SequencerClient {
         }
     }
 
+    /** A leader of release 3.0.0 names no branch, but reports each new one earlier on its link. */
+    private void onTokenVersion(Link link, TokenVersion reply) {
+        tokens.onTokenVersion(reply);
+        if (reply.hasTableVersion()
+                && (link.equals(leaderLink) || reply.getBranchId() == history.getCurrentBranchId())) {
+            history.renewBranchLease(reply.getCheckNanos());
+        }
+    }
+
     private void onLeaderState(Link link, LeaderState state) {
         long term = state.getTerm();
         long epoch = state.getAdmissionEpoch();
         boolean isCurrent = link.equals(leaderLink);
         if (!state.getIsLeader()) {
             leaderLink = isCurrent ? null : leaderLink;
+            history.recordFollowerCommit(
+                    LogBranches.fromProto(state.getBranchesList()).createMark(state.getCommittedPosition()));
             return;
         }
         if (term < leaderTerm) {

@@ -1,6 +1,5 @@
 package com.hexmoor.server.gateway.sequencing;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.messages.SchemaMessages;
@@ -83,8 +82,7 @@ final class TokenCache {
     }
 
     /** A confirmation counts from when its check was sent, so an answer that waited out a pause extends nothing. */
-    void onTokenVersion(ByteReader message) {
-        TokenVersion reply = SchemaMessages.parseBody(TokenVersion.parser(), message);
+    void onTokenVersion(TokenVersion reply) {
         long checkNanos = reply.getCheckNanos();
         long version = reply.getTableVersion();
         answeredNanos = Math.max(answeredNanos, checkNanos);

@@ -247,9 +247,9 @@ public final class RetryFilter {
         return true;
     }
 
-    /** Without a lease, only the sequencer can tell whether the token is still valid. */
+    /** Without a lease, only the sequencer can tell whether the token is still valid, and the branch of a new position. */
     private boolean tryAnswerDuplicate(ClientConnection connection, long operationNumber, RetryLookup lookup) {
-        if (lookup.getState() != State.DUPLICATE || !lease.isValid()) {
+        if (lookup.getState() != State.DUPLICATE || !lease.isValid() || !output.canMarkPosition(lookup.getPosition())) {
             return false;
         }
         connection.retryScore.addOldRetry();

@@ -1,8 +1,10 @@
 package com.hexmoor.server.sequencer.archive;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.FixedSettings;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.manifest.StoreId;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -97,6 +99,7 @@ final class ManifestBuilder {
             SequencerState state, ClusterConfig cluster, Map<Integer, RootReportProto> newRoots) {
         Manifest.Builder content = Manifests.createBuilder(cluster, state.getTokens(), state.getAdminTokenHashes())
                 .setLogId(state.getLogId())
+                .setLineage(SchemaMessages.toField(state.getLineage().encode(new ByteWriter())))
                 .setPosition(state.getPosition())
                 .setTimeMillis(state.getTimeMillis())
                 .setLoggedLayoutVersion(state.getLayoutVersion());

@@ -375,12 +375,7 @@ public final class Proposer {
     }
 
     private LogLineage createLineage(boolean isNewLog) {
-        if (isNewLog) {
-            return LogLineage.createRoot(state.getPosition(), runtime.getRandom());
-        }
-        return hasStartedBranch
-                ? state.getLineage().addBranch(state.getPosition(), runtime.getRandom())
-                : state.getLineage();
+        return isNewLog || hasStartedBranch ? state.createNextLineage(runtime.getRandom()) : state.getLineage();
     }
 
     private void appendNoOp(long logId, long restartTerm, LogLineage lineage, @Nullable FixedSettings settings) {

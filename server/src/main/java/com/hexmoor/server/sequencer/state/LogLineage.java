@@ -9,24 +9,18 @@ import java.util.stream.Stream;
 
 /**
  * The branches of a log, the oldest first. The first leader after a restart of the sequencers starts one, because the disks
- * may be old copies. Two logs with the same id are equal through a position only if it is in the same branch of both. The branch of a
- * position is unknown if an earlier build wrote it, or if it precedes the last MAX_BRANCH_COUNT branches.
+ * may be old copies. Two logs with the same id are equal through a position only if it is in the same branch of both. No branch
+ * with positions is ever dropped, and a restore inherits them, so a history mark of any age can be checked. The first branch also stands
+ * for the positions before its start, whose branches an earlier release did not record.
  */
 public record LogLineage(List<Branch> branches) {
     public static final LogLineage EMPTY = new LogLineage(List.of());
-
-    static final int MAX_BRANCH_COUNT = 256;
 
     /** The id of the first branch of a log that an earlier release created. */
     private static final long ROOT_ID = 1;
 
     /** Has the positions after startPosition, through the startPosition of the next branch. */
     public record Branch(long id, long startPosition) {}
-
-    /** Returns the lineage of a new log. Its random id tells it from a restored cluster's source, and from any other log. */
-    public static LogLineage createRoot(long startPosition, RandomGenerator random) {
-        return EMPTY.addBranch(startPosition, random);
-    }
 
     /** Returns EMPTY at the end of in, where the data of an earlier build stops. An unused varint for each branch follows the branches. */
     public static LogLineage decode(ByteReader in) {
@@ -47,13 +41,14 @@ public record LogLineage(List<Branch> branches) {
         return out;
     }
 
-    /** Returns this lineage with a new branch after startPosition, which replaces a last branch without positions. */
+    /** Returns this lineage through startPosition, followed by a new branch. Its random id tells this log from any other. */
     public LogLineage addBranch(long startPosition, RandomGenerator random) {
-        List<Branch> extended = Stream.concat(
-                        branches.stream().filter(branch -> branch.startPosition < startPosition),
+        return new LogLineage(Stream.concat(
+                        branches.stream()
+                                .filter(branch -> startPosition
+                                        > (branch.equals(branches.getFirst()) ? 0 : branch.startPosition)),
                         Stream.of(new Branch(random.nextLong(ROOT_ID + 1, Long.MAX_VALUE), startPosition)))
-                .toList();
-        return new LogLineage(extended.subList(Math.max(0, extended.size() - MAX_BRANCH_COUNT), extended.size()));
+                .toList());
     }
 
     LogBranches toLogBranches() {

@@ -14,12 +14,14 @@ import com.hexmoor.server.messages.Batch;
 import com.hexmoor.server.messages.LogBranches;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.Placement;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.sequencer.log.LogEntry;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +116,16 @@ public final class SequencerState {
 
     public LogLineage getLineage() {
         return lineage;
+    }
+
+    /** Returns the lineage with a new branch after the log's end. A restored log continues the lineage of its initial manifest. */
+    public LogLineage createNextLineage(RandomGenerator random) {
+        Manifest manifest = catalog.getManifest();
+        boolean inheritsLineage =
+                lineage.equals(LogLineage.EMPTY) && manifest.getLogId() == 0 && manifest.getPosition() == getPosition();
+        LogLineage base =
+                inheritsLineage ? LogLineage.decode(SchemaMessages.readField(manifest.getLineage())) : lineage;
+        return base.addBranch(getPosition(), random);
     }
 
     /** Returns null until a leader has recorded the values that a replica with data uses. */

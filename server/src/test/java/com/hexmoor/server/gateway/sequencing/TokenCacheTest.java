@@ -2,7 +2,6 @@ package com.hexmoor.server.gateway.sequencing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
@@ -26,7 +25,7 @@ class TokenCacheTest {
                 .setUpdate(
                         TokenUpdates.createUpdate(createTable(3), createTable(1).getChecksum()))
                 .build();
-        cache.onTokenVersion(new ByteReader(reply.toByteArray()));
+        cache.onTokenVersion(reply);
         cache.onLeaderUpdate(TokenUpdates.createUpdate(createTable(2), 0));
         cache.onLeaderUpdate(TokenUpdates.createUpdate(createTable(1), 0));
 
