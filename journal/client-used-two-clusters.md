@@ -7,8 +7,9 @@
 **Cause.** Nothing told a client which cluster a gateway belongs to.
 
 **Fix.** `WELCOME` has the cluster id. The Java client keeps the first, and sends no call to a gateway with another.
-A new process has no first id, so `restore` must also refuse `--keep-authority` while the source is unfenced.
+Over HTTP the id is the header `Hexmoor-Cluster`, which the Python client returns, and which the gateway checks before the request has any effect.
+A client without a first reply has no id, so `restore` also refuses `--keep-authority` while the source is unfenced.
 
 **Cost.** A running client no longer follows a restore at the same addresses. It gets `history_lost`, as it did if it had seen a lost position.
 
-**Test.** `ClientSessionTest.sendsNothingToAGatewayOfAnotherCluster`.
+**Tests.** `ClientSessionTest.sendsNothingToAGatewayOfAnotherCluster` and `test_client_submits_nothing_to_a_second_cluster`.

@@ -15,6 +15,8 @@ class Proxy(ThreadingHTTPServer):
         self.upstream = upstream
         self.actions = actions
         self.bodies = []
+        self.event_page = None
+        self.event_read_count = 0
         self.stopped = threading.Event()
         if tls_context is not None:
             self.socket = tls_context.wrap_socket(self.socket, server_side=True)
@@ -29,7 +31,11 @@ class Proxy(ThreadingHTTPServer):
 
 class _Handler(BaseHTTPRequestHandler):
     def do_GET(self):
-        self.write_response(200, b"ready")
+        if self.path.startswith("/v1/events"):
+            self.server.event_read_count += 1
+            self.write_response(200, json.dumps(self.server.event_page).encode())
+        else:
+            self.write_response(200, b"ready")
 
     def do_POST(self):
         self.body = self.rfile.read(int(self.headers["Content-Length"]))
@@ -40,11 +46,13 @@ class _Handler(BaseHTTPRequestHandler):
     def call_upstream(self):
         # The gateway gets a long timeout, so that only the action decides how the attempt ends.
         url = f"{self.server.upstream}{self.path.partition('?')[0]}?timeout_ms=120000"
-        headers = {"Authorization": self.headers["Authorization"]}
+        headers = {name: self.headers[name] for name in ("Authorization", "Hexmoor-Cluster") if name in self.headers}
         return httpx.post(url, headers=headers, content=self.body, timeout=130, trust_env=False)
 
-    def write_response(self, status, body):
+    def write_response(self, status, body, headers=()):
         self.send_response(status)
+        for name, value in headers:
+            self.send_header(name, value)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
@@ -56,6 +64,15 @@ class _Handler(BaseHTTPRequestHandler):
 def forward_request(handler):
     response = handler.call_upstream()
     handler.write_response(response.status_code, response.content)
+
+
+def answer_as_cluster(cluster_id):
+    def action(handler):
+        response = handler.call_upstream()
+        headers = [("Hexmoor-History", response.headers["Hexmoor-History"]), ("Hexmoor-Cluster", cluster_id)]
+        handler.write_response(response.status_code, response.content, headers)
+
+    return action
 
 
 def drop_response(handler):

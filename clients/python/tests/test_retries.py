@@ -7,7 +7,15 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from conftest import TIMEOUT_SECONDS
 from payments import create_transfer, read_balances
-from proxy import drop_response, forward_request, refuse_operations, refuse_request, replace_response, stall_response
+from proxy import (
+    answer_as_cluster,
+    drop_response,
+    forward_request,
+    refuse_operations,
+    refuse_request,
+    replace_response,
+    stall_response,
+)
 
 from hexmoor import Client, HexmoorError
 
@@ -66,6 +74,34 @@ def test_gateway_that_reaches_no_ledger_is_left(cluster, start_proxy, accounts):
     with Client([first.url, second.url], cluster.config.token, timeout_seconds=TIMEOUT_SECONDS) as client:
         assert client.submit([create_transfer(*accounts, 10)])[0].status == "committed"
     assert first.bodies and second.bodies
+
+
+def test_client_submits_nothing_to_a_second_cluster(cluster, admin, start_proxy, accounts):
+    proxy = start_proxy(answer_as_cluster("00000000-0000-0000-0000-000000000001"), forward_request)
+    with Client([proxy.url], cluster.config.token, timeout_seconds=TIMEOUT_SECONDS) as client:
+        assert client.submit([create_transfer(*accounts, 10)])[0].status == "committed"
+        [result] = client.submit([create_transfer(*accounts, 10)])
+    assert (result.status, result.code) == ("refused", "history_lost")
+    assert read_balances(admin, *accounts) == [90, 10]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_counts"),
+    [
+        ({"caught_up": True, "next_cursor": "first"}, [0, 2]),
+        ({"caught_up": False, "next_cursor": "later"}, [0, 2]),
+        ({"caught_up": False, "next_cursor": "first"}, [1, 1]),
+        ({"caught_up": False, "next_cursor": "later", "unavailable_ledgers": ["USD"]}, [1, 1]),
+    ],
+)
+def test_gateway_with_stalled_events_is_left(start_proxy, fields, expected_counts):
+    proxies = [start_proxy(), start_proxy()]
+    for proxy in proxies:
+        proxy.event_page = {"events": [], **fields}
+    with Client([proxy.url for proxy in proxies], "token", timeout_seconds=TIMEOUT_SECONDS) as client:
+        client.read_events("first")
+        client.read_events("first")
+    assert sorted(proxy.event_read_count for proxy in proxies) == expected_counts
 
 
 def test_stopping_gateway_is_left(cluster, start_proxy, accounts):

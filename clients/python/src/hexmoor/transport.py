@@ -1,4 +1,4 @@
-"""Sends single attempts, and tracks the history mark."""
+"""Sends single attempts, and tracks the cluster id and the history mark."""
 
 import ipaddress
 import math
@@ -13,10 +13,11 @@ import httpx
 
 from hexmoor.errors import HexmoorError
 from hexmoor.pool import ConnectionPool
-from hexmoor.replies import Json, Result
+from hexmoor.replies import EventPage, Json, Result
 from hexmoor.selector import GatewaySelector
 
 _HISTORY_HEADER = "Hexmoor-History"
+_CLUSTER_HEADER = "Hexmoor-Cluster"
 _HISTORY_MARK = re.compile(r"[0-9]+-[0-9a-f]{16}")
 REPLY_MARGIN_SECONDS = 0.5
 _SHUTDOWN_MESSAGE = "the gateway is shutting down"
@@ -51,6 +52,7 @@ class Transport:
         self._authorization = f"Bearer {token.strip()}"
         self._ca_file = ca_file
         self._state = _ProcessState(self._urls, ca_file)
+        self._cluster_id: str | None = None
         self.history_mark = history_mark
 
     @property
@@ -80,6 +82,8 @@ class Transport:
         headers = {"Authorization": self._authorization, "Content-Type": "application/json"}
         if self.history_mark is not None:
             headers[_HISTORY_HEADER] = self.history_mark
+        if self._cluster_id is not None:
+            headers[_CLUSTER_HEADER] = self._cluster_id
         attempt_seconds = timeout_seconds + REPLY_MARGIN_SECONDS
         try:
             response = (
@@ -105,11 +109,13 @@ class Transport:
             was_sent = not isinstance(error, _UNSENT_ERRORS)
             raise HexmoorError("gateway_unavailable", f"{endpoint}: {error!r}", may_have_effect=was_sent) from error
         except HexmoorError as error:
-            if error.may_have_effect:
+            if error.may_have_effect or error.code == "history_lost":
                 self.selector.report_failure(endpoint)
             raise
-        self._record_history_mark(response.headers.get(_HISTORY_HEADER, ""))
-        if isinstance(reply, list) and _needs_failover(reply):
+        self._record_history(response.headers)
+        if (isinstance(reply, list) and _needs_failover(reply)) or (
+            isinstance(reply, EventPage) and _is_stalled(reply, parameters.get("cursor"))
+        ):
             self.selector.report_failure(endpoint)
         return reply
 
@@ -124,10 +130,13 @@ class Transport:
             self._state = state
         return state
 
-    def _record_history_mark(self, mark: str) -> None:
+    def _record_history(self, headers: httpx.Headers) -> None:
+        """Keep the first cluster id, because an id can commit once in each cluster, and the highest mark."""
+        mark = headers.get(_HISTORY_HEADER, "")
         if not _HISTORY_MARK.fullmatch(mark):
             return
         with self._get_state().mark_lock:
+            self._cluster_id = self._cluster_id or headers.get(_CLUSTER_HEADER)
             if self.history_mark is None or _parse_position(mark) > _parse_position(self.history_mark):
                 self.history_mark = mark
 
@@ -140,6 +149,11 @@ def _needs_failover(results: list[Result]) -> bool:
         or not codes.isdisjoint({"sequencer_unavailable", "timeout"})
         or any(result.message == _SHUTDOWN_MESSAGE for result in results)
     )
+
+
+def _is_stalled(page: EventPage, cursor: str | int | None) -> bool:
+    """Return whether `page` may be from a gateway that cannot read further, or cannot tell where the log ends."""
+    return not page.events and not page.caught_up and (bool(page.unavailable_ledgers) or page.next_cursor == cursor)
 
 
 def _parse_position(history_mark: str) -> int:

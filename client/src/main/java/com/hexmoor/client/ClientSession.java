@@ -48,6 +48,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     private volatile LedgerCodes ledgers = new LedgerCodes(List.of());
     private volatile String principal = "";
+    private volatile String clusterId = "";
     private volatile List<ScopeRange> scope = List.of();
     private volatile long highestPosition;
     private volatile HistoryMark historyMark = HistoryMark.NONE;
@@ -84,6 +85,10 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     String getPrincipal() {
         return principal;
+    }
+
+    String getClusterId() {
+        return clusterId;
     }
 
     List<ScopeRange> getScope() {
@@ -179,6 +184,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     public void onConnected(Welcome welcome) {
         nowNanos = clock.getAsLong();
         principal = welcome.principal();
+        clusterId = connector.getClusterId();
         scope = List.copyOf(welcome.scope());
         connectedNanos = nowNanos;
         resendDeadlineNanos = nowNanos;

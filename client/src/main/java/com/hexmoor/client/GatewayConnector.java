@@ -126,6 +126,10 @@ final class GatewayConnector implements GatewayConnection.Owner {
         concurrentHandshakeCount = Math.min(MAX_CONCURRENT_HANDSHAKES, getGatewayCount());
     }
 
+    String getClusterId() {
+        return clusterId;
+    }
+
     boolean isConnected() {
         return current != null;
     }

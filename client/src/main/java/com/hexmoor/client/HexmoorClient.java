@@ -146,6 +146,11 @@ public final class HexmoorClient implements AutoCloseable {
         return dispatcher.getSession().getHistoryMark();
     }
 
+    /** Returns the id of the only cluster that this client uses. It is empty while the gateways are of release 3.0.0 or earlier. */
+    public String getClusterId() {
+        return dispatcher.getSession().getClusterId();
+    }
+
     /** Completes if the cluster has the history through mark, and fails with history_lost otherwise. */
     public CompletableFuture<Void> checkHistory(HistoryMark mark) {
         return sendRequest(new Request.CheckHistory(mark), Reply.Position.class).thenAccept(reply -> {});

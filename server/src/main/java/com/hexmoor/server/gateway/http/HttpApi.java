@@ -93,8 +93,17 @@ public final class HttpApi implements HttpRoutes {
         return CompletableFuture.completedFuture(HttpResponses.describeMethods(method, allowedMethods));
     }
 
-    /** Runs route unless the cluster has lost the history in the request's header, and adds the current mark to its response. */
+    /** Runs route unless the request's headers name another cluster or lost history, and adds the cluster id and the mark to its response. */
     private static CompletableFuture<FullHttpResponse> handleAfterHistoryCheck(Route route, ApiRequest request) {
+        String clusterId = request.client().getClusterId();
+        for (String expectedId : request.exchange().getRequest().headers().getAll(HttpResponses.CLUSTER_HEADER)) {
+            if (!expectedId.isEmpty() && !expectedId.equalsIgnoreCase(clusterId)) {
+                throw new HexmoorException(
+                        ResultCode.HISTORY_LOST,
+                        "this gateway has cluster_id=" + clusterId + ", but " + HttpResponses.CLUSTER_HEADER + " is "
+                                + Texts.quote(expectedId) + "; after a restore, reconcile and create a new client");
+            }
+        }
         HistoryMark mark =
                 parseHistoryMark(request.exchange().getRequest().headers().getAll(HISTORY_HEADER));
         CompletableFuture<FullHttpResponse> handled = mark.equals(HistoryMark.NONE)
@@ -104,7 +113,8 @@ public final class HttpApi implements HttpRoutes {
                         .thenCompose(_ -> route.handler().handle(request));
         return handled.thenApply(response -> {
             response.headers()
-                    .set(HISTORY_HEADER, request.client().getHistoryMark().toString());
+                    .set(HISTORY_HEADER, request.client().getHistoryMark().toString())
+                    .set(HttpResponses.CLUSTER_HEADER, clusterId);
             return response;
         });
     }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builders of complete HTTP responses. */
 public final class HttpResponses {
+    /** Carries the cluster id. A request that returns it has no effect on another cluster. */
+    public static final String CLUSTER_HEADER = "Hexmoor-Cluster";
+
     private HttpResponses() {}
 
     public static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, byte[] body) {

@@ -33,6 +33,7 @@ final class RequestHeaders extends DefaultHttpHeaders {
             HttpHeaderNames.CONTENT_LENGTH,
             HttpHeaderNames.EXPECT,
             HttpExchange.HISTORY_HEADER,
+            HttpResponses.CLUSTER_HEADER,
             HttpHeaderNames.TRANSFER_ENCODING);
 
     @Override
