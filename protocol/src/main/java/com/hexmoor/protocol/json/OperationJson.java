@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Parses operations. A document that is wrong as a whole throws {@link HexmoorException} with invalid_request. */
@@ -35,11 +36,22 @@ public final class OperationJson {
             new Schema(2, "ledger", "account", "opening_balance", "overdraft_limit", "state");
     private static final Schema UPDATE = new Schema(1, "id", "overdraft_limit", "state");
 
+    // The heap of a parsed transfer, and of a leg or condition with its ledger code, without compressed references.
+    private static final int TRANSFER_HEAP_BYTES = 256;
+    private static final int PART_HEAP_BYTES = 108;
+
     private OperationJson() {}
 
-    /** Parses {"transfers": [...]}. */
-    public static List<ParsedOperation> parseTransfers(byte[] body) {
-        return parseList(body, "transfers", in -> readTransfer(in, TRANSFER));
+    /** Parses {"transfers": [...]}. After each element, onHeapBytes gets the heap that it takes, and may throw to end the parse. */
+    public static List<ParsedOperation> parseTransfers(byte[] body, LongConsumer onHeapBytes) {
+        return parseList(body, "transfers", in -> {
+            Fields fields = new Fields();
+            ParsedOperation parsed = readTransfer(in, TRANSFER, fields);
+            if (parsed instanceof ParsedOperation.Valid) {
+                onHeapBytes.accept(fields.estimateHeapBytes());
+            }
+            return parsed;
+        });
     }
 
     /** Parses {"accounts": [...]}. */
@@ -51,7 +63,7 @@ public final class OperationJson {
     public static ParsedOperation parseTransferLine(byte[] bytes, int offset, int length, boolean isPaced) {
         try {
             return JsonInput.readDocument(
-                    bytes, offset, length, in -> readTransfer(in, isPaced ? PACED_TRANSFER : TRANSFER));
+                    bytes, offset, length, in -> readTransfer(in, isPaced ? PACED_TRANSFER : TRANSFER, new Fields()));
         } catch (HexmoorException e) {
             return createRefusal(null, e.getMessage());
         }
@@ -81,8 +93,7 @@ public final class OperationJson {
         });
     }
 
-    private static ParsedOperation readTransfer(JsonInput in, Schema schema) throws IOException {
-        Fields fields = new Fields();
+    private static ParsedOperation readTransfer(JsonInput in, Schema schema, Fields fields) throws IOException {
         try {
             in.readObject(schema, fields);
         } catch (FieldException e) {
@@ -168,6 +179,28 @@ public final class OperationJson {
 
         @Nullable
         AccountState state;
+
+        long estimateHeapBytes() {
+            long characterCount = countCharacters(reference)
+                    + countCharacters(data)
+                    + countCharacters(hold == null ? null : hold.resolver());
+            for (Leg leg : legs) {
+                characterCount += leg.ledger().length();
+            }
+            for (Condition condition : conditions) {
+                characterCount += condition.ledger().length();
+            }
+            for (String approval : approvals) {
+                characterCount += approval.length();
+            }
+            return TRANSFER_HEAP_BYTES
+                    + (long) PART_HEAP_BYTES * (legs.size() + conditions.size() + approvals.size())
+                    + Character.BYTES * characterCount;
+        }
+
+        private static long countCharacters(@Nullable String text) {
+            return text == null ? 0 : text.length();
+        }
 
         @Override
         public void readField(String name, JsonInput in) throws IOException {

@@ -22,7 +22,7 @@ class JsonFuzzTest {
              "conditions":[{"ledger":"eur","account":2,"min_balance":1,"max_balance":2}],
              "reference":"a\\u00e9","expires_at":"2030-01-01T00:00:00.5+01:00","at_us":5}""";
     private static final List<Consumer<byte[]>> DOCUMENT_PARSERS = List.of(
-            OperationJson::parseTransfers,
+            body -> OperationJson.parseTransfers(body, bytes -> {}),
             OperationJson::parseOpenings,
             body -> OperationJson.parseUpdate(body, "USD", 1),
             RequestJson::parseBalancesRequest,

@@ -94,6 +94,6 @@ class OperationJsonTest {
     }
 
     private static List<ParsedOperation> parseTransfers(String body) {
-        return OperationJson.parseTransfers(body.replace('\'', '"').getBytes(UTF_8));
+        return OperationJson.parseTransfers(body.replace('\'', '"').getBytes(UTF_8), bytes -> {});
     }
 }

@@ -141,8 +141,9 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         ConnectionLimits limits = transport.getLimits();
         connections = new ConnectionTable(
                 isGateway ? limits.getMaxClientCount(cluster.nodes().size()) : limits.getMaxMonitoringCount());
-        clientBudget = new BufferBudget(
-                settings.getInt(SettingKeys.CLIENT_BUFFER_BYTES, Math.clamp(getMemoryBytes() / 4, 48 << 20, 1 << 30)));
+        clientBudget = new BufferBudget(settings.getInt(
+                SettingKeys.CLIENT_BUFFER_BYTES,
+                Math.clamp(getMemoryBytes() / 4, (int) Math.min(48 << 20, getMemoryBytes() * 3 / 8), 1 << 30)));
         int maxBodyBytes = isGateway ? settings.get(SettingKeys.MAX_HTTP_BODY_BYTES) : 1024;
         httpResources = new HttpResources(clientBudget, maxBodyBytes, coreCount, () -> contention);
         httpLifecycle = new HttpLifecycle(transport, httpResources);

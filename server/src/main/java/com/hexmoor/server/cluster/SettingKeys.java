@@ -263,7 +263,7 @@ public final class SettingKeys {
     public static final Setting.Derived<Integer> CLIENT_BUFFER_BYTES = register(new Setting.Derived<>(
             "client_buffer_bytes",
             SettingType.ofInt(1, MAX_INT),
-            "heap / 4, from 48 MiB to 1 GiB",
+            "heap / 4, from 48 MiB (or 3/8 of a smaller heap) to 1 GiB",
             DEVELOPER,
             "HTTP requests and responses, and incomplete frames, that take over 16 KiB. Past a principal's "
                     + "share, HTTP answers 429 and a binary connection closes."));

@@ -147,7 +147,7 @@ class HttpServerTest {
                 + formatPost(20_000) + "GET /metrics HTTP/1.1\r\n\r\n" + HEALTH_REQUEST;
 
         assertThat(listStatusCodes(exchange(TestNodes.GATEWAY, requests)))
-                .containsExactly("200", "413", "429", "200", "401", "200");
+                .containsExactly("200", "413", "413", "200", "401", "200");
     }
 
     @Test

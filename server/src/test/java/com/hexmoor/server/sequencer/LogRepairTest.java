@@ -142,7 +142,9 @@ class LogRepairTest {
         group.commitChunks(USD, 50);
         group.getMachine(follower).crash();
         String lastSegment = group.listSegments(follower).getLast();
+        disk.failPartialOverwrites();
         disk.makeSectorUnreadable("log/term", 0);
+        disk.makeSectorUnreadable("log/term", disk.getSize("log/term") - 1);
         disk.makeSectorUnreadable(firstSegment, 700);
         disk.makeSectorUnreadable(lastSegment, disk.getSize(lastSegment) - 1);
 

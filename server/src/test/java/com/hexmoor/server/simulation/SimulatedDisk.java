@@ -58,6 +58,7 @@ public final class SimulatedDisk implements Disk {
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private final Set<Handle> openHandles = new HashSet<>();
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
+    private boolean failsPartialOverwrites;
     private int operationsUntilCrash = -1;
     private @Nullable Consumer<SimulatedFile> nextSyncFailure;
 
@@ -215,6 +216,11 @@ public final class SimulatedDisk implements Disk {
         getFile(path).makeSectorUnreadable(fileOffset);
     }
 
+    /** From now on a write that ends within an unreadable sector fails, because a real file system must first read the rest. */
+    public void failPartialOverwrites() {
+        failsPartialOverwrites = true;
+    }
+
     /** Returns the content of path, whether or not its sectors are readable. */
     public byte[] readFile(String path) {
         var content = new byte[getSize(path)];
@@ -336,6 +342,9 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void write(long fileOffset, byte[] source, int offset, int length) {
             countOperation();
+            if (failsPartialOverwrites && getOpenFile().endsInUnreadableSector(fileOffset + length)) {
+                throw createInjectedError("Input/output error");
+            }
             long growthBytes = fileOffset + length - getOpenFile().getSize();
             long excessBytes = growthBytes > 0 ? growthBytes - getFreeBytes() : 0;
             if (excessBytes > 0) {

@@ -62,6 +62,10 @@ final class SimulatedFile {
         return sector >= 0 && (long) sector * SECTOR_BYTES < endOffset;
     }
 
+    boolean endsInUnreadableSector(long endOffset) {
+        return endOffset % SECTOR_BYTES != 0 && unreadableSectors.get((int) (endOffset / SECTOR_BYTES));
+    }
+
     int getSize() {
         return cached.size;
     }

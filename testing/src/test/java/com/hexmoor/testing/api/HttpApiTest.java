@@ -360,6 +360,24 @@ class HttpApiTest {
         assertThat(ADMIN.expectProblem(status, method, target, body)).contains(expectedDetail);
     }
 
+    /** A reset would make a proxy take the gateway out of service for all of its clients. */
+    @Test
+    void refusesOversizedHeadersWithoutResettingTheConnection() throws IOException {
+        URI gateway = URI.create(SharedCluster.getConfig().httpEndpoints().getFirst());
+        var body = new byte[8 << 20];
+        try (Socket socket = new Socket(gateway.getHost(), gateway.getPort())) {
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream()
+                    .write(("POST /v1/transfers HTTP/1.1\r\nContent-Length: " + body.length + "\r\na: "
+                                    + "b".repeat(9000) + "\r\n\r\n")
+                            .getBytes(UTF_8));
+            socket.getOutputStream().write(body);
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 431");
+        }
+    }
+
     @Test
     void answersPipelinedRequestsInOrder() throws IOException {
         URI gateway = URI.create(SharedCluster.getConfig().httpEndpoints().getFirst());

@@ -12,6 +12,7 @@ import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.LogEvent;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -71,7 +72,7 @@ class FormatVersionTest {
 
     @Test
     void readsAndRestoresVersion4() throws IOException {
-        verifyVersion4(FormatFixture.open("format-v4"));
+        verifyVersion4(FormatFixture.open("format-v4"), 4);
     }
 
     @Test
@@ -103,10 +104,10 @@ class FormatVersionTest {
         var fixture =
                 new FormatFixture(name == null ? temporaryDirectory : Files.createDirectory(FIXTURES.resolve(name)));
         fixture.writeFiles();
-        verifyVersion4(fixture);
+        verifyVersion4(fixture, ClusterVersion.NEWEST);
     }
 
-    private static void verifyVersion4(FormatFixture fixture) throws IOException {
+    private static void verifyVersion4(FormatFixture fixture, int clusterVersion) throws IOException {
         Set<String> paths = fixture.listPaths();
         assertThat(VERSION_4_PATHS).allMatch(pattern -> paths.stream().anyMatch(path -> path.matches(pattern)));
         verifyFixture(fixture);
@@ -115,7 +116,7 @@ class FormatVersionTest {
         SimulationContext restarted = fixture.loadFiles();
         restarted.getScheduler().runFor(FIXTURE_AGE_NANOS);
         List<LogEntry> order = FormatFixture.startAndReadOrder(restarted);
-        Version4Content.verifyLayout(restarted);
+        Version4Content.verifyLayout(restarted, clusterVersion);
         content.verifyCluster(restarted, order);
 
         SimulationContext stopped = fixture.loadFiles();

@@ -223,11 +223,11 @@ record Version4Content(String payerSecret, String makerSecret, String approval, 
     }
 
     /** A restore starts a new layout, so this applies only to the fixture's own cluster. */
-    static void verifyLayout(SimulationContext context) {
+    static void verifyLayout(SimulationContext context, int expectedClusterVersion) {
         var reply = (Reply.CurrentLayout) connectAdmin(context).sendRequest(new Request.ChangeLayout(new byte[0]));
         Layout layout = Layout.decode(new ByteReader(reply.layout()));
 
-        assertThat(layout.clusterVersion()).isEqualTo(4);
+        assertThat(layout.clusterVersion()).isEqualTo(expectedClusterVersion);
         assertThat(layout.repair().isPaused()).isTrue();
         assertThat(layout.repair().drainedNodes())
                 .containsExactly(layout.getNode("spare").index());

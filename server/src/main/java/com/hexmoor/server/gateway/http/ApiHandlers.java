@@ -52,7 +52,8 @@ final class ApiHandlers {
             new Route(
                     POST,
                     "/v1/transfers",
-                    request -> request.handleBody(body -> submitAll(request, OperationJson.parseTransfers(body)))),
+                    request -> request.handleBody(body -> submitAll(
+                            request, OperationJson.parseTransfers(body, request.exchange()::reserveParsedBytes)))),
             new Route(
                     POST,
                     "/v1/accounts",

@@ -128,7 +128,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (isInputEnded) {
             hasDroppedMessages = true;
-            hasRecentInput = isLingering;
             ReferenceCountUtil.release(message);
         } else {
             input.add((HttpObject) message);
@@ -137,6 +136,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        hasRecentInput = isLingering;
         consumeInput();
     }
 
@@ -266,6 +266,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         RuntimeException malformed = null;
         if (failure != null) {
             malformed = createDecodingRefusal(failure);
+            // The decoder discards the rest of the request without emitting a message.
+            hasDroppedMessages = true;
             dropInput();
         }
         isBodyConsumed = message instanceof LastHttpContent;

@@ -32,7 +32,7 @@ public final class HttpExchange {
     /** Parsed values, results and the response take about this many bytes for each byte of a body. */
     private static final int EXPANSION_FACTOR = 3;
 
-    /** The limit on a request's elements bounds the expansion. */
+    /** The limit on a request's elements bounds the expansion, except for legs, which {@link #reserveParsedBytes} counts. */
     private static final int MAX_EXPANSION_BYTES = 8 << 20;
 
     /** A slower upload continues, but no longer delays the next one. */
@@ -71,6 +71,9 @@ public final class HttpExchange {
     private long resultBytes;
 
     private long jsonBytes;
+
+    /** The body, and the objects that have been parsed from it so far. */
+    private long parsedBytes;
 
     HttpExchange(Channel channel, HttpRequest request, HttpResources resources, Runnable onBodyRequested) {
         this.channel = channel;
@@ -114,6 +117,25 @@ public final class HttpExchange {
     /** Adds to the request's memory, or throws with overloaded. The thread that parses the body may call it. */
     public void reserveAdditionalBytes(long byteCount) {
         reserveBytes(reservedBytes + byteCount);
+    }
+
+    /** Counts byteCount of objects that were parsed from the body, or throws. The thread that parses the body may call it. */
+    public void reserveParsedBytes(long byteCount) {
+        parsedBytes += byteCount;
+        if (parsedBytes > reservedBytes) {
+            reserveRequest(parsedBytes);
+        }
+    }
+
+    /** A request that exceeds the whole budget gets no retryable code, because no retry can succeed. */
+    private void reserveRequest(long byteCount) {
+        if (byteCount > resources.budget.getMaxBytes()) {
+            throw new RefusalException(
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                    "the request needs more memory than client_buffer_bytes=" + resources.budget.getMaxBytes()
+                            + "; send it in parts");
+        }
+        reserveBytes(byteCount);
     }
 
     /** Reserves a query's result, or throws with overloaded. */
@@ -288,7 +310,8 @@ public final class HttpExchange {
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
                     "the request body exceeds " + resources.maxBodyBytes + " bytes");
         }
-        reserveBytes(byteCount + Math.min(EXPANSION_FACTOR * byteCount, MAX_EXPANSION_BYTES));
+        parsedBytes = byteCount;
+        reserveRequest(byteCount + Math.min(EXPANSION_FACTOR * byteCount, MAX_EXPANSION_BYTES));
     }
 
     /** A body that is being read; declaredBytes is 0 for a chunked one. */

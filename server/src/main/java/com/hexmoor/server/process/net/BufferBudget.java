@@ -10,9 +10,15 @@ public final class BufferBudget {
     public static final int UNRESERVED_BYTES = 16 << 10;
 
     private final FairBudget<String> budget;
+    private final long maxBytes;
 
     public BufferBudget(long maxBytes) {
+        this.maxBytes = maxBytes;
         budget = new FairBudget<>(maxBytes);
+    }
+
+    public long getMaxBytes() {
+        return maxBytes;
     }
 
     public Reservation createReservation(String owner) {

@@ -184,7 +184,7 @@ final class LogFiles {
                 FileHeader.COMMIT_MARKER_VERSION, (firstIndex << Integer.SIZE) | Integer.toUnsignedLong(lastChecksum));
     }
 
-    /** Overwrites each unreadable page with zeros, because a later write of a part of it would have to read it. */
+    /** Overwrites each unreadable page with zeros. A write of a part of a page has to read it, so even the last is written whole. */
     private static byte[] readFile(DiskFile file) {
         var bytes = new byte[Math.toIntExact(file.getSize())];
         if (!tryRead(file, 0, bytes, 0, bytes.length)) {
@@ -192,7 +192,10 @@ final class LogFiles {
                 int length = Math.min(PAGE_BYTES, bytes.length - offset);
                 if (!tryRead(file, offset, bytes, offset, length)) {
                     Arrays.fill(bytes, offset, offset + length, (byte) 0);
-                    file.write(offset, bytes, offset, length);
+                    file.write(offset, new byte[PAGE_BYTES], 0, PAGE_BYTES);
+                    if (length < PAGE_BYTES) {
+                        file.truncate(bytes.length);
+                    }
                 }
             }
         }

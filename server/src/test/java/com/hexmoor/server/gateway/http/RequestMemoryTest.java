@@ -1,0 +1,73 @@
+package com.hexmoor.server.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.json.OperationJson;
+import com.hexmoor.server.process.EventLog;
+import com.hexmoor.server.process.http.HttpConnection;
+import com.hexmoor.server.process.http.HttpResources;
+import com.hexmoor.server.process.http.HttpResponses;
+import com.hexmoor.server.process.http.HttpRoutes;
+import com.hexmoor.server.process.net.BufferBudget;
+import com.hexmoor.server.runtime.ClientContention;
+import com.hexmoor.server.simulation.RetainedHeap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.lang.System.Logger.Level;
+import java.util.Collections;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The memory of a request's parsed transfers. */
+class RequestMemoryTest {
+    private static final int BUDGET_BYTES = 16 << 20;
+
+    @ParameterizedTest
+    @CsvSource({"200, 1024, 0", "10000, 16, 0", "10000, 2, 1000"})
+    void estimateCoversTheParsedTransfers(int transferCount, int legCount, int dataLength) {
+        byte[] body = createBody(transferCount, legCount, dataLength);
+        var estimatedBytes = new AtomicLong();
+
+        long retainedBytes =
+                RetainedHeap.measureBytes(() -> OperationJson.parseTransfers(body, estimatedBytes::addAndGet));
+
+        assertThat(retainedBytes).isBetween(estimatedBytes.get() / 2, estimatedBytes.get());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, 200", "180, 413"})
+    void legsCountTowardTheBudget(int transferCount, int expectedStatus) {
+        var budget = new BufferBudget(BUDGET_BYTES);
+        var channel = new EmbeddedChannel();
+        HttpRoutes routes = exchange -> exchange.readBody().thenApply(body -> {
+            var _ = OperationJson.parseTransfers(body.toByteArray(), exchange::reserveParsedBytes);
+            return HttpResponses.createResponse(HttpResponseStatus.OK, "text/plain", new byte[0]);
+        });
+        HttpConnection.install(
+                channel,
+                routes,
+                new HttpResources(budget, 32 << 20, 1, () -> ClientContention.NONE),
+                new EventLog("gateway-0", Level.ERROR, System.err));
+        byte[] body = createBody(transferCount, 1024, 0);
+        String head = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n".formatted(body.length);
+
+        channel.writeInbound(Unpooled.wrappedBuffer(head.getBytes(UTF_8), body, "\r\n0\r\n\r\n".getBytes(UTF_8)));
+
+        assertThat(((ByteBuf) channel.outboundMessages().element()).toString(UTF_8))
+                .startsWith("HTTP/1.1 " + expectedStatus);
+        channel.finishAndReleaseAll();
+        assertThat(budget.createReservation("other").tryResize(BUDGET_BYTES)).isTrue();
+    }
+
+    private static byte[] createBody(int transferCount, int legCount, int dataLength) {
+        String legs = String.join(",", Collections.nCopies(legCount, "{'ledger':'USD','account':1,'amount':1}"));
+        String transfer = "{'id':1,'data':'" + "\u0100".repeat(dataLength) + "','legs':[" + legs + "]}";
+        return ("{'transfers':[" + String.join(",", Collections.nCopies(transferCount, transfer)) + "]}")
+                .replace('\'', '"')
+                .getBytes(UTF_8);
+    }
+}
