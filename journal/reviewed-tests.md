@@ -57,6 +57,8 @@ A seed wrote a fence 1.6 s after the archive had healed, and the cluster still c
 was slow and its manifests were damaged, and the simulator charges such calls after the task, so the polls ended 7 s after the healing. The check now
 waits for one new poll before it writes the fence. Its deadline is unchanged.
 
+That was wrong: real slow calls [delayed the stop too](fence-in-a-slow-store.md). The system was fixed, and the wait is removed.
+
 ## Two setups that depended on the schedule
 
 | Test | Cause | Change |

@@ -2,10 +2,13 @@ package com.hexmoor.cli.cluster;
 
 import com.hexmoor.migration.LegacyArchive;
 import com.hexmoor.server.backup.Backup;
+import com.hexmoor.server.backup.ItemMapper;
+import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
+import com.hexmoor.server.objects.manifest.RestoreOrigins;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.schema.Manifest;
@@ -77,7 +80,7 @@ record ArchivedCluster(String url, UUID id, Archive store) {
                 : null;
     }
 
-    /** Returns whether this cluster was restored from one of ids, and certainly has the position and the tokens of that restore. */
+    /** Returns whether this cluster was restored from one of ids, certainly has the position and the tokens of that restore, and has dropped nothing that another would bring back. */
     boolean isUnusedCopy(Set<UUID> ids) {
         ManifestStore.Head head = ManifestStore.findHead(store);
         Manifest manifest = head == null || head.isDamaged() ? null : head.manifest();
@@ -88,7 +91,21 @@ record ArchivedCluster(String url, UUID id, Archive store) {
         return ids.contains(UUID.fromString(origin.getClusterId()))
                 && manifest.getPosition() == origin.getPosition()
                 // The first leader adds the token of client.toml.
-                && Manifests.decodeTokens(manifest).getVersion() <= origin.getTokenVersion() + 1;
+                && Manifests.decodeTokens(manifest).getVersion() <= origin.getTokenVersion() + 1
+                && !hasDroppedOperations(manifest);
+    }
+
+    /** A rehearsal and an unfinished restore have never replaced their source. The position of an earlier format needs a conversion. */
+    private boolean hasDroppedOperations(Manifest manifest) {
+        RestoreOrigin origin = manifest.getOrigin();
+        if ((manifest.getNumber() == Manifests.FIRST_NUMBER && Manifests.isFence(manifest))
+                || !RestoreOrigins.hasFencedSource(origin)) {
+            return false;
+        }
+        ArchivedCluster source = open(url, UUID.fromString(origin.getClusterId()));
+        return source.needsMigration()
+                || source.findManifest() == null
+                || Restore.findReachablePosition(source.readBackup(), ItemMapper::mapSerially) != origin.getPosition();
     }
 
     String describeCluster() {

@@ -183,6 +183,11 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         printProgress("the new cluster no longer needs the old cluster's objects"
                 + (sourceUrls.isEmpty() ? "" : " in " + sourceUrls));
+        if (RestoreOrigins.hasFencedSource(origin)) {
+            printProgress(
+                    "delete only " + origin.getClusterId() + "/ledgers/ there while a disk of the old cluster exists,"
+                            + " because the other objects hold its fence");
+        }
         return 0;
     }
 
@@ -248,8 +253,12 @@ public final class RestoreCommand implements Callable<Integer> {
             throws IOException {
         var fence = new SourceFence(source, old, this::printProgress);
         List<NodeConfig> draftNodes = hostsFile == null ? old.findActiveNodes() : planNodes(hostsFile, old.ledgers());
-        Destination destination =
-                selectDestination(fence, isOnOneMachine(old.findActiveNodes()), isOnOneMachine(draftNodes));
+        Destination destination = selectDestination(fence, isOnOneMachine(draftNodes));
+        if (keepsAuthority && destination.isRehearsal) {
+            throw new IllegalArgumentException(
+                    "--keep-authority needs the old cluster fenced, because a client with the old"
+                            + " ca.pem and token could pay in both; give --take-over, or rehearse without --keep-authority");
+        }
         Settings settings = createSettings(old, destination, files);
         var draft = new ClusterConfig(id, old.ledgers(), old.nodes(), tokenHash, settings);
         Path missingDirectory = Archives.prepareStore(draft, files.directory());
@@ -269,9 +278,18 @@ public final class RestoreCommand implements Callable<Integer> {
                 || overrides.containsKey("id_memory_percent")) {
             checkHeaps(cluster, point, target);
         }
-        if (!destination.isRehearsal && (fence.stopSource(id, takesOver) || hasAdvanced(source, point))) {
-            point = Restore.copyStartObjects(readBackup(source, scratch), target, options);
-            cluster = createConfiguration(draft, point, files);
+        if (!destination.isRehearsal) {
+            long endPosition = fence.stopSource(id, takesOver, COPY_MAPPER);
+            if (hasAdvanced(source, point)) {
+                point = Restore.copyStartObjects(readBackup(source, scratch), target, options);
+                cluster = createConfiguration(draft, point, files);
+            }
+            if (point.position() < endPosition && limit.equals(RestoreLimit.LATEST) && !acceptsDataLoss) {
+                throw new IllegalArgumentException(
+                        "the old cluster has stopped at position " + endPosition
+                                + ", but its archive is complete only through position " + point.position()
+                                + "; keep its replicas running and try again with --take-over, or also give --accept-data-loss");
+            }
         }
         point.publishInitialManifest(target, cluster, formatAbsoluteUrl(sourceUrl), destination.isRehearsal);
         point.notes().forEach(this::printProgress);
@@ -280,6 +298,11 @@ public final class RestoreCommand implements Callable<Integer> {
                         printProgress("warning: the old cluster is a rehearsal, so the new one is too: cluster "
                                 + unfencedId + " can still commit"));
         printProgress("the last restored operation has the time " + Instant.ofEpochMilli(point.timeMillis()));
+        if (!destination.isRehearsal) {
+            printProgress(
+                    "before members connect, repeat the account updates, voids, token revocations and approval key"
+                            + " rotations that followed this position; the archive does not list them");
+        }
         return cluster;
     }
 
@@ -296,11 +319,8 @@ public final class RestoreCommand implements Callable<Integer> {
         return !source.needsMigration() && Restore.hasAdvanced(source.readBackup(), point, COPY_MAPPER);
     }
 
-    /**
-     * A source that is stopped, or cut off from its store, looks like a lost one. So without an option only a cluster on one machine
-     * replaces another on one machine.
-     */
-    private Destination selectDestination(SourceFence fence, boolean isSourceOnOneMachine, boolean isOnOneMachine) {
+    /** Without an option, only a cluster on one machine replaces another, and only one that has certainly stopped. */
+    private Destination selectDestination(SourceFence fence, boolean isOnOneMachine) {
         String explicitUrl = overrides.get("archive_url");
         boolean hasLocalDefault = isOnOneMachine && ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory;
         String url = Objects.requireNonNullElse(explicitUrl, hasLocalDefault ? "" : formatAbsoluteUrl(sourceUrl));
@@ -311,7 +331,7 @@ public final class RestoreCommand implements Callable<Integer> {
         String cause;
         if (hasOtherStore) {
             cause = "archive_url names another store";
-        } else if (explicitUrl == null && !(isSourceOnOneMachine && isOnOneMachine)) {
+        } else if (explicitUrl == null && !isOnOneMachine) {
             cause = "the old cluster may still be in use";
         } else {
             cause = fence.findActivity();

@@ -1,120 +1,170 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.migration.LegacyArchive;
+import com.hexmoor.server.backup.ItemMapper;
+import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.cluster.ClusterConfig;
-import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.objects.manifest.FenceObjects;
 import com.hexmoor.server.objects.manifest.ManifestStore;
-import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.schema.FenceAcknowledgement;
 import com.hexmoor.server.schema.Manifest;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Observes and stops the cluster that a restore replaces, through its store. */
+/**
+ * Stops the cluster that a restore replaces, through its store.
+ *
+ * <p>Invariant: silence proves nothing. Only --take-over or {@link ClusterActivity#hasStopped} permits a fence, and only that or the
+ * cluster's acknowledgement confirms it. Otherwise the operator is told to stop the cluster.
+ */
 final class SourceFence {
-    /** An election must not pass for a lost cluster, however short archive_interval_millis is. */
-    private static final Duration MIN_SILENCE = Duration.ofSeconds(3);
+    /** For a cluster without a sign of activity. A running one reads its fence every 5 s, and answers with three more calls. */
+    private static final Duration SILENT_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration MIN_RUNNING_TIMEOUT = Duration.ofSeconds(90);
+    private static final int RUNNING_TIMEOUT_INTERVAL_COUNT = 6;
 
     private final ArchivedCluster source;
-    private final Duration silence;
-    private final byte[] firstHeartbeat;
-    private final long startNanos;
+    private final ClusterActivity activity;
     private final Consumer<String> onProgress;
 
     SourceFence(ArchivedCluster source, ClusterConfig configuration, Consumer<String> onProgress) {
         this.source = source;
         this.onProgress = onProgress;
-        firstHeartbeat = readHeartbeat();
-        startNanos = System.nanoTime();
-        silence = Duration.ofMillis(
-                Math.max(MIN_SILENCE.toMillis(), configuration.settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS)));
+        activity = new ClusterActivity(source, configuration);
     }
 
-    /** Returns why the source or its successor may be in service, or null if it has stopped. It waits for the source's heartbeat. */
+    /** Returns why the source or its successor may be in service, or null if it has certainly stopped. */
     @Nullable
     String findActivity() {
         UUID successorId = source.findSuccessorId();
         if (successorId != null) {
             return "cluster " + source.id() + " has already been replaced by cluster " + successorId;
         }
-        onProgress.accept("checking for " + silence.toSeconds() + " s that the old cluster has stopped");
-        return waitForHeartbeat() ? "cluster " + source.id() + " is still running" : null;
+        if (!activity.isLocal() || source.needsMigration()) {
+            return "the old cluster may still be in use";
+        }
+        onProgress.accept("checking that the old cluster has stopped");
+        return activity.hasStopped() ? null : "cluster " + source.id() + " is still running";
     }
 
     /**
-     * Fences the source, and returns whether it was running. It then has had the time to read its fence, and to archive what it
-     * admitted until then. Without takesOver, it throws IllegalArgumentException if another restore has fenced the source.
+     * Fences the source, and waits for its acknowledgement and its last uploads. Returns the acknowledged end of the archived log, or 0.
+     * Without takesOver, it throws IllegalArgumentException if the source has started again, or another restore has fenced it.
      */
-    boolean stopSource(UUID successorId, boolean takesOver) {
-        // A fenced cluster has no heartbeat.
-        boolean isRunning = waitForHeartbeat();
-        writeFences(successorId, takesOver);
-        if (isRunning) {
-            onProgress.accept("waiting " + 2 * silence.toSeconds() + " s for the old cluster's last uploads");
-            sleepFor(silence.multipliedBy(2));
+    long stopSource(UUID successorId, boolean takesOver, ItemMapper mapper) {
+        requireStoppedGateways();
+        // A fenced cluster has no heartbeat, so this precedes the fence.
+        boolean hadStopped = activity.hasStopped();
+        if (!hadStopped && !takesOver) {
+            throw new IllegalArgumentException("cluster " + source.id()
+                    + " has started during this restore; give --take-over to stop it for good");
         }
-        return isRunning;
+        boolean wasAcknowledged = readAcknowledgement(source) != null;
+        Manifest fence = writeFence(source, successorId);
+        fenceEarlierSuccessors(fence, successorId, takesOver);
+        confirmFence(activity, hadStopped);
+        FenceAcknowledgement acknowledgement = readAcknowledgement(source);
+        // Sequencers on emptied disks have another log, which the archive never gets.
+        if (acknowledgement == null || (fence.getLogId() != 0 && acknowledgement.getLogId() != fence.getLogId())) {
+            return 0;
+        }
+        long endPosition = acknowledgement.getPosition();
+        if (!wasAcknowledged) {
+            onProgress.accept("waiting up to " + getRunningTimeout(activity).toSeconds()
+                    + " s for the old cluster's uploads through position " + endPosition);
+            ClusterActivity.waitUntil(
+                    () -> Restore.findReachablePosition(source.readBackup(), mapper) >= endPosition,
+                    getRunningTimeout(activity));
+        }
+        return endPosition;
     }
 
-    /** Fences the source, and each earlier successor in the same store. */
-    private void writeFences(UUID successorId, boolean takesOver) {
-        for (ArchivedCluster cluster = source; ; ) {
-            while (cluster.needsMigration() && LegacyArchive.publishFence(cluster.store(), successorId)) {
-                sleepFor(MIN_SILENCE);
-            }
-            Manifest fence = ManifestStore.writeFence(cluster.store(), successorId);
+    /** An earlier release admits operations after an election or a restart, until it has read its fence again. */
+    private void requireStoppedGateways() {
+        if (source.needsMigration() && (activity.hasOpenPort(Role.GATEWAY) || activity.waitForHeartbeat())) {
+            throw new IllegalArgumentException("cluster " + source.id()
+                    + " is still running, and an earlier release does not keep a fence; stop its gateways, wait "
+                    + activity.getInterval().multipliedBy(2).toSeconds() + " s for its last uploads, and try again");
+        }
+    }
+
+    /** Returns the fence of cluster, which an earlier restore may have written. */
+    private Manifest writeFence(ArchivedCluster cluster, UUID successorId) {
+        while (cluster.needsMigration() && LegacyArchive.publishFence(cluster.store(), successorId)) {
+            ClusterActivity.sleepFor(ClusterActivity.MIN_SILENCE);
+        }
+        Manifest fence = ManifestStore.writeFence(cluster.store(), successorId);
+        if (fence.getSuccessorClusterId().equals(successorId.toString())) {
+            onProgress.accept("fenced cluster " + cluster.id());
+        }
+        return fence;
+    }
+
+    /** Fences each cluster in the source's store to which a chain of fences leads from sourceFence. */
+    private void fenceEarlierSuccessors(Manifest sourceFence, UUID successorId, boolean takesOver) {
+        for (Manifest fence = sourceFence; !fence.getSuccessorClusterId().equals(successorId.toString()); ) {
             UUID fencingId = UUID.fromString(fence.getSuccessorClusterId());
-            if (fencingId.equals(successorId)) {
-                onProgress.accept(
-                        "fenced cluster " + cluster.id() + ", which admits nothing once it reaches its archive");
-                return;
-            }
             if (!takesOver) {
                 throw new IllegalArgumentException("cluster " + source.id() + " has been replaced by cluster "
                         + fencingId + " during this restore; give --take-over to stop that cluster for good");
             }
-            cluster = ArchivedCluster.open(source.url(), fencingId);
+            ArchivedCluster cluster = ArchivedCluster.open(source.url(), fencingId);
             cluster.fenceUnfinishedRestore(fence, successorId);
             if (!cluster.isPresent()) {
                 onProgress.accept("warning: cluster " + fencingId
                         + " took over earlier, and is not in this store; stop it if it runs");
                 return;
             }
-        }
-    }
-
-    private boolean waitForHeartbeat() {
-        while (Arrays.equals(firstHeartbeat, readHeartbeat())) {
-            if (System.nanoTime() - startNanos > silence.toNanos()) {
-                return false;
+            ClusterConfig configuration = cluster.readConfiguration();
+            // The manifest that ends an unfinished restore has its source's configuration, and no node.
+            if (configuration.clusterId().equals(fencingId)) {
+                var successorActivity = new ClusterActivity(cluster, configuration);
+                boolean hadStopped = successorActivity.hasStopped();
+                fence = writeFence(cluster, successorId);
+                confirmFence(successorActivity, hadStopped);
+            } else {
+                fence = writeFence(cluster, successorId);
             }
-            sleepFor(POLL_INTERVAL);
-        }
-        return true;
-    }
-
-    private byte[] readHeartbeat() {
-        try {
-            return source.store().readAll(ManifestStore.HEARTBEAT_KEY);
-        } catch (ArchiveException failure) {
-            ArchiveException.rethrowIfUnavailable(failure);
-            // An earlier release has no heartbeat, but its state changes while it has traffic.
-            return source.needsMigration()
-                    ? LegacyArchive.readManifest(source.store()).toByteArray()
-                    : new byte[0];
         }
     }
 
-    private static void sleepFor(Duration duration) {
-        try {
-            Thread.sleep(duration);
-        } catch (InterruptedException cause) {
-            Thread.currentThread().interrupt();
-            throw new IllegalStateException("the restore was interrupted", cause);
+    /** Tells the operator that the cluster admits nothing, or what to do since that is unknown. */
+    private void confirmFence(ClusterActivity fenced, boolean hadStopped) {
+        ArchivedCluster cluster = fenced.cluster;
+        String name = "cluster " + cluster.id();
+        if (cluster.needsMigration()) {
+            onProgress.accept(
+                    "warning: " + name + " is of an earlier release, which can pay after an election or a restart"
+                            + " despite its fence; stop all of its nodes for good before the new cluster gets clients");
+            return;
         }
+        if (hadStopped && !fenced.hasOpenPort(Role.SEQUENCER)) {
+            onProgress.accept(name + " has stopped, and reads its fence when it starts");
+            return;
+        }
+        BooleanSupplier isAcknowledged = () -> readAcknowledgement(cluster) != null;
+        Duration timeout = fenced.hasOpenPort(Role.SEQUENCER) || fenced.hasHeartbeatChanged()
+                ? getRunningTimeout(fenced)
+                : SILENT_TIMEOUT;
+        onProgress.accept("waiting up to " + timeout.toSeconds() + " s for " + name + " to acknowledge its fence");
+        onProgress.accept(
+                ClusterActivity.waitUntil(isAcknowledged, timeout)
+                        ? name + " has acknowledged its fence, and admits nothing"
+                        : "warning: " + name + " has not acknowledged its fence. If any of its sequencers runs, it can"
+                                + " still pay; make sure that all have stopped before the new cluster gets clients");
+    }
+
+    private static Duration getRunningTimeout(ClusterActivity fenced) {
+        Duration timeout = fenced.getInterval().multipliedBy(RUNNING_TIMEOUT_INTERVAL_COUNT);
+        return timeout.compareTo(MIN_RUNNING_TIMEOUT) > 0 ? timeout : MIN_RUNNING_TIMEOUT;
+    }
+
+    private static @Nullable FenceAcknowledgement readAcknowledgement(ArchivedCluster cluster) {
+        return FenceObjects.readAcknowledgement(cluster.store());
     }
 }

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -79,9 +78,7 @@ record LedgerSource(
                 var hiddenEnds = new ArrayList<HiddenEnd>();
                 ObjLongConsumer<String> onLoss = (cause, position) -> hiddenEnds.add(new HiddenEnd(cause, position));
                 List<Proposal> proposals =
-                        ProposedRoots.findDescendants(
-                                        store, tree, Set.of(backup.manifest().getBranchId()), onLoss)
-                                .stream()
+                        ProposedRoots.findDescendants(store, tree, backup.readBranchIds(), onLoss).stream()
                                 .map(proposed -> new Proposal(
                                         proposed,
                                         findLastMark(proposed, reader, onLoss)

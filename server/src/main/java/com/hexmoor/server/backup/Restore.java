@@ -97,8 +97,15 @@ public final class Restore {
     /** Returns whether backup may give a later position or newer tokens than point has. */
     public static boolean hasAdvanced(Backup backup, RestorePoint point, ItemMapper mapper) {
         return !backup.manifest().getTokens().equals(point.source().getTokens())
-                || loadLedgers(backup, mapper, _ -> {}).stream()
-                        .allMatch(ledger -> ledger.getReachablePosition() > point.position());
+                || findReachablePosition(backup, mapper) > point.position();
+    }
+
+    /** Returns the position through which backup has a root of every ledger. No record is checked. */
+    public static long findReachablePosition(Backup backup, ItemMapper mapper) {
+        return loadLedgers(backup, mapper, _ -> {}).stream()
+                .mapToLong(LedgerSource::getReachablePosition)
+                .min()
+                .orElse(0);
     }
 
     private static List<LedgerSource> loadLedgers(Backup backup, ItemMapper mapper, Consumer<String> onDamage) {
@@ -161,7 +168,8 @@ public final class Restore {
             notes.add("the ledgers " + layout.ledgers().subList(results.size(), allLedgers.size())
                     + " were added after the position, and are left out");
         }
-        TokenTable tokens = selectTokens(results.size(), findTokenPosition(ledgers, position), notes);
+        TokenTable tokens = selectTokens(results.size(), findTokenPosition(ledgers, position), notes)
+                .skipLostIds();
         return new RestorePoint(
                 backup.manifest(),
                 tokens,

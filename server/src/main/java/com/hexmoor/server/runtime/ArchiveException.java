@@ -9,7 +9,7 @@ public final class ArchiveException extends RuntimeException {
     public enum Kind {
         /** The store is unreachable, full or refuses the call; a retry may succeed. */
         UNAVAILABLE,
-        /** The store answered that the object does not exist, or ends before the requested bytes. */
+        /** The store answered that the object does not exist, ends before the requested bytes, or has lost them. */
         MISSING
     }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.objects.manifest.FenceObjects;
 import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.schema.FenceAcknowledgement;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
@@ -52,7 +54,76 @@ class FencedLogTest {
             cluster.runFor(3);
         }
 
-        requireNoAdmission("until the archive has answered");
+        requireNoAdmission(SUCCESSOR.toString());
+    }
+
+    /** A whole poll takes over 15 s here. One read may be in progress, and miss the fence. */
+    @Test
+    void slowStoreDelaysTheStopByTwoCallsAtMost() {
+        store.setCallNanos(3 * SECOND);
+        cluster.runFor(4);
+        ManifestStore.writeFence(store, SUCCESSOR);
+        cluster.context.getScheduler().runFor(6 * SECOND + SECOND / 10);
+
+        requireNoCommit(SUCCESSOR.toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acknowledgedFenceOutlastsTheStoresObjects(boolean hasNotice) {
+        ManifestStore.writeFence(store, SUCCESSOR);
+        if (!hasNotice) {
+            store.delete(FenceObjects.NOTICE_KEY);
+        }
+        cluster.runFor(1);
+        sequencers.forEach(SimulatedMachine::losePower);
+        store.getObjects().clear();
+        cluster.runFor(1);
+        sequencers.forEach(sequencer -> sequencer.start(NodeFactory::createNode));
+
+        requireNoAdmission(SUCCESSOR.toString());
+    }
+
+    @Test
+    void acknowledgementNeedsAMajorityAndHasTheLastPosition() {
+        cluster.commitTransfers("USD", 10);
+        SimulatedMachine leader = sequencers.stream()
+                .filter(machine -> machine.getStatus().leader())
+                .findFirst()
+                .orElseThrow();
+        List<SimulatedMachine> followers =
+                sequencers.stream().filter(machine -> !machine.equals(leader)).toList();
+        followers.forEach(SimulatedMachine::pause);
+        ManifestStore.writeFence(store, SUCCESSOR);
+        cluster.runFor(3);
+        assertThat(FenceObjects.readAcknowledgement(store)).isNull();
+
+        followers.getFirst().resume();
+        cluster.runFor(5);
+
+        assertThat(FenceObjects.readAcknowledgement(store))
+                .extracting(FenceAcknowledgement::getPosition)
+                .isEqualTo(cluster.started.getDecidedPosition());
+    }
+
+    /** The restart starts a branch, and the idle cluster commits no manifest in it, so the fence has the previous one. */
+    @Test
+    void restartedIdleSourceArchivesWhatItHasAcknowledged() {
+        cluster.runFor(10);
+        sequencers.forEach(SimulatedMachine::crash);
+        sequencers.forEach(sequencer -> sequencer.start(NodeFactory::createNode));
+        cluster.runFor(10);
+        long restoredPosition = SimulatedRestores.findPosition(store);
+        long fenceBranchId = ManifestStore.writeFence(store, SUCCESSOR).getBranchId();
+        store.setFailureProbability(1);
+        cluster.commitTransfers("USD", 10);
+        store.setFailureProbability(0);
+        cluster.runFor(10);
+
+        assertThat(SimulatedRestores.findPosition(store)).isEqualTo(restoredPosition + 10);
+        assertThat(FenceObjects.readAcknowledgement(store))
+                .extracting(FenceAcknowledgement::getBranchId)
+                .isNotEqualTo(fenceBranchId);
     }
 
     @Test
@@ -76,6 +147,7 @@ class FencedLogTest {
                 ManifestStore.writeFence(store, SUCCESSOR).getNumber());
         store.getObjects().put(key, new byte[3]);
         store.delete(ManifestStore.HINT_KEY);
+        store.getObjects().put(FenceObjects.NOTICE_KEY, new byte[3]);
         cluster.runFor(1);
 
         requireNoAdmission(key);
@@ -121,9 +193,15 @@ class FencedLogTest {
     }
 
     private void requireNoAdmission(String expectedProblem) {
-        var expectedObjects = new TreeMap<>(store.getObjects());
+        Map<String, byte[]> expectedObjects = copyObjectsWithoutAcknowledgement();
         requireNoCommit(expectedProblem);
-        assertThat(store.getObjects()).isEqualTo(expectedObjects);
+        assertThat(copyObjectsWithoutAcknowledgement()).isEqualTo(expectedObjects);
+    }
+
+    private Map<String, byte[]> copyObjectsWithoutAcknowledgement() {
+        var objects = new TreeMap<>(store.getObjects());
+        objects.remove(FenceObjects.ACKNOWLEDGEMENT_KEY);
+        return objects;
     }
 
     private void requireNoCommit(String expectedProblem) {

@@ -16,8 +16,10 @@ import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.ProposedRoots;
 import com.hexmoor.server.objects.tree.TreeBuilder;
 import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,6 +82,19 @@ class LostProposalTest {
 
         assertThat(restoreBackup(false, new RestoreLimit(position, Long.MAX_VALUE)))
                 .isEqualTo(position);
+    }
+
+    @Test
+    void rootWhoseReadsFailNeedsConsent() {
+        String key = proposal.getRoot().key();
+        archive.setReadListener(readKey -> {
+            if (readKey.startsWith(key)) {
+                throw new ArchiveException(
+                        ArchiveException.Kind.MISSING, readKey, new IOException("Input/output error"));
+            }
+        });
+
+        requireConsent(key);
     }
 
     @Test

@@ -10,6 +10,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.objects.ChecksummedObjects;
 import com.hexmoor.server.objects.manifest.ManifestStore;
@@ -21,6 +22,8 @@ import com.hexmoor.server.schema.Manifest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,7 +136,7 @@ class MigrationCommandsTest {
         Archive source = Archives.openCluster(url, CLUSTER_ID);
         Manifest expected = LegacyArchive.readManifest(source);
         assertThat(runCommand(0, "restore", "-d=" + directory.resolve("restored"), "--from=" + url, "--take-over"))
-                .contains("fenced cluster " + CLUSTER_ID);
+                .contains("fenced cluster " + CLUSTER_ID, "stop all of its nodes for good");
 
         // Earlier releases compare the position after the log id with the end of their log.
         ByteReader state = Objects.requireNonNull(ChecksummedObjects.read(source, LegacyState.KEY));
@@ -150,6 +153,38 @@ class MigrationCommandsTest {
                 .contains("restored at position " + (expected.getPosition() - FormatFixture.UNDECIDED_COUNT));
         assertThat(ManifestStore.readManifest(source, Manifests.FIRST_NUMBER)).matches(Manifests::isFence);
         assertThat(LegacyArchive.isRequired(source)).isTrue();
+    }
+
+    /** An idle cluster of an earlier release changes no object, and a running one does not keep its fence. */
+    @Test
+    void earlierReleaseWithARunningGatewayIsNeverFenced() throws IOException {
+        String url = directory.resolve("old").toUri().toString();
+        Archive source = Archives.openCluster(url, CLUSTER_ID);
+        try (var gateway = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            moveNodesToLoopback(source, gateway.getLocalPort());
+            String target = "-d=" + directory.resolve("restored");
+
+            assertThat(runCommand(1, "restore", target, "--from=" + url, "--take-over"))
+                    .contains("stop its gateways");
+            assertThat(runCommand(0, "restore", target, "--from=" + url)).contains("this is a rehearsal");
+        }
+        assertThat(ManifestStore.findHead(source)).isNull();
+    }
+
+    /** Rewrites the archived state as that of a local cluster whose gateways have gatewayPort. */
+    private void moveNodesToLoopback(Archive source, int gatewayPort) throws IOException {
+        ByteReader in = Objects.requireNonNull(ChecksummedObjects.read(source, LegacyState.KEY));
+        int startOffset = in.getOffset();
+        in.readLong();
+        in.readVarint();
+        Layout.decodePrefix(in);
+        ByteWriter state = new ByteWriter().writeBytes(in.getArray(), startOffset, in.getOffset() - startOffset);
+        state.writeString(in.readString()
+                .replaceAll("http_port = 7401(?=\\s+client_port)", "http_port = " + gatewayPort)
+                .replaceAll("host = .*", "host = \"127.0.0.1\""));
+        ChecksummedObjects.write(
+                source, LegacyState.KEY, state.writeBytes(in.getArray(), in.getOffset(), in.getRemaining()));
+        PathUtils.deleteDirectory(directory.resolve("old/" + CLUSTER_ID + "/cluster/states"));
     }
 
     /** The fixture's cluster is stopped, and has a machine for each node. */

@@ -7,6 +7,7 @@ import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.server.backup.RestoreLimit;
 import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.objects.manifest.FenceObjects;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
@@ -132,16 +133,15 @@ final class RestoreCheck {
 
     /** Fences the old cluster, which then runs on or restarts. */
     private void requireFence() {
-        // A simulated task is charged for its slow calls afterwards, so a poll of the store can outlast the healing.
-        Map<String, byte[]> objects = old.stores.getCurrentStore().getObjects();
-        byte[] heartbeat = objects.get(ManifestStore.HEARTBEAT_KEY);
-        old.context.requireProgress(
-                "a sequencer polls the healed store",
-                ClusterRun.PROGRESS_TIMEOUT_NANOS,
-                () -> !Arrays.equals(heartbeat, objects.get(ManifestStore.HEARTBEAT_KEY)),
-                () -> "the heartbeat is unchanged");
+        SimulatedArchive store = old.stores.getCurrentStore();
+        if (random.drawChance(0.5)) {
+            // Two calls fit the deadline below, but a whole poll of the store does not.
+            old.recordFault("FENCE_IN_SLOW_STORE");
+            store.setCallNanos(random.drawInt(200, 1400) * MILLISECOND);
+            old.context.getScheduler().runFor(random.drawInt(0, 3000) * MILLISECOND);
+        }
         old.recordFault("FENCE");
-        ManifestStore.writeFence(old.stores.getCurrentStore(), new UUID(1, 1));
+        ManifestStore.writeFence(store, new UUID(1, 1));
         if (random.drawChance(0.5)) {
             old.context.getCluster().getMachines().forEach(SimulatedMachine::losePower);
         } else {
@@ -152,5 +152,10 @@ final class RestoreCheck {
         SimulatedClient.Call call = old.submitNewTransfer();
         old.context.getScheduler().runFor(3 * SECOND);
         PromiseViolation.require(!call.isFinished(), "a fenced cluster admits nothing", call::toString);
+        old.context.requireProgress(
+                "a running cluster acknowledges its fence",
+                ClusterRun.PROGRESS_TIMEOUT_NANOS,
+                () -> store.getObjects().containsKey(FenceObjects.ACKNOWLEDGEMENT_KEY),
+                () -> "the store has no acknowledgement");
     }
 }

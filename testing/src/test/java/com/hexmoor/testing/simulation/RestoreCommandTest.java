@@ -10,11 +10,14 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.ClusterFiles;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Pem;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
 import com.hexmoor.server.objects.ChecksummedObjects;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
+import com.hexmoor.server.objects.manifest.FenceObjects;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.manifest.RestoreOrigins;
@@ -24,9 +27,13 @@ import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.process.tls.CertificateAuthority;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.schema.FenceAcknowledgement;
+import com.hexmoor.server.schema.Manifest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -158,7 +165,9 @@ class RestoreCommandTest {
         CertificateAuthority.create(files, OLD_ID);
         byte[] oldCertificate = Files.readAllBytes(files.getAuthorityCertificateFile());
 
-        runRestore(0, "old", "first", "--keep-authority");
+        assertThat(runRestore(1, "old", "first", "--keep-authority"))
+                .contains("--keep-authority needs the old cluster fenced");
+        runRestore(0, "old", "first", "--keep-authority", "--take-over");
 
         assertThat(files.getAuthorityCertificateFile()).hasBinaryContent(oldCertificate);
         Pem.readCertificate(files.getNodeKeyFile("gateway-0"))
@@ -250,6 +259,14 @@ class RestoreCommandTest {
         runRestore(0, "old", "old");
 
         assertThat(runRestore(0, "old", "first")).contains("skipping cluster", "restored from " + OLD_ID);
+    }
+
+    /** Its source would bring back the operations that --position has dropped. */
+    @Test
+    void unusedRestoreOfAnEarlierPositionIsNotSkipped() throws IOException {
+        runRestore(0, "old", "old", "--take-over", "--position", "1234");
+
+        assertThat(runRestore(1, "old", "first")).contains("at position 1234", "choose one with --cluster");
     }
 
     @Test
@@ -400,7 +417,7 @@ class RestoreCommandTest {
         runRestore(0, "old", "first", "--take-over");
 
         long number = SimulatedRestores.readBackup(openOldArchive()).manifest().getNumber();
-        for (String key : List.of(ManifestStore.formatKey(number), ManifestStore.HINT_KEY)) {
+        for (String key : List.of(ManifestStore.formatKey(number), ManifestStore.HINT_KEY, FenceObjects.NOTICE_KEY)) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(getOldPath(key))))
                     .isEqualTo("rw-r-----");
         }
@@ -607,6 +624,65 @@ class RestoreCommandTest {
         assertThat(output).contains(hasRemoteHosts ? "may still be in use" : "is still running", "--take-over");
         assertThat(directory.resolve("old").toFile().list()).containsExactly(OLD_ID.toString());
         assertThat(isSourceFenced()).isFalse();
+    }
+
+    /** The source's store is slow, its interval is longer than the archived one, or it is paused. */
+    @Test
+    void silentSourceWithAnOpenPortIsNotFenced() throws IOException {
+        runRestore(0, "old", "first");
+        Archive source = openNewArchive("first");
+        NodeConfig sequencer = ClusterToml.read(directory.resolve("first-cluster/cluster.toml"))
+                .findNodes(Role.SEQUENCER)
+                .getLast();
+
+        try (var _ = new ServerSocket(sequencer.httpPort(), 0, InetAddress.getByName(sequencer.host()))) {
+            assertThat(runCommand(1, "second", listSameStoreOptions("first"))).contains("is still running");
+        }
+
+        assertThat(SimulatedRestores.readBackup(source).manifest().getSuccessorClusterId())
+                .isEmpty();
+    }
+
+    /** No host of the source is contacted. */
+    @Test
+    void silentSourceOnOtherMachinesNeedsTakeOverAndIsNotConfirmed() throws IOException {
+        Files.writeString(directory.resolve("hosts"), LOOPBACK_HOSTS.replace("127.0.0.", "192.0.2."));
+        runRestore(0, "old", "first");
+        Archive source = openNewArchive("first");
+
+        assertThat(runCommand(1, "second", listSameStoreOptions("first"))).contains("may still be in use");
+        assertThat(SimulatedRestores.readBackup(source).manifest().getSuccessorClusterId())
+                .isEmpty();
+
+        assertThat(runRestore(0, "first", "third", "--take-over"))
+                .contains(
+                        "has not acknowledged its fence",
+                        "make sure that all have stopped",
+                        "hold its fence",
+                        "before members connect");
+    }
+
+    @Test
+    void acknowledgedPositionThatTheArchiveLacksNeedsConsent() throws IOException {
+        Archive store = openOldArchive();
+        Manifest manifest = SimulatedRestores.readBackup(store).manifest();
+        FenceObjects.writeAcknowledgement(
+                store,
+                FenceAcknowledgement.newBuilder()
+                        .setLogId(manifest.getLogId())
+                        .setBranchId(manifest.getBranchId())
+                        .setPosition(position + 1)
+                        .build());
+
+        assertThat(runRestore(1, "old", "first", "--take-over"))
+                .contains("has stopped at position " + (position + 1), "--accept-data-loss");
+        assertThat(runRestore(0, "old", "first", "--take-over", "--accept-data-loss"))
+                .contains("restored at position " + position);
+    }
+
+    private List<String> listSameStoreOptions(String storeName) {
+        String url = directory.resolve(storeName).toUri().toString();
+        return List.of("--from", url, "--set", "archive_url=" + url);
     }
 
     @Test

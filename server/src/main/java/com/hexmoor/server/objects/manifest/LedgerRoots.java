@@ -53,10 +53,11 @@ public record LedgerRoots(
         return verifyStore(store) == storeId && store.getStoreState() == Archive.StoreState.PERMANENT;
     }
 
-    /** The leader may have published the next manifest since its announcement. */
+    /** The leader may have published the next manifest since its announcement. A fence has the last manifest's branch, which can precede branchId. */
     private boolean hasForeignSuccessor(Archive store) {
         return ManifestStore.hasManifest(store, manifestNumber + 1)
-                && !ManifestStore.hasBranch(store, manifestNumber + 1, branchId);
+                && !ManifestStore.hasBranch(store, manifestNumber + 1, branchId)
+                && !ManifestStore.hasFenceAfter(store, manifestNumber + 1, manifestHash);
     }
 
     /** Returns whether a restore has yet to copy the objects that the cluster has inherited. */

@@ -106,6 +106,14 @@ public final class ManifestStore {
         return matchesHeader(store, number, header -> Bytes.getLong(header, Sha256.BYTE_COUNT) == branchId);
     }
 
+    /** Returns whether number is a fence that directly follows the manifest with parentHash. */
+    static boolean hasFenceAfter(Archive store, long number, Sha256 parentHash) {
+        Manifest manifest = readManifest(store, number);
+        return manifest != null
+                && Manifests.isFence(manifest)
+                && manifest.getParentHash().equals(parentHash.bytes());
+    }
+
     /** Returns null if the hint is missing or damaged. */
     public static @Nullable Manifest readHint(Archive store) {
         return readObject(store, HINT_KEY);
@@ -126,6 +134,12 @@ public final class ManifestStore {
      * manifest. If store is fenced already, that fence may name another successor. Throws CorruptDataException without an intact manifest.
      */
     public static Manifest writeFence(Archive store, UUID successorClusterId) {
+        Manifest fence = publishFence(store, successorClusterId);
+        FenceObjects.writeNotice(store, fence.getSuccessorClusterId());
+        return fence;
+    }
+
+    private static Manifest publishFence(Archive store, UUID successorClusterId) {
         while (true) {
             Head head = findHead(store);
             Manifest last = head == null ? null : head.manifest;

@@ -38,6 +38,10 @@ public final class RestoreOrigins {
                 : origin.getUnfencedClusterIdsList();
     }
 
+    public static boolean hasFencedSource(RestoreOrigin origin) {
+        return !listUnfencedIds(origin).contains(origin.getClusterId());
+    }
+
     public static List<String> listWarnings(RestoreOrigin origin) {
         var warnings = new ArrayList<String>();
         origin.getPendingSourcesList()

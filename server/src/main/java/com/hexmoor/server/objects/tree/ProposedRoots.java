@@ -77,7 +77,7 @@ public final class ProposedRoots {
         return descendants;
     }
 
-    /** Returns null if neither copy exists. Throws CorruptDataException if each that exists lacks the hash in key. */
+    /** Returns null if neither copy exists. Throws CorruptDataException if each that exists is unreadable or lacks the hash in key. */
     private static @Nullable ObjectRef findRef(Archive store, String key) {
         CorruptDataException lastDamage = null;
         for (String copyKey : List.of(key, key + LedgerTree.COPY_SUFFIX)) {
@@ -93,6 +93,9 @@ public final class ProposedRoots {
                 lastDamage = damage;
             } catch (ArchiveException failure) {
                 ArchiveException.rethrowIfUnavailable(failure);
+                if (store.getSize(copyKey) != Archive.ABSENT) {
+                    lastDamage = new CorruptDataException("archive object " + key + " has no readable copy");
+                }
             }
         }
         if (lastDamage != null) {

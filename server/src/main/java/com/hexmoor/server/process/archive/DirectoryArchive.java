@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -77,8 +78,8 @@ final class DirectoryArchive implements Archive {
     public void read(String key, long objectOffset, byte[] target, int offset, int length) {
         runAction(key, () -> {
             try (FileChannel channel = FileChannel.open(root.resolve(key))) {
-                if (Channels.newInputStream(channel.position(objectOffset)).readNBytes(target, offset, length)
-                        < length) {
+                InputStream in = Channels.newInputStream(channel.position(objectOffset));
+                if (readOpenFile(key, () -> in.readNBytes(target, offset, length)) < length) {
                     throw new EOFException("size=" + channel.size());
                 }
                 return length;
@@ -88,7 +89,23 @@ final class DirectoryArchive implements Archive {
 
     @Override
     public byte[] readAll(String key) {
-        return runAction(key, () -> Files.readAllBytes(root.resolve(key)));
+        return runAction(key, () -> {
+            try (InputStream in = Files.newInputStream(root.resolve(key))) {
+                return readOpenFile(key, in::readAllBytes);
+            }
+        });
+    }
+
+    /** The store has answered the open, so a read that fails, as at a bad sector, is damage to this object and no outage. */
+    private <T> T readOpenFile(String key, FileAction<T> read) throws IOException {
+        try {
+            return read.run();
+        } catch (ClosedChannelException interruption) {
+            throw interruption;
+        } catch (IOException failure) {
+            requireRoot(key);
+            throw new ArchiveException(Kind.MISSING, key, failure);
+        }
     }
 
     @Override

@@ -35,6 +35,7 @@ public final class CatalogService {
     private final SequencerState committedState;
     private final RollbackCheck rollbackCheck;
     private final ManifestPublisher publisher;
+    private final FenceWatch fenceWatch;
     private final ManifestBuilder builder;
     private final GarbageCollector garbageCollector;
     private final InitialState initialState;
@@ -55,6 +56,7 @@ public final class CatalogService {
         long restoredPosition = runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION);
         rollbackCheck = new RollbackCheck(runtime, log, restoredPosition);
         publisher = new ManifestPublisher(runtime, intervalNanos);
+        fenceWatch = new FenceWatch(runtime, intervalNanos, publisher::reportFenceNotice);
         builder = new ManifestBuilder(runtime, intervalNanos);
         garbageCollector = new GarbageCollector(runtime, intervalNanos);
         initialState = new InitialState(runtime, runtime.createBackgroundQueue("restore-read"), restoredPosition);
@@ -140,7 +142,9 @@ public final class CatalogService {
         boolean mayWrite = rollbackCheck.hasPassed() && rollbackCheck.findConflict(committedState) == null;
         publisher.startPoll(catalog, isVerifiedLeader, mayWrite, isVerifiedLeader && isDirectoryLost(), nowNanos);
         Archive store = runtime.getArchive();
+        appendFenceIfKnown();
         if (store != null) {
+            fenceWatch.startCallIfDue(store, committedState, nowNanos);
             lag.recordPositions(
                     committedState.getPosition(), findPublishedHead().getPosition(), nowNanos);
             if (mayWrite && publisher.hasPublished(catalog)) {
@@ -205,6 +209,20 @@ public final class CatalogService {
 
     private boolean isUnverified(SequencerState state) {
         return rollbackCheck.isAwaitingArchive() || rollbackCheck.findConflict(state) != null;
+    }
+
+    /**
+     * Puts a reported fence in the log, where every later leader finds it, whatever becomes of the store. Admission has stopped with the
+     * report, so the entry follows the last operation.
+     */
+    private void appendFenceIfKnown() {
+        if (proposer != null && proposer.getPendingBytes() == 0) {
+            LogCatalog catalog = proposer.getState().getCatalog();
+            String successorId = rollbackCheck.findSuccessorId(proposer.getState());
+            if (!successorId.equals(catalog.getSuccessorId())) {
+                proposer.appendCatalog(catalog.addFence(successorId));
+            }
+        }
     }
 
     /** Announces the committed manifest once it is published, and then appends the next one if that is due. */

@@ -77,6 +77,10 @@ final class ManifestPublisher {
         return failure;
     }
 
+    void reportFenceNotice(String successorId) {
+        report = report.toBuilder().setSuccessorClusterId(successorId).build();
+    }
+
     /** Voids the store's answer, which must follow the election of restartTerm. */
     void setRestartTerm(long restartTerm) {
         report = report.toBuilder()

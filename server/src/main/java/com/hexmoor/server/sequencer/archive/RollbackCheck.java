@@ -130,9 +130,26 @@ final class RollbackCheck {
         return answerCount < Math.min(REQUIRED_ANSWER_COUNT, storeCount);
     }
 
+    /** Returns the id of the restored cluster whose fence is in the log or in a report, or an empty string. */
+    String findSuccessorId(SequencerState state) {
+        String successorId = state.getCatalog().getSuccessorId();
+        for (StoreReport report : reports.values()) {
+            successorId = successorId.isEmpty() ? report.getSuccessorClusterId() : successorId;
+            for (int index = 0; index < report.getHeadsCount() && successorId.isEmpty(); index++) {
+                successorId = report.getHeads(index).getSuccessorClusterId();
+            }
+        }
+        return successorId;
+    }
+
     /** Returns why a log with state must admit nothing, or null if no store contradicts it. */
     @Nullable
     String findConflict(SequencerState state) {
+        String successorId = findSuccessorId(state);
+        if (!successorId.isEmpty()) {
+            return "The restored cluster " + successorId
+                    + " has taken over, so this cluster is fenced and admits nothing. Stop its nodes.";
+        }
         LogCatalog catalog = state.getCatalog();
         long archivedPosition = 0;
         String conflict = null;
@@ -145,10 +162,6 @@ final class RollbackCheck {
                         + ", which the log has not committed";
             }
             for (ManifestSummary head : report.getHeadsList()) {
-                if (!head.getSuccessorClusterId().isEmpty()) {
-                    return "The restored cluster " + head.getSuccessorClusterId()
-                            + " has taken over, so this cluster is fenced and admits nothing. Stop its nodes.";
-                }
                 if (!catalog.isInLineage(head)) {
                     archivedPosition = Math.max(archivedPosition, head.getPosition());
                     conflict = conflict == null ? findLostCommands(head, state) : conflict;

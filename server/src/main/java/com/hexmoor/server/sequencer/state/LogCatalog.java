@@ -98,6 +98,16 @@ public final class LogCatalog {
                 .build());
     }
 
+    /** Returns the id of the restored cluster that has fenced this log, or an empty string. */
+    public String getSuccessorId() {
+        return catalog.getSuccessorClusterId();
+    }
+
+    public LogCatalog addFence(String successorId) {
+        return new LogCatalog(
+                catalog.toBuilder().setSuccessorClusterId(successorId).build());
+    }
+
     /** Returns whether this log has committed other. One that precedes the last MAX_BRANCH_COUNT branches counts as foreign. */
     public boolean isInLineage(ManifestSummary other) {
         if (other.getNumber() >= summary.getNumber()) {

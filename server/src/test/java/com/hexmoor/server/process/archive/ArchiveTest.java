@@ -56,6 +56,16 @@ class ArchiveTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    /** A directory can be opened, and then fails each read, as a file with a bad sector does. */
+    @Test
+    void objectWhoseReadFailsIsDamagedAndNoOutage() throws IOException {
+        Files.createDirectories(directory.resolve(CLUSTER_ID + "/manifest-hint"));
+        Archive archive = Archives.openCluster("file:" + directory, CLUSTER_ID);
+
+        checkFailure(Kind.MISSING, () -> archive.readAll("manifest-hint"));
+        checkFailure(Kind.MISSING, () -> archive.read("manifest-hint", 0, new byte[1], 0, 1));
+    }
+
     @Test
     void entryWhoseTypeIsUnreadableFailsTheListing() throws IOException {
         Path history = Files.createDirectories(directory.resolve(CLUSTER_ID + "/history"));
