@@ -6,7 +6,7 @@
 hold that the log had lost was `committed`. The payer ended with a balance of -1,000 and no overdraft limit.
 
 **Cause.** A copy that the log contradicted only changed its status text. It still answered queries, so two such copies were a quorum. The gateway built a
-resolution from their record, and the engine did not check it.
+resolution from their record, and [the engine did not check it](resolutions-of-open-holds.md).
 
 **Fix.** A copy answers only while its `BranchCheck` holds, which [has its own entry](branch-check.md).
 

@@ -32,6 +32,9 @@ public final class Outcome {
 
     public static final int ACCOUNT_BLOCKED = 12;
 
+    /** No open hold has the position, the deadline and the amount that a resolution names for the leg's account. */
+    public static final int HOLD_NOT_OPEN = 13;
+
     public static final int CODE_BITS = 8;
     public static final int CODE_MASK = (1 << CODE_BITS) - 1;
     /** The scheduler reserves the value above this one. */

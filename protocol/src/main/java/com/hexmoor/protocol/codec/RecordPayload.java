@@ -13,6 +13,9 @@ import java.util.BitSet;
  * Principals are named by their numbers. The approvers are last, so that a record without any has no bytes for them, and a
  * reader that needs only the operation can ignore them. Only the operation is the content of an id. The approved checks are a little-endian
  * bit set of the debits and conditions that the approvers authorized: a leg's bit is its index, and the conditions follow the legs.
+ *
+ * <p>A resolution has no approvers. From cluster version 5 on it has the count 0 and an empty bit set, which makes execution check that its hold is open. Earlier
+ * records have no count, and replay as they were first executed.
  */
 public final class RecordPayload {
     public static final int MAX_APPROVERS = 4;
@@ -57,6 +60,16 @@ public final class RecordPayload {
             long submitter, long[] approvers, BitSet approvedChecks, Operation operation, ByteWriter out) {
         encode(submitter, approvers, operation, out);
         out.writeSizedBytes(approvedChecks.toByteArray());
+    }
+
+    /** Must follow the operation of a resolution whose hold execution is to check. */
+    public static void appendHoldCheck(ByteWriter out) {
+        out.writeByte(0).writeVarint(0);
+    }
+
+    /** Returns whether a resolution has {@link #appendHoldCheck}. remainder is its payload after the operation. */
+    public static boolean hasHoldCheck(ByteReader remainder) {
+        return remainder.hasRemaining();
     }
 
     /** Decodes the operation of the payload at in's offset, and returns the submitter. */

@@ -5,8 +5,8 @@ import com.hexmoor.protocol.effect.HoldEffect;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Posts, voids or expires a hold. It repeats the hold's id, legs, reference and terms, and execution trusts that copy, so only a
- * gateway may create one.
+ * Posts, voids or expires a hold. It repeats the hold's id, legs, reference and terms. Execution checks that the hold is open, but
+ * not who may resolve it, so only a gateway may create one.
  *
  * <pre>
  * resolution: tag, a hold after its tag, varint hold position, varint partial amount

@@ -21,6 +21,8 @@ public enum ResultCode {
     BALANCE_NOT_ZERO(Status.REJECTED),
     /** Another resolution of the hold took effect first. */
     HOLD_RESOLVED(Status.REJECTED),
+    /** Only in the log and in events: a resolution named a hold that the log lacks. */
+    HOLD_NOT_OPEN(Status.REJECTED),
     /** A rejection whose code is newer than this library. */
     UNRECOGNIZED(Status.REJECTED),
     INVALID_TRANSFER(Status.REFUSED),
@@ -62,6 +64,7 @@ public enum ResultCode {
             case Outcome.CONDITION_FAILED -> CONDITION_FAILED;
             case Outcome.ACCOUNT_EXISTS -> ACCOUNT_EXISTS;
             case Outcome.BALANCE_NOT_ZERO -> BALANCE_NOT_ZERO;
+            case Outcome.HOLD_NOT_OPEN -> HOLD_NOT_OPEN;
             default -> UNRECOGNIZED;
         };
     }

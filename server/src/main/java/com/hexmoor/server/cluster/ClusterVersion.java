@@ -14,6 +14,9 @@ public final class ClusterVersion {
     /** The highest version that this release supports, and that of a new cluster. */
     public static final int NEWEST = 5;
 
+    /** The first version in which execution checks that a resolution's hold is open. */
+    public static final int HOLD_CHECK = 5;
+
     private ClusterVersion() {}
 
     /** Returns why this release cannot run with clusterVersion, or null. */

@@ -4,6 +4,7 @@ import static com.hexmoor.server.scheduling.IdAllocator.NONE;
 import static java.util.Objects.requireNonNull;
 
 import com.hexmoor.protocol.codec.AccountRecord;
+import com.hexmoor.protocol.codec.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +149,36 @@ public final class AccountQueue extends Bounds {
 
     /** Appends an entry and returns its handle; code is {@link Entry#SETTLED} unless the check is left to the queue. */
     public int append(long position, long amount, int rank, int code, long minimum, long maximum) {
-        return linkEntry(createEntry(position, amount, rank, code, minimum, maximum));
+        Entry entry = createEntry(position, amount, rank, code, minimum, maximum);
+        if (entry.awaitsHold()) {
+            getOrCreateHolds().getWaitingResolutions().addEntry(entry);
+        }
+        return linkEntry(entry);
+    }
+
+    /** Evaluates a resolution's leg as of the end of the queue. decidedRead is its read without the queue's entries. */
+    public long evaluateResolution(HoldChange resolution, long decidedRead) {
+        long partHash = resolution.computePartHash(account);
+        for (Entry entry = sentinel.previous;
+                holds != null && !entry.isSentinel() && entry.position >= resolution.holdPosition();
+                entry = entry.previous) {
+            HoldChange change = entry.holdChange;
+            if (entry.awaitsHold() && entry.maximum == partHash) {
+                return LegRead.HOLD_NOT_OPEN;
+            }
+            if (change != null
+                    && change.holdPosition() == resolution.holdPosition()
+                    && change.computePartHash(account) == partHash) {
+                return change.opens() ? LegRead.UNSETTLED : LegRead.HOLD_NOT_OPEN;
+            }
+        }
+        return decidedRead;
+    }
+
+    /** Appends a leg that {@link #evaluateResolution} has left unsettled. */
+    public int appendResolution(long position, long amount, int rank, HoldChange resolution) {
+        return append(
+                position, amount, rank, Outcome.HOLD_NOT_OPEN, Long.MIN_VALUE, resolution.computePartHash(account));
     }
 
     /** Appends a leg of checkedAmount behind an undecided update. amount is 0 if its operation cannot commit. */
@@ -243,6 +273,9 @@ public final class AccountQueue extends Bounds {
         decide(entry.amount, committed);
         if (holds != null) {
             entry.clearReservedBounds();
+            if (entry.awaitsHold()) {
+                holds.getWaitingResolutions().removeEntry(entry);
+            }
             if (entry.holdChange != null) {
                 holds.decideChange(entry, committed);
             }
@@ -305,6 +338,9 @@ public final class AccountQueue extends Bounds {
             removeRead(entry);
         }
         if (tracker != null) {
+            if (holds != null && holds.waitingResolutions != null) {
+                holds.waitingResolutions.settleEntries(tracker, graph);
+            }
             tracker.advanceCursor(graph);
         }
     }

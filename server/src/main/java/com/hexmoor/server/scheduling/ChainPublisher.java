@@ -92,7 +92,7 @@ public final class ChainPublisher {
         }
         while (!tracker.firstUnpublished.isSentinel()) {
             Entry entry = tracker.firstUnpublished;
-            if (entry.isUpdate || entry.reservedBounds != null) {
+            if (entry.isUpdate || entry.reservedBounds != null || entry.awaitsHold()) {
                 return;
             }
             tracker.linkCorrection += entry.delta;

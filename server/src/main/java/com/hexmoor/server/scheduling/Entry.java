@@ -97,6 +97,11 @@ public final class Entry {
         return Byte.toUnsignedInt(code);
     }
 
+    /** Returns whether this is a resolution's leg that only the outcome of its hold settles. maximum then has the hash of its part. */
+    boolean awaitsHold() {
+        return getCode() == Outcome.HOLD_NOT_OPEN;
+    }
+
     void markSettled() {
         code = SETTLED;
         clearReservedBounds();
@@ -128,6 +133,9 @@ public final class Entry {
 
     /** Evaluates the unsettled check, given the bounds of the available amount before it. */
     long evaluateCheck(AvailableBounds bounds) {
+        if (awaitsHold()) {
+            return LegRead.UNSETTLED;
+        }
         ReservedBounds reserved = reservedBounds;
         if (reserved == null) {
             return bounds.evaluate(minimum, maximum, getCode(), queue.pool.exactOnly);

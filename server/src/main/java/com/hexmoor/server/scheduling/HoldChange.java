@@ -49,8 +49,11 @@ public record HoldChange(long holdPosition, long untilMicros, long netAmount, bo
 
     /** Returns a term that the opposite change to account cancels. */
     public long computeHash(long account) {
-        long hash = BitMixer.mix(
-                BitMixer.mix(BitMixer.mix(BitMixer.mix(holdPosition) + account) + untilMicros) + netAmount);
-        return opens ? hash : -hash;
+        return opens ? computePartHash(account) : -computePartHash(account);
+    }
+
+    /** Returns what identifies account's part in the hold. The hold's change and its resolution's have the same value. */
+    public long computePartHash(long account) {
+        return BitMixer.mix(BitMixer.mix(BitMixer.mix(BitMixer.mix(holdPosition) + account) + untilMicros) + netAmount);
     }
 }

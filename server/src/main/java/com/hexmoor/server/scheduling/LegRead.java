@@ -14,6 +14,9 @@ public final class LegRead {
     /** The read of a check that passes and has no minimum, such as a credit or an unclaimed id. */
     public static final long PASSED = 0;
 
+    /** The read of a resolution's leg whose hold is not open. */
+    public static final long HOLD_NOT_OPEN = encodeFailure(Outcome.HOLD_NOT_OPEN);
+
     private static final int CODE_BITS = Outcome.CODE_BITS;
 
     /** Margins saturate at this many bits, so that a read fits in an int, and a passing one in a varint of 4 bytes. */

@@ -174,7 +174,7 @@ final class QueueTracker {
     }
 
     /** Returns whether read settles the check of entry. */
-    private boolean applyRead(Entry entry, long read, DependencyGraph graph) {
+    boolean applyRead(Entry entry, long read, DependencyGraph graph) {
         if (read == LegRead.UNSETTLED) {
             return false;
         }

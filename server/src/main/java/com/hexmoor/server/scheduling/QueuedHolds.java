@@ -1,6 +1,7 @@
 package com.hexmoor.server.scheduling;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The undecided {@link HoldChange}s in one queue. The store has an account's held and incoming with exactly the committed changes, in
@@ -16,8 +17,19 @@ final class QueuedHolds {
     /** The entries that have {@link ReservedBounds}. */
     int dependentCheckCount;
 
+    /** Null until a resolution has had to wait. */
+    @Nullable
+    WaitingResolutions waitingResolutions;
+
     QueuedHolds(AccountQueue queue) {
         this.queue = queue;
+    }
+
+    WaitingResolutions getWaitingResolutions() {
+        if (waitingResolutions == null) {
+            waitingResolutions = new WaitingResolutions();
+        }
+        return waitingResolutions;
     }
 
     /** entry must be the queue's tail. */
@@ -37,6 +49,9 @@ final class QueuedHolds {
         queue.pool.holdChangeCount--;
         if (committed) {
             Objects.requireNonNull(queue.pool.terms).applyHoldChange(queue.account, change);
+        }
+        if (waitingResolutions != null && change.opens()) {
+            waitingResolutions.onHoldDecided(change.computePartHash(queue.account), committed);
         }
         boolean updatesReads = committed && queue.getObserverCount() > 0;
         for (Entry later = entry.next;

@@ -8,6 +8,7 @@ import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.server.scheduling.rules.AccountTerms;
 import com.hexmoor.server.scheduling.rules.BalanceCheck;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -171,6 +172,9 @@ public final class StoredGraphCheck {
         /** By how much the reserved amount can exceed the lowest one that was possible when the entry was stored. */
         private final Bounds reservedExcess = new Bounds();
 
+        /** The read of a resolution's leg, by the hash of each part that a stored hold opens. */
+        private final Map<Long, Long> readsByPartHash = new HashMap<>();
+
         private long decidedBalance;
         private AccountTerms terms;
         private boolean followsUndecidedUpdate;
@@ -195,6 +199,11 @@ public final class StoredGraphCheck {
                 long reservedChange = entry.holdChange == null ? 0 : entry.holdChange.getReservedChange();
                 reservedExcess.addCommitted(-Math.min(0, reservedChange));
                 if (failures[index] == ReadSet.NO_FAILURE) {
+                    if (entry.holdChange != null && entry.holdChange.opens()) {
+                        readsByPartHash.put(
+                                entry.holdChange.computePartHash(account),
+                                confirmedIndexes[index] < 0 ? LegRead.PASSED : LegRead.UNSETTLED);
+                    }
                     addEffects(confirmedIndexes[index] < 0, reservedChange);
                 }
             }
@@ -274,6 +283,9 @@ public final class StoredGraphCheck {
         private long evaluateCheck(@Nullable ReservedBounds reserved) {
             if (entry.code == Entry.UNBOUND) {
                 return LegRead.UNSETTLED;
+            }
+            if (entry.code == Outcome.HOLD_NOT_OPEN) {
+                return readsByPartHash.getOrDefault(entry.maximum, LegRead.HOLD_NOT_OPEN);
             }
             if (reserved == null) {
                 return available.evaluate(entry.minimum, entry.maximum, entry.code, false);

@@ -5,9 +5,12 @@ import static com.hexmoor.server.gateway.Operations.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.AccountRecord;
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Hello;
 import com.hexmoor.protocol.frame.HoldPart;
@@ -24,6 +27,7 @@ import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -283,6 +287,26 @@ class HoldTest {
 
         assertThat(results.stream().filter(result -> result.code() == null).count())
                 .isBetween(100L, 640L);
+    }
+
+    @Test
+    void postsAndExpiriesMakeTheReplicasCheckTheirHolds() {
+        commitHold(createHold(2, 100, 500));
+        long hold = commitHold(createHold(1, 600, HOUR_MILLIS));
+        resolveHold(payee, hold, true, 0);
+        fixture.runForMillis(2000);
+
+        Reply.Records log = fixture.admin.callGateway(new Request.ReadLog(hold + 1, 10), Reply.Records.class);
+        var checkedKinds = new ArrayList<OperationKind>();
+        for (RecordPage.Cursor record = log.page().openCursor(); record.readNext(); ) {
+            var resolution = new Operation();
+            ByteReader payload = record.wrapPayload();
+            RecordPayload.decodeOperation(payload, resolution);
+            if (RecordPayload.hasHoldCheck(payload)) {
+                checkedKinds.add(resolution.type);
+            }
+        }
+        assertThat(checkedKinds).containsExactly(OperationKind.POST_HOLD, OperationKind.EXPIRE_HOLD);
     }
 
     @Test

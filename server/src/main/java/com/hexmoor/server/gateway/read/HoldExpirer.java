@@ -5,11 +5,13 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.RecordPayload;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.HoldPart;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.tokens.TokenTable;
@@ -19,6 +21,7 @@ import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.messages.ChunkTokens;
 import com.hexmoor.server.messages.ClusterHealth;
 import com.hexmoor.server.messages.Query;
+import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -156,8 +159,11 @@ public final class HoldExpirer {
             if (nowNanos >= nextSweepNanos) {
                 nextSweepNanos = Long.MAX_VALUE;
                 submissionNanosByPosition.values().removeIf(nanos -> nowNanos - nanos >= RESUBMISSION_INTERVAL_NANOS);
+                // liveNodes starts with the least lag. A copy that has stopped still lists holds that are long
+                // resolved.
+                int currentCount = Math.min(liveNodes.size(), Quorum.REQUIRED_COUNT);
                 nodeId = runtime.getCluster()
-                        .getPeer(liveNodes.get(Math.floorMod(sweepCount++, liveNodes.size())))
+                        .getPeer(liveNodes.get(Math.floorMod(sweepCount++, currentCount)))
                         .id();
                 afterMicros = newAfterMicros;
                 dueMicros = newDueMicros;
@@ -257,6 +263,9 @@ public final class HoldExpirer {
                 submissionNanosByPosition.put(expiry.holdPosition, runtime.getNanoTime());
                 int prefixOffset = SubmitFrame.startItem(records);
                 records.writeVarint(TokenTable.SYSTEM_PRINCIPAL).writeBytes(expiry.encoded, 0, expiry.encoded.length);
+                if (runtime.getCluster().layout().clusterVersion() >= ClusterVersion.HOLD_CHECK) {
+                    RecordPayload.appendHoldCheck(records);
+                }
                 SubmitFrame.finishItem(records, prefixOffset);
                 tokens.addOperation(pageBranchId);
                 submittedCount++;

@@ -3,6 +3,7 @@ package com.hexmoor.server.gateway.read;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.HoldState;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.HoldDetails;
 import com.hexmoor.protocol.frame.RecordPage;
@@ -156,9 +157,11 @@ public final class HoldRequests {
         if (lookupReply instanceof Reply.Records records) {
             RecordPage.Cursor resolution = records.page().openCursor();
             resolution.readNext();
-            resolution.decodeOperation(decoded);
-            state = decoded.isOverdue() ? HoldState.EXPIRED : decoded.getRequestedState();
-            resolutionPosition = resolution.getPosition();
+            if (resolution.getOutcome() == Outcome.COMMITTED) {
+                resolution.decodeOperation(decoded);
+                state = decoded.isOverdue() ? HoldState.EXPIRED : decoded.getRequestedState();
+                resolutionPosition = resolution.getPosition();
+            }
         }
         return new Reply.Hold(
                 Math.max(position, resolutionPosition),

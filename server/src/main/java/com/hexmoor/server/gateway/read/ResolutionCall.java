@@ -273,6 +273,8 @@ final class ResolutionCall {
         public void onOutcome(int outcome, long position, long timeMillis) {
             if (Outcome.getCode(outcome) == Outcome.COMMITTED) {
                 answerFromFirst(requestedState, partialAmount, Outcome.isDuplicate(outcome), position, timeMillis);
+            } else if (Outcome.getCode(outcome) != Outcome.ID_CONFLICT) {
+                failItem(index, HoldRequests.HOLD_NOT_FOUND);
             } else {
                 lookUpFirstResolution(position);
             }
@@ -293,6 +295,10 @@ final class ResolutionCall {
                                 if (reply instanceof Reply.Records records) {
                                     RecordPage.Cursor first = records.page().openCursor();
                                     first.readNext();
+                                    if (first.getOutcome() != Outcome.COMMITTED) {
+                                        failItem(index, HoldRequests.HOLD_NOT_FOUND);
+                                        return;
+                                    }
                                     first.decodeOperation(decoded);
                                     answerFromFirst(
                                             decoded.getRequestedState(),

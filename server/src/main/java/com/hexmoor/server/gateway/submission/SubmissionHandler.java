@@ -10,6 +10,7 @@ import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.admission.AdmissionControl;
@@ -330,6 +331,9 @@ public final class SubmissionHandler {
             RecordPayload.encode(token.principalNumber(), operation, records);
         } else {
             approved.encodeRecord(token.principalNumber(), operation, records, chunkTokens);
+        }
+        if (operation.resolvesHold() && runtime.getCluster().layout().clusterVersion() >= ClusterVersion.HOLD_CHECK) {
+            RecordPayload.appendHoldCheck(records);
         }
         SubmitFrame.finishItem(records, prefixOffset);
         openChunk.addOperation(submission, itemIndex, operation);

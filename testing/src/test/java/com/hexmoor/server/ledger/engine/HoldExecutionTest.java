@@ -48,11 +48,14 @@ class HoldExecutionTest {
     /** From this seed on, logs also have blocked accounts, overrides and wide transfers. */
     private static final int FIRST_CONTROL_SEED = 300;
 
+    /** From this seed on, some resolutions name a rejected hold, another position or another deadline. */
+    private static final int FIRST_UNOPENED_SEED = 450;
+
     /** outcome is the serial executor's. accounts are those of ledger 0 after the operation. */
     private record Step(byte[] payload, long timeMillis, int outcome, List<SerialLedger.Account> accounts) {}
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("holdSeeds", FIRST_CONTROL_SEED + 150));
+        return IntStream.range(0, Integer.getInteger("holdSeeds", FIRST_UNOPENED_SEED + 150));
     }
 
     @ParameterizedTest
@@ -121,6 +124,29 @@ class HoldExecutionTest {
     }
 
     @Test
+    void logsReachResolutionsOfHoldsThatAreNotOpen() {
+        assertThat(new Log(FIRST_UNOPENED_SEED + 1).steps)
+                .extracting(Step::outcome)
+                .contains(Outcome.encodeLegFailure(Outcome.HOLD_NOT_OPEN, 0));
+    }
+
+    @Test
+    void resolutionFromBeforeClusterVersion5ReplaysUnchecked() {
+        var log = new Log(1);
+        var replica = new Replica(log, new SplittableRandom(1), Set.of(), false);
+        var payload = new ByteWriter();
+        Operation transfer =
+                new Operation().resetTransfer(1, 1).addLeg(0, 0, -1).addLeg(0, 1, 1);
+        RecordPayload.encode(1, transfer.convertToHold(0, "").convertToResolution(HoldState.VOIDED, 1, 0), payload);
+        Step last = log.steps.getLast();
+        log.steps.add(new Step(payload.toByteArray(), last.timeMillis, Outcome.COMMITTED, last.accounts));
+        replica.executeSlice(log.steps.size() - 1, log.steps.size());
+        var record = new HistoryRecord();
+        replica.harness.history.read(log.steps.size(), record);
+        assertThat(record.outcome).isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
     void logsReachEveryOutcomeOfAWideTransfer() {
         List<Integer> outcomes = IntStream.range(FIRST_CONTROL_SEED, FIRST_CONTROL_SEED + 20)
                 .mapToObj(Log::new)
@@ -153,11 +179,13 @@ class HoldExecutionTest {
         private final List<Integer> holdPositions = new ArrayList<>();
         private final long unit;
         private final boolean hasControls;
+        private final boolean hasUnopenedHolds;
         private long timeMillis = 1000;
 
         Log(int seed) {
             random = new SplittableRandom(seed).split();
             hasControls = seed >= FIRST_CONTROL_SEED;
+            hasUnopenedHolds = seed >= FIRST_UNOPENED_SEED;
             unit = seed % 3 == 0 ? 1L << 58 : 1;
             for (int account = 0; account < ACCOUNT_COUNT; account++) {
                 addStep(new Operation()
@@ -182,13 +210,16 @@ class HoldExecutionTest {
         private void addStep(Operation operation) {
             var payload = new ByteWriter();
             RecordPayload.encode(1, operation, payload);
+            if (operation.resolvesHold()) {
+                RecordPayload.appendHoldCheck(payload);
+            }
             int outcome = serial.execute(operation, 1, steps.size() + 1, timeMillis);
             var accounts = new ArrayList<SerialLedger.Account>();
             for (int account = 0; account < ACCOUNT_COUNT; account++) {
                 accounts.add(serial.getLedger(0).findAccount(account));
             }
             steps.add(new Step(payload.toByteArray(), timeMillis, outcome, accounts));
-            if (operation.type == OperationKind.HOLD && outcome == Outcome.COMMITTED) {
+            if (operation.type == OperationKind.HOLD && (outcome == Outcome.COMMITTED || hasUnopenedHolds)) {
                 holdPositions.add(steps.size());
             }
         }
@@ -256,6 +287,10 @@ class HoldExecutionTest {
             int position =
                     holdPositions.get(Math.max(0, holdPositions.size() - 1 - random.nextInt(random.nextInt(1, 9))));
             Operation hold = decodeStep(steps.get(position - 1));
+            if (hasUnopenedHolds && random.nextInt(6) == 0) {
+                hold.holdUntilMicros += random.nextInt(2);
+                return hold.convertToResolution(HoldState.POSTED, position + random.nextInt(-1, 2), 0);
+            }
             if (hold.holdUntilMicros <= 1000 * timeMillis && random.nextBoolean()) {
                 return hold.convertToResolution(HoldState.EXPIRED, position, 0);
             }

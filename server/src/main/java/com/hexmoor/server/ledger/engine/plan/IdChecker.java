@@ -74,6 +74,9 @@ final class IdChecker extends Padded {
             byte[] payload = Arrays.copyOfRange(input.bytes, offset, offset + length);
             index.startCheck(key, position, claimResult, payload);
             plan.isPending[operation] = true;
+            for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {
+                plan.checks.markIdPending(check);
+            }
         }
         plan.routes[operation] = Plan.GENERAL;
     }

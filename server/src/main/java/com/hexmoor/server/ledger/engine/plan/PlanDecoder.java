@@ -42,7 +42,11 @@ final class PlanDecoder {
         plan.reserveChecks(firstCheck + Math.max(1, decoded.legCount + decoded.conditionCount));
         int checkLimit = planBalanceChecks(firstCheck);
         if (decoded.getHoldEffect() != HoldEffect.NONE) {
-            convertToHoldLegs(firstCheck, checkLimit, plan.getPosition(operation), principal);
+            int resolutionKind = RecordPayload.hasHoldCheck(reader)
+                    ? PlanChecks.RESOLUTION_LEG
+                    : PlanChecks.UNCHECKED_RESOLUTION_LEG;
+            int kind = decoded.resolvesHold() ? resolutionKind : PlanChecks.HOLD_LEG;
+            convertToHoldLegs(firstCheck, checkLimit, kind, plan.getPosition(operation), principal);
         }
         for (int check = firstCheck; decoded.overridesState && check < checkLimit; check++) {
             plan.checks.markOverriding(check);
@@ -104,13 +108,13 @@ final class PlanDecoder {
         }
     }
 
-    private void convertToHoldLegs(int firstCheck, int checkLimit, long position, long principal) {
+    private void convertToHoldLegs(int firstCheck, int checkLimit, int kind, long position, long principal) {
         PlanChecks checks = plan.checks;
         for (int check = firstCheck; check < checkLimit; check++) {
             if (checks.getKind(check) == PlanChecks.LEG) {
                 int rank = checks.getRank(check);
                 HoldChange change = HoldChange.createForLeg(decoded, rank - Rank.FIRST_LEG, position, principal);
-                checks.setHoldLeg(check, rank, checks.accounts[check], checks.amounts[check], change);
+                checks.setHoldLeg(check, kind, rank, checks.accounts[check], checks.amounts[check], change);
             }
         }
     }

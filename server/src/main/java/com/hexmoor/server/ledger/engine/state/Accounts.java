@@ -272,11 +272,34 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         if (slot < 0) {
             return LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
         }
-        if (kind == PlanChecks.RESOLUTION_LEG) {
+        if (kind == PlanChecks.UNCHECKED_RESOLUTION_LEG) {
             return LegRead.PASSED;
+        }
+        if (kind == PlanChecks.RESOLUTION_LEG) {
+            return evaluateResolution(checks, check);
         }
         loadRule(checks, check);
         return evaluateRule(checks, check);
+    }
+
+    /**
+     * Enforces that only an open hold is resolved. The leg passes if the hold has committed with the same part for the account, and no earlier
+     * resolution has ended that part. It is unsettled while the hold is undecided on this replica.
+     */
+    private long evaluateResolution(PlanChecks checks, int check) {
+        long account = checks.accounts[check];
+        HoldChange resolution = checks.getHoldChange(check);
+        HoldChange stored = openHolds.findChange(account, resolution.holdPosition());
+        if (stored != null && stored.computeHash(account) != -resolution.computeHash(account)) {
+            return LegRead.HOLD_NOT_OPEN;
+        }
+        long decidedRead = stored != null ? LegRead.PASSED : LegRead.HOLD_NOT_OPEN;
+        // A fresh key proves that the queue has no other resolution of the hold.
+        if (stored != null && !checks.isIdPending(check)) {
+            return decidedRead;
+        }
+        AccountQueue queue = sums.findQueue(getTag(account, checks.slots[check]));
+        return queue == null ? decidedRead : queue.evaluateResolution(resolution, decidedRead);
     }
 
     private long evaluateRule(PlanChecks checks, int check) {
@@ -306,8 +329,15 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     private void appendUnsettled(PlanChecks checks, int check, long position, boolean rejected) {
         long amount = rejected ? 0 : checks.amounts[check];
         AccountQueue queue = getOrCreateQueue(checks.accounts[check], checks.slots[check]);
-        loadRule(checks, check);
         int rank = checks.getRank(check);
+        if (checks.getKind(check) == PlanChecks.RESOLUTION_LEG) {
+            checks.handles[check] = queue.appendResolution(position, amount, rank, checks.getHoldChange(check));
+            if (!rejected) {
+                queue.addHoldChange(checks.getHoldChange(check));
+            }
+            return;
+        }
+        loadRule(checks, check);
         if (checks.getKind(check) == PlanChecks.UPDATE) {
             appendUpdate(checks, check, position, queue.hasUndecidedUpdate() ? Entry.UNBOUND : rule.code);
         } else if (checks.getKind(check) != PlanChecks.CONDITION && queue.hasUndecidedUpdate()) {

@@ -9,10 +9,11 @@ import com.hexmoor.server.scheduling.HoldChange;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2LongCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The accounts' parts in the holds that have committed on one ledger and are not resolved. It serves listings, expiry and the byte
- * budget. No outcome depends on it.
+ * The accounts' parts in the holds that have committed on one ledger and are not resolved. It serves the check of resolutions, listings,
+ * expiry and the byte budget.
  *
  * <p>A replica can decide a resolution before its hold. The resolution's change is then kept, unlisted, until the hold's cancels it.
  */
@@ -99,6 +100,13 @@ public final class OpenHolds {
         while (in.hasRemaining()) {
             applyChange(in.readVarint(), HoldChange.decode(in));
         }
+    }
+
+    /** Returns the committed change of account for the hold at holdPosition that no opposite one has cancelled, or null. */
+    @Nullable
+    HoldChange findChange(long account, long holdPosition) {
+        int part = parts.findPart(account, holdPosition);
+        return part == HoldParts.NONE ? null : parts.readChange(part);
     }
 
     void applyChange(long account, HoldChange change) {

@@ -14,8 +14,11 @@ public final class PlanChecks {
     public static final int NETTED_LEG = 4;
     /** A hold's leg. It makes the check of a LEG of its hold change's net amount. */
     public static final int HOLD_LEG = 5;
-    /** A resolution's leg. It always passes. */
+    /** A resolution's leg. It passes if its account has the same part in an open hold. */
     public static final int RESOLUTION_LEG = 6;
+
+    /** The leg of a resolution from before cluster version 5. It always passes. */
+    public static final int UNCHECKED_RESOLUTION_LEG = 7;
 
     public static final int NO_HANDLE = 0;
 
@@ -23,7 +26,8 @@ public final class PlanChecks {
     private static final int KIND_BITS = 4;
     private static final int AWAITING_FLAG = 1 << KIND_BITS;
     private static final int OVERRIDE_FLAG = 2 << KIND_BITS;
-    private static final int RANK_SHIFT = KIND_BITS + 2;
+    private static final int PENDING_ID_FLAG = 4 << KIND_BITS;
+    private static final int RANK_SHIFT = KIND_BITS + 3;
 
     // Written by decoding.
     public final long[] accounts;
@@ -41,7 +45,7 @@ public final class PlanChecks {
     /** Two for each check: a condition's minimum and maximum, or an open's or update's overdraft limit and state. */
     private long[] parameters = {};
 
-    /** Valid for HOLD_LEG and RESOLUTION_LEG. */
+    /** Valid for the legs of holds and resolutions. */
     private HoldChange[] holdChanges = {};
 
     public PlanChecks(int capacity) {
@@ -113,6 +117,15 @@ public final class PlanChecks {
         descriptors[check] |= OVERRIDE_FLAG;
     }
 
+    /** Declares that the id check of the operation of check is pending. */
+    public void markIdPending(int check) {
+        descriptors[check] |= PENDING_ID_FLAG;
+    }
+
+    boolean isIdPending(int check) {
+        return (descriptors[check] & PENDING_ID_FLAG) != 0;
+    }
+
     boolean overridesState(int check) {
         return (descriptors[check] & OVERRIDE_FLAG) != 0;
     }
@@ -162,8 +175,8 @@ public final class PlanChecks {
     }
 
     /** Like {@link #setCheck} for the first leg on an account of a hold or a resolution. */
-    public void setHoldLeg(int check, int rank, long account, long amount, HoldChange change) {
-        setCheck(check, change.opens() ? HOLD_LEG : RESOLUTION_LEG, rank, account, amount);
+    public void setHoldLeg(int check, int kind, int rank, long account, long amount, HoldChange change) {
+        setCheck(check, kind, rank, account, amount);
         if (holdChanges.length == 0) {
             holdChanges = new HoldChange[accounts.length];
         }
