@@ -41,5 +41,5 @@ true time. Every clock then shows the same values in both, so every node chooses
 | Halt while the clocks disagree | Two wrong sequencers would then stop the log, and nine equally wrong clocks still move the time. |
 | Ask an outside time source | It is a tenth clock. |
 
-The claim stands. The majority decides, and each sequencer whose clock disagrees raises an alert. In `SequencerClockTest`, these are
-`reportsBatchTimeThatAWrongMajorityMovedAlsoAfterTheClocksReturn` and `reportsAMajorityOfClocksThatIsBehind`.
+The claim stands for a cluster that starts; a running one [follows no large step](large-clock-steps.md). The majority decides, and each sequencer whose clock disagrees raises an alert. In `SequencerClockTest`, these are
+`followsLargeStepOfAllClocksOnceAllSequencersHaveStopped` and `reportsAMajorityOfClocksThatIsBehind`.

@@ -27,6 +27,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Batch time while wall clocks are wrong. */
 class SequencerClockTest {
     private static final long DAY_MILLIS = 86_400_000;
+
+    /** A step that sequencers follow if most clocks make it. */
+    private static final long SMALL_STEP_MILLIS = 4000;
+
     private static final long MAX_ERROR_MILLIS = 10;
     private static final long ROUNDING_ERROR_MILLIS = 2;
 
@@ -39,7 +43,7 @@ class SequencerClockTest {
     private final int secondFollower = (leader + 2) % 3;
 
     @ParameterizedTest
-    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, SMALL_STEP_MILLIS, -SMALL_STEP_MILLIS})
     void ignoresJumpOnAnyOneSequencer(long offsetMillis) {
         for (int sequencer = 0; sequencer < 3; sequencer++) {
             checkBatchTimeDuringJump(sequencer, offsetMillis);
@@ -47,7 +51,7 @@ class SequencerClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, SMALL_STEP_MILLIS, -SMALL_STEP_MILLIS})
     void ignoresJumpWhileOneSequencerIsDead(long offsetMillis) {
         group.getMachine(secondFollower).crash();
         group.scheduler.runFor(5 * SECOND);
@@ -57,7 +61,7 @@ class SequencerClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, SMALL_STEP_MILLIS, -SMALL_STEP_MILLIS})
     void ignoresClockOfNewLeaderThatStartedWithIt(long offsetMillis) {
         restartWithClockOffset(firstFollower, offsetMillis);
 
@@ -131,44 +135,125 @@ class SequencerClockTest {
         String metric = "hexmoor_raft_clock_offset_seconds";
         assertThat(group.readMetric(leader, metric)).isCloseTo(0, within(0.01));
 
-        setClockOffsets(node -> node.role() != Role.SEQUENCER, -DAY_MILLIS);
-        group.getMachine(firstFollower).setClockOffsetMillis(-DAY_MILLIS);
+        setClockOffsets(node -> node.role() != Role.SEQUENCER, -SMALL_STEP_MILLIS);
+        group.getMachine(firstFollower).setClockOffsetMillis(-SMALL_STEP_MILLIS);
         group.scheduler.runFor(3 * SECOND);
 
         for (int sequencer : new int[] {leader, secondFollower}) {
-            assertThat(group.readMetric(sequencer, metric)).isCloseTo(86_400, within(1.0));
+            assertThat(group.readMetric(sequencer, metric)).isCloseTo(4, within(0.01));
         }
     }
 
     @Test
-    void reportsBatchTimeThatAWrongMajorityMovedAlsoAfterTheClocksReturn() {
-        String metric = "hexmoor_log_time_ahead_seconds";
-        checkBatchTime();
-        assertThat(group.readMetric(leader, metric)).isLessThan(0.01);
-
-        setClockOffsets(node -> node.role() != Role.SEQUENCER, DAY_MILLIS);
-        group.getMachine(firstFollower).setClockOffsetMillis(DAY_MILLIS);
+    void followsSmallStepOfFiveOfTheNineClocks() {
+        setClockOffsets(node -> node.role() == Role.RELAY, SMALL_STEP_MILLIS);
+        group.getMachine(firstFollower).setClockOffsetMillis(SMALL_STEP_MILLIS);
+        group.getMachine(secondFollower).setClockOffsetMillis(SMALL_STEP_MILLIS);
         group.scheduler.runFor(SECOND);
-        checkBatchTime(DAY_MILLIS);
-        assertThat(group.readMetric(leader, metric)).isBetween(86_390.0, 86_401.0);
+
+        checkBatchTime(SMALL_STEP_MILLIS);
+        assertThat(group.readMetric(leader, "hexmoor_raft_clock_offset_seconds"))
+                .isCloseTo(-4, within(0.01));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    void ignoresLargeStepOfAllSequencersAlsoAfterEachHasRestarted(long offsetMillis) {
+        group.scheduler.runFor(SECOND);
+        setClockOffsets(node -> node.role() == Role.SEQUENCER, offsetMillis);
+        checkBatchTimesForTwoSeconds();
+
+        for (int sequencer = 0; sequencer < 3; sequencer++) {
+            restartWithClockOffset(sequencer, offsetMillis);
+            checkBatchTimesForTwoSeconds();
+        }
+        assertThat(group.readMetric(leader, "hexmoor_raft_clock_offset_seconds"))
+                .isCloseTo(offsetMillis / 1e3, within(0.1));
+    }
+
+    @Test
+    void ignoresLargeStepOfTheWitnessesAndOfASequencerThatRestarts() {
+        group.scheduler.runFor(SECOND);
+        setClockOffsets(node -> node.role() != Role.SEQUENCER, DAY_MILLIS);
+        group.getMachine(firstFollower).crash();
+        group.getMachine(firstFollower).setClockOffsetMillis(DAY_MILLIS);
+        group.start(firstFollower);
+
+        checkBatchTimesForTwoSeconds();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    void largeStepOfAllClocksStopsTheLogUntilTheyReturn(long offsetMillis) {
+        stepAllClocks(offsetMillis);
 
         setClockOffsets(_ -> true, 0);
-        group.scheduler.runFor(3 * SECOND);
-        for (int sequencer : new int[] {leader, firstFollower, secondFollower}) {
-            assertThat(group.readMetric(sequencer, metric)).isBetween(86_390.0, 86_401.0);
-        }
+        group.waitUntilPlaced();
+        checkBatchTime();
     }
 
     @Test
-    void followsJumpOfFiveOfTheNineClocks() {
-        setClockOffsets(node -> node.role() == Role.RELAY, DAY_MILLIS);
-        group.getMachine(firstFollower).setClockOffsetMillis(DAY_MILLIS);
-        group.getMachine(secondFollower).setClockOffsetMillis(DAY_MILLIS);
-        group.scheduler.runFor(SECOND);
+    void followsLargeStepOfAllClocksOnceAllSequencersHaveStopped() {
+        stepAllClocks(DAY_MILLIS);
 
+        restartAllSequencers();
         checkBatchTime(DAY_MILLIS);
-        assertThat(group.readMetric(leader, "hexmoor_raft_clock_offset_seconds"))
-                .isBetween(-86_401.0, -86_399.0);
+        setClockOffsets(_ -> true, 0);
+        group.scheduler.runFor(3 * SECOND);
+        for (int sequencer = 0; sequencer < 3; sequencer++) {
+            assertThat(group.readMetric(sequencer, "hexmoor_log_time_ahead_seconds"))
+                    .isBetween(86_390.0, 86_401.0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    void witnessesOutvoteSequencersThatAllStartWithWrongClocks(long offsetMillis) {
+        setClockOffsets(node -> node.role() == Role.SEQUENCER, offsetMillis);
+        restartAllSequencers();
+
+        checkBatchTimesForTwoSeconds();
+    }
+
+    /** The wall clock of a virtual machine is set when it resumes. */
+    @Test
+    void followsThePeersAfterALongSuspensionOfTheLeader() {
+        group.getMachine(secondFollower).pause();
+        group.scheduler.runFor(2 * SECOND);
+        group.getMachine(leader).pause();
+        group.scheduler.runFor(60 * SECOND);
+        group.getMachine(leader).getRunningProcess().advanceClockSource(-60 * SECOND);
+        group.getMachine(leader).setClockOffsetMillis(60_000);
+        group.getMachine(leader).resume();
+
+        checkBatchTimesForTwoSeconds();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, SMALL_STEP_MILLIS})
+    void witnessesBetweenTheSequencersClocksOutvoteThem(long offsetMillis) {
+        group.getMachine(leader).setClockOffsetMillis(-2000);
+        group.scheduler.runFor(4 * SECOND);
+        group.getMachine(firstFollower).setClockOffsetMillis(offsetMillis);
+        group.getMachine(secondFollower).setClockOffsetMillis(offsetMillis);
+
+        checkBatchTimesForTwoSeconds();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-DAY_MILLIS, -SMALL_STEP_MILLIS})
+    void earlierPauseDoesNotLetTwoSlowSequencersHoldTheTimeBack(long offsetMillis) {
+        crashSecondFollowerWithLeaderOffset(0);
+        List<SimulatedMachine> survivors = List.of(group.getMachine(leader), group.getMachine(firstFollower));
+        survivors.forEach(SimulatedMachine::pause);
+        group.scheduler.runFor(20 * SECOND);
+        survivors.forEach(SimulatedMachine::resume);
+        checkBatchTime();
+
+        survivors.forEach(machine -> machine.setClockOffsetMillis(offsetMillis));
+        group.scheduler.runFor(25 * SECOND);
+
+        checkBatchTime();
     }
 
     @ParameterizedTest
@@ -268,7 +353,7 @@ class SequencerClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, 200})
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, SMALL_STEP_MILLIS, -SMALL_STEP_MILLIS, 200})
     void ignoresJumpOnAnyTwoSequencers(long offsetMillis) {
         for (int sequencer = 0; sequencer < 3; sequencer++) {
             group.getMachine(sequencer).setClockOffsetMillis(offsetMillis);
@@ -279,7 +364,7 @@ class SequencerClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, SMALL_STEP_MILLIS, -SMALL_STEP_MILLIS})
     void ignoresJumpOfEveryClockInTheLeadersZone(long offsetMillis) {
         setClockOffsets(node -> node.zone() == leader, offsetMillis);
         group.scheduler.runFor(5 * SECOND);
@@ -287,7 +372,7 @@ class SequencerClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, SMALL_STEP_MILLIS, -SMALL_STEP_MILLIS})
     void witnessesAloneDoNotMoveTheTime(long offsetMillis) {
         setClockOffsets(node -> node.role() != Role.SEQUENCER, offsetMillis);
         group.scheduler.runFor(5 * SECOND);
@@ -298,7 +383,7 @@ class SequencerClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, 0})
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, SMALL_STEP_MILLIS, -SMALL_STEP_MILLIS, 0})
     void sequencersThatStartWithDifferentClocksWaitForWitnesses(long offsetMillis) {
         List<SimulatedMachine> paused =
                 findMachines(node -> node.role() == Role.RELAY || (node.role() == Role.LEDGER && node.zone() == 2));
@@ -612,6 +697,24 @@ class SequencerClockTest {
         }
 
         checkBatchTime();
+    }
+
+    /** Checks that the leader then sequences nothing, and says why. */
+    private void stepAllClocks(long offsetMillis) {
+        group.scheduler.runFor(SECOND);
+        setClockOffsets(_ -> true, offsetMillis);
+        group.runOnGateway(0, gateway -> gateway.appendTransfers(USD, 1));
+        group.scheduler.runFor(10 * SECOND);
+
+        assertThat(group.gateways.getFirst().hasPlacedAll()).isFalse();
+        assertThat(group.getStatus(leader).problems())
+                .anyMatch(problem -> problem.contains("most clocks have stepped"));
+    }
+
+    private void restartAllSequencers() {
+        IntStream.range(0, 3).forEach(sequencer -> group.getMachine(sequencer).crash());
+        IntStream.range(0, 3).forEach(group::start);
+        group.waitUntilReady();
     }
 
     private void checkBatchTimeAfterClockSourceJump(long jumpMillis) {

@@ -284,10 +284,6 @@ final class ApprovalTraffic {
             if (!((Reply.Tokens) reply).tokens().contains(token)) {
                 context.getStatistics().addCount("tokens_expired", 1);
                 replaceEndedIssuer(expiring);
-            } else if (!context.getClockCheck().isLogTimeGuaranteed()
-                    && context.getClockCheck().getTrueEpochMillis() > token.expiresAtMillis() + 20_000) {
-                // A token expires by the log's time, which two wrong clocks can keep behind.
-                sendAsAdmin(new Request.RevokeToken(token.id()), _ -> replaceEndedIssuer(expiring));
             } else {
                 scheduleTask(drawRetryDelay(), () -> waitForExpiry(expiring));
             }

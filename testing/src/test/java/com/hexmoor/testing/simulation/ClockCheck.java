@@ -7,7 +7,7 @@ import com.hexmoor.testing.history.PromiseViolation;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Makes wall clocks jump, and checks batch times against the true time until two sequencers have had a wrong clock. */
+/** Makes wall clocks jump, and checks batch times against the true time. */
 final class ClockCheck {
     /** A sample and the monotonic clock that extrapolates it are each rounded to milliseconds. */
     private static final long MAX_LEAD_MILLIS = 2;
@@ -18,8 +18,13 @@ final class ClockCheck {
     /** Pauses and partitions delay messages by seconds. */
     private static final long MAX_LAG_WITH_RANDOM_FAULTS_MILLIS = 6000;
 
+    private static final long MAX_STEP_MILLIS = 5000;
+
     private final SimulationContext context;
     private final Set<Integer> wrongSequencers = new HashSet<>();
+
+    /** Only a scripted test does this. Sequencers that start then cannot know the true time. */
+    private boolean haveAllClocksAgreedWrongly;
 
     ClockCheck(SimulationContext context) {
         this.context = context;
@@ -40,25 +45,26 @@ final class ClockCheck {
         if (machine.getConfig().role() == Role.SEQUENCER && machine.getClockOffsetMillis() != 0) {
             wrongSequencers.add(machine.getConfig().index());
         }
-    }
-
-    /** Returns false once two sequencers have had a wrong clock, after which the log's time can be a day behind. */
-    boolean isLogTimeGuaranteed() {
-        return wrongSequencers.size() <= 1;
+        haveAllClocksAgreedWrongly |= offsetMillis != 0
+                && context.findMachines(_ -> true).stream()
+                        .allMatch(other -> other.getClockOffsetMillis() == offsetMillis);
     }
 
     /** Checks the time of an operation that was submitted at the true time submissionMillis, and answered now. */
     void checkBatchTime(long batchMillis, long submissionMillis) {
-        if (!isLogTimeGuaranteed()) {
+        if (haveAllClocksAgreedWrongly) {
             return;
         }
+        // Two wrong sequencers decide while the witnesses are down, but only a small step.
+        long stepMillis = wrongSequencers.size() <= 1 ? 0 : MAX_STEP_MILLIS;
         long nowMillis = getTrueEpochMillis();
         long maxLagMillis =
                 context.getScenario() == Scenario.RANDOM_FAULTS ? MAX_LAG_WITH_RANDOM_FAULTS_MILLIS : MAX_LAG_MILLIS;
         context.getStatistics().addCount("batch_times_checked.wrong_clocks_" + wrongSequencers.size(), 1);
         PromiseViolation.require(
-                batchMillis >= submissionMillis - maxLagMillis && batchMillis <= nowMillis + MAX_LEAD_MILLIS,
-                "one wrong clock does not move batch time",
+                batchMillis >= submissionMillis - maxLagMillis - stepMillis
+                        && batchMillis <= nowMillis + MAX_LEAD_MILLIS + stepMillis,
+                "one wrong clock does not move batch time, and several only by a small step",
                 () -> "batchMillis=%d, but the operation was submitted at %d and answered at %d"
                         .formatted(batchMillis, submissionMillis, nowMillis));
     }

@@ -151,9 +151,6 @@ final class HoldTraffic {
         List.copyOf(finalCalls).forEach(Runnable::run);
         finalCalls.clear();
         if (context.findHoldTraffic().isPresent()) {
-            // Deadlines are in batch time, which stands still while enough sequencers' clocks are behind it.
-            context.findMachines(node -> node.role() == Role.SEQUENCER)
-                    .forEach(machine -> machine.setClockOffsetMillis(Math.max(0, machine.getClockOffsetMillis())));
             generator.listAccounts(PAYER).forEach(this::awaitExpiries);
         }
         waitForCalls();

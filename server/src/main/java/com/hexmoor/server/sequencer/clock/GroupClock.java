@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**
- * The median of the sequencers' wall clocks, which a minority of wrong clocks cannot move. Every Raft message has its sender's
+ * The median of the sequencers' {@link SteadyClock}s, which a minority of wrong clocks cannot move. Every Raft message has its sender's
  * time, which is a lower bound of that clock, and the reply to a clock request also gives an upper bound. The
  * previous median stands in for a silent peer, so it decides between two clocks that disagree. A majority of all
- * clocks, with those of the {@link ClockWitnesses}, overrules the median if it includes a sequencer's. Each clock is held as
+ * clocks, with those of the {@link ClockWitnesses}, overrules the median within the range of the sequencers' clocks, and
+ * without that limit while all sequencers are starting. So the time moves with the monotonic clocks unless a majority of the
+ * clocks that have answered agrees, and a running group follows no large step. Each clock is held as
  * its offset from the monotonic clock, in milliseconds.
  */
 public final class GroupClock {
@@ -42,6 +44,10 @@ public final class GroupClock {
         long sampleMillis;
         long upperOffset = NO_UPPER_OFFSET;
         long replyMillis;
+        boolean isAnchored;
+
+        /** What the gaps since the sample have taken from lowerOffset, unless they have turned out to be jumps. */
+        long discountMillis;
 
         boolean isSilent(long nowMillis) {
             return lowerOffset == UNKNOWN_OFFSET || nowMillis - sampleMillis > SAMPLE_LIFETIME_MILLIS;
@@ -53,6 +59,7 @@ public final class GroupClock {
     }
 
     private final ClockWitnesses witnesses;
+    private final SteadyClock ownClock = new SteadyClock();
 
     private final NodeRuntime runtime;
     private List<Integer> peers = List.of();
@@ -65,6 +72,10 @@ public final class GroupClock {
     private long lastActiveMillis;
     private boolean hasSampledMajority;
     private boolean isDisputed;
+    private boolean hasMajorityStepped;
+
+    /** Whether this node has heard from enough peers since its start to know whether one is anchored. */
+    private boolean hasHeardPeers;
 
     /** The value of groupOffset before a gap, to which new samples may return it until gapDeadlineMillis. */
     private long offsetBeforeGap = UNKNOWN_OFFSET;
@@ -93,6 +104,7 @@ public final class GroupClock {
         this.runtime = runtime;
         witnesses = new ClockWitnesses(runtime);
         setPeers(peers);
+        ownClock.updateWallOffset(runtime.getEpochMillis() - getMonotonicMillis());
     }
 
     /** Sets the node indexes of the other sequencers whose clocks count. */
@@ -106,23 +118,40 @@ public final class GroupClock {
         upperBounds = new long[lowerBounds.length];
     }
 
-    public void addSample(int peer, long epochMillis) {
+    /** Notes what a reply of peer says about its {@link SteadyClock}. */
+    public void setPeerAnchored(int peer, boolean isAnchored) {
         int slot = peers.indexOf(peer);
         if (slot >= 0) {
-            long nowMillis = getMonotonicMillis();
-            discountGap(nowMillis);
-            if (epochMillis - nowMillis >= peerClocks[slot].getUpperOffset(nowMillis) + MIN_JUMP_MILLIS) {
-                peerClocks[slot].upperOffset = NO_UPPER_OFFSET;
-            }
-            peerClocks[slot].lowerOffset = epochMillis - nowMillis;
-            peerClocks[slot].sampleMillis = nowMillis;
-            updateOffset(nowMillis);
-            hasSampledMajority = hasSampledMajority
-                    || Arrays.stream(peerClocks)
-                                    .filter(clock -> clock.lowerOffset != UNKNOWN_OFFSET)
-                                    .count()
-                            >= getMajority();
+            peerClocks[slot].isAnchored = isAnchored;
         }
+    }
+
+    /**
+     * Returns whether the sample counts. Once this node is anchored, a distant one does only if its message says that the peer is
+     * anchored too, because a peer that has just started shows its wall clock.
+     */
+    public boolean addSample(int peer, long epochMillis, boolean isSenderAnchored) {
+        int slot = peers.indexOf(peer);
+        long nowMillis = getMonotonicMillis();
+        discountGap(nowMillis);
+        long offset = epochMillis - nowMillis;
+        if (slot < 0 || (ownClock.isAnchored() && !isSenderAnchored && isDistant(offset))) {
+            return false;
+        }
+        PeerClock sender = peerClocks[slot];
+        if (offset >= sender.getUpperOffset(nowMillis) + MIN_JUMP_MILLIS) {
+            sender.upperOffset = NO_UPPER_OFFSET;
+        }
+        sender.lowerOffset = offset;
+        sender.discountMillis = 0;
+        sender.sampleMillis = nowMillis;
+        updateOffset(nowMillis);
+        hasSampledMajority = hasSampledMajority
+                || Arrays.stream(peerClocks)
+                                .filter(clock -> clock.lowerOffset != UNKNOWN_OFFSET)
+                                .count()
+                        >= getMajority();
+        return true;
     }
 
     /** Notes that the clock of peer showed epochMillis no earlier than the monotonic time requestNanos. */
@@ -132,6 +161,27 @@ public final class GroupClock {
         clock.replyMillis = getMonotonicMillis();
         discountGap(clock.replyMillis);
         hasReplySinceGap |= requestNanos / 1_000_000 >= gapEndMillis;
+        if (!ownClock.isAnchored()
+                && clock.isAnchored
+                && (clock.upperOffset - clock.lowerOffset <= MIN_DISPUTE_MILLIS
+                        || SteadyClock.isWithinStep(ownClock.getWallOffset(), clock.lowerOffset))) {
+            anchorAt(clock.lowerOffset);
+        }
+    }
+
+    /** Returns the time of this node's {@link SteadyClock}, for its peers. */
+    public long getOwnEpochMillis() {
+        long nowMillis = getMonotonicMillis();
+        return nowMillis + readOwnOffset(nowMillis);
+    }
+
+    public boolean isAnchored() {
+        return ownClock.isAnchored();
+    }
+
+    /** Returns whether this node's wall clock and enough witnesses' for a majority have stepped together, away from the group's time. */
+    public boolean hasMajorityStepped() {
+        return hasMajorityStepped;
     }
 
     /** Returns the group's time, or this node's before any sample. A leader has at least the sample of a vote. */
@@ -141,7 +191,10 @@ public final class GroupClock {
         return groupOffset == UNKNOWN_OFFSET ? runtime.getEpochMillis() : nowMillis + groupOffset;
     }
 
-    /** Returns whether a sequencer's clock is far from the group's time, and a majority of all clocks may be too. */
+    /**
+     * Returns whether a sequencer's clock is far from the group's time, and a majority of all clocks may be too. That includes
+     * {@link #hasMajorityStepped}, since the monotonic clocks may have stood still.
+     */
     public boolean isDisputed() {
         return isDisputed;
     }
@@ -174,7 +227,8 @@ public final class GroupClock {
         witnesses.onReply(link, epochMillis);
     }
 
-    public void doWork(long nowNanos) {
+    public void doWork(long nowNanos, boolean isTermConfirmed) {
+        hasHeardPeers = isTermConfirmed;
         discountGap(getMonotonicMillis());
         witnesses.sendRequestsIfDue(nowNanos);
     }
@@ -205,20 +259,26 @@ public final class GroupClock {
         } else {
             offsetBeforeGap = groupOffset;
             gapDeadlineMillis = nowMillis + GAP_TIMEOUT_MILLIS;
+            for (PeerClock clock : peerClocks) {
+                clock.discountMillis = 0;
+            }
         }
         gapEndMillis = nowMillis;
         gapGeneration = witnesses.expediteRequests();
         hasReplySinceGap = false;
         groupOffset -= gapMillis;
         for (PeerClock clock : peerClocks) {
-            clock.lowerOffset -= clock.lowerOffset == UNKNOWN_OFFSET ? 0 : gapMillis;
+            if (clock.lowerOffset != UNKNOWN_OFFSET) {
+                clock.lowerOffset -= gapMillis;
+                clock.discountMillis += gapMillis;
+            }
         }
         witnesses.reduceLowerOffsets(gapMillis);
     }
 
     private void updateOffset(long nowMillis) {
         discountGap(nowMillis);
-        long ownOffset = runtime.getEpochMillis() - nowMillis;
+        long ownOffset = readOwnOffset(nowMillis);
         correctDrift(nowMillis, ownOffset);
         // A median can replace a sample only once it has been taken over a majority without this node's clock.
         long lowerOffset = findMedian(
@@ -228,34 +288,113 @@ public final class GroupClock {
         long slewMillis = computeSlewMillis(lastUpdateMillis, nowMillis);
         groupOffset = Math.max(lowerOffset, Math.min(upperOffset, groupOffset - slewMillis));
         lastUpdateMillis = nowMillis;
-        isDisputed = false;
-        if (groupOffset != UNKNOWN_OFFSET && !witnesses.getClocks().isEmpty()) {
-            applyMajority(nowMillis, ownOffset);
+        // The wall clocks are a running group's only if this node has compared them with an anchored peer's.
+        boolean isJoining = !ownClock.isAnchored() && hasAnchoredPeer(nowMillis);
+        isDisputed = isJoining;
+        hasMajorityStepped = false;
+        if (groupOffset == UNKNOWN_OFFSET) {
+            return;
+        }
+        boolean isConfirmed = applyMajority(nowMillis, ownOffset, !ownClock.isAnchored() && !isJoining);
+        if (groupOffset >= offsetBeforeGap - MIN_JUMP_MILLIS / 2) {
+            restoreDiscounts();
+        }
+        if (!isDisputed && !isGapUnresolved(nowMillis)) {
+            ownClock.followStepTo(groupOffset);
+            if (!ownClock.isAnchored() && hasHeardPeers && isConfirmed) {
+                anchorAt(groupOffset);
+            }
+        }
+        hasMajorityStepped = ownClock.isIgnoringStep()
+                && !SteadyClock.isWithinStep(ownClock.getWallOffset(), groupOffset)
+                && 2 * (1 + countWitnessesNear(ownClock.getWallOffset(), nowMillis))
+                        > sortedOffsets.length + witnesses.getClocks().size();
+        isDisputed |= hasMajorityStepped;
+    }
+
+    private long readOwnOffset(long nowMillis) {
+        if (ownClock.updateWallOffset(runtime.getEpochMillis() - nowMillis)) {
+            // No time is current until the witnesses have told a step of this clock from a suspension of the monotonic
+            // ones.
+            gapGeneration = witnesses.expediteRequests();
+        }
+        return ownClock.getOffset();
+    }
+
+    /** Anchors this node's clock, and forgets the wall clocks that are far from it. */
+    private void anchorAt(long offset) {
+        ownClock.anchorAt(offset);
+        if (!SteadyClock.isWithinStep(groupOffset, offset)) {
+            groupOffset = offset;
+            offsetBeforeGap = UNKNOWN_OFFSET;
+        }
+        for (int slot = 0; slot < peerClocks.length; slot++) {
+            if (!peerClocks[slot].isAnchored && isDistant(peerClocks[slot].lowerOffset)) {
+                peerClocks[slot] = new PeerClock();
+            }
         }
     }
 
-    /** Moves groupOffset until no majority of all clocks is certainly on one side, but not past every sequencer's clock. */
-    private void applyMajority(long nowMillis, long ownOffset) {
-        int clockCount = sortBounds(nowMillis, ownOffset);
-        // A majority of the sorted bounds ends at prefixIndex, and one starts at suffixIndex.
-        int prefixIndex = clockCount / 2;
-        int suffixIndex = clockCount - 1 - prefixIndex;
+    private boolean isDistant(long offset) {
+        return !SteadyClock.isWithinStep(offset, ownClock.getOffset())
+                && !SteadyClock.isWithinStep(offset, groupOffset);
+    }
+
+    private boolean hasAnchoredPeer(long nowMillis) {
+        return Arrays.stream(peerClocks).anyMatch(clock -> clock.isAnchored && !clock.isSilent(nowMillis));
+    }
+
+    private long countWitnessesNear(long offset, long nowMillis) {
+        return witnesses.getClocks().stream()
+                .filter(clock -> clock.getSilenceMillis(nowMillis) <= SAMPLE_LIFETIME_MILLIS
+                        && SteadyClock.isWithinStep(clock.getUpperOffset(nowMillis), offset))
+                .count();
+    }
+
+    /** The gaps were pauses. A silent peer replaces no sample, so its discounts would otherwise add up. */
+    private void restoreDiscounts() {
+        for (PeerClock clock : peerClocks) {
+            clock.lowerOffset += clock.discountMillis;
+            clock.discountMillis = 0;
+        }
+    }
+
+    /**
+     * Moves groupOffset until no majority of all clocks is certainly on one side, but unless isStarting not past every sequencer's
+     * clock. Returns whether majorities then bound it on both sides, to within a step.
+     */
+    private boolean applyMajority(long nowMillis, long ownOffset, boolean isStarting) {
         long earliestOffset = ownOffset;
         long latestOffset = ownOffset;
         for (PeerClock clock : peerClocks) {
             if (clock.lowerOffset != UNKNOWN_OFFSET) {
                 earliestOffset = Math.min(earliestOffset, clock.lowerOffset);
-                latestOffset = Math.max(latestOffset, clock.lowerOffset);
+                latestOffset = Math.max(
+                        latestOffset, clock.lowerOffset + (clock.isSilent(nowMillis) ? clock.discountMillis : 0));
             }
         }
-        groupOffset = Math.min(groupOffset, Math.max(upperBounds[prefixIndex], earliestOffset));
-        groupOffset = Math.max(groupOffset, Math.min(lowerBounds[suffixIndex], latestOffset));
-        isDisputed = Math.max(lowerBounds[prefixIndex], earliestOffset) < groupOffset - MIN_DISPUTE_MILLIS
+        long minOffset = isStarting ? UNKNOWN_OFFSET : earliestOffset;
+        long maxOffset = isStarting ? NO_UPPER_OFFSET : latestOffset;
+        int clockCount = sortBounds(nowMillis, ownOffset, minOffset, maxOffset);
+        if (clockCount == sortedOffsets.length) {
+            return true;
+        }
+        // A majority of the sorted bounds ends at prefixIndex, and one starts at suffixIndex.
+        int prefixIndex = clockCount / 2;
+        int suffixIndex = clockCount - 1 - prefixIndex;
+        groupOffset = Math.min(groupOffset, Math.max(upperBounds[prefixIndex], minOffset));
+        groupOffset = Math.max(groupOffset, Math.min(lowerBounds[suffixIndex], maxOffset));
+        isDisputed |= Math.max(lowerBounds[prefixIndex], earliestOffset) < groupOffset - MIN_DISPUTE_MILLIS
                 || Math.min(upperBounds[suffixIndex], latestOffset) > groupOffset + MIN_DISPUTE_MILLIS;
+        return lowerBounds[suffixIndex] >= groupOffset - SteadyClock.MAX_STEP_MILLIS
+                && upperBounds[prefixIndex] <= groupOffset + SteadyClock.MAX_STEP_MILLIS;
     }
 
-    /** Fills lowerBounds and upperBounds with those of all clocks in ascending order, and returns their count. */
-    private int sortBounds(long nowMillis, long ownOffset) {
+    /**
+     * Fills lowerBounds and upperBounds with those of the clocks in ascending order, and returns their count. A witness that is far
+     * outside the range from minOffset to maxOffset is no evidence for any time within it, and has no vote.
+     */
+    private int sortBounds(long nowMillis, long ownOffset, long minOffset, long maxOffset) {
         lowerBounds[0] = ownOffset;
         upperBounds[0] = ownOffset;
         int clockCount = 1;
@@ -270,26 +409,14 @@ public final class GroupClock {
             boolean isExpired = isOwnClockOutvoted && clock.getSilenceMillis(nowMillis) > SAMPLE_LIFETIME_MILLIS;
             long lowerOffset = isExpired ? UNKNOWN_OFFSET : clock.getLowerOffset(nowMillis);
             long upperOffset = isExpired ? NO_UPPER_OFFSET : clock.getUpperOffset(nowMillis);
-            // Such a witness counts as agreeing with the group, because a witness that agrees with no sequencer is no
-            // evidence against the median.
-            boolean agrees = isNearAnySequencer(lowerOffset, upperOffset);
-            lowerBounds[clockCount] = agrees ? lowerOffset : groupOffset;
-            upperBounds[clockCount++] = agrees ? upperOffset : groupOffset;
+            if (lowerOffset <= maxOffset + MIN_DISPUTE_MILLIS && upperOffset >= minOffset - MIN_DISPUTE_MILLIS) {
+                lowerBounds[clockCount] = lowerOffset;
+                upperBounds[clockCount++] = upperOffset;
+            }
         }
         Arrays.sort(lowerBounds, 0, clockCount);
         Arrays.sort(upperBounds, 0, clockCount);
         return clockCount;
-    }
-
-    /** The first elements of lowerBounds and upperBounds must be the sequencers'. */
-    private boolean isNearAnySequencer(long lowerOffset, long upperOffset) {
-        for (int index = 0; index < sortedOffsets.length; index++) {
-            if (lowerOffset <= upperBounds[index] + MIN_DISPUTE_MILLIS
-                    && upperOffset >= lowerBounds[index] - MIN_DISPUTE_MILLIS) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /**

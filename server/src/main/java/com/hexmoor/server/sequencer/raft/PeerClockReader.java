@@ -99,8 +99,8 @@ public final class PeerClockReader implements PeerClock {
         return answeredRequestNanos >= timeNanos;
     }
 
-    /** Handles the sender's time in a Raft message from any link. */
-    void onTimestamp(Link link, long epochMillis) {
+    /** Handles the sender's time in a Raft message from any link. isCounted is the result of {@link GroupClock#addSample}. */
+    void onTimestamp(Link link, long epochMillis, boolean isCounted) {
         Request request = link.equals(requestLink) ? requests.pollFirst() : null;
         if (request == null) {
             return;
@@ -113,6 +113,9 @@ public final class PeerClockReader implements PeerClock {
         }
         roundTripNanos = Math.clamp(
                 state.runtime.getNanoTime() - request.sendNanos, 0, roundTripNanos + MAX_ROUND_TRIP_STEP_NANOS);
+        if (!isCounted) {
+            return;
+        }
         state.clock.addUpperBound(peer, epochMillis, request.sendNanos);
         long nowMillis = state.runtime.getNanoTime() / 1_000_000;
         if (!offsetMonitor.intersectBounds(epochMillis, request.sendNanos / 1_000_000, nowMillis)) {

@@ -251,9 +251,10 @@ public final class Raft {
             case RAFT -> {
                 long epochMillis = message.readLong();
                 boolean isFromCurrentVoters = state.hasCurrentVoters(message.readVarint());
-                state.clock.addSample(link.getPeer(), epochMillis);
-                peerClocks.forEach(reader -> reader.onTimestamp(link, epochMillis));
-                decodeOrClose(link, message).ifPresent(decoded -> onRaftMessage(link, decoded, isFromCurrentVoters));
+                decodeOrClose(link, message).ifPresent(decoded -> {
+                    onTimestamp(link, epochMillis, decoded);
+                    onRaftMessage(link, decoded, isFromCurrentVoters);
+                });
             }
             default -> throw new MalformedDataException("unknown message type=" + type + " between sequencers");
         }
@@ -312,7 +313,7 @@ public final class Raft {
         long clockDeadlineNanos = Math.min(
                 clockRounds.askWitnessesIfDue(otherZoneClocks, nowNanos),
                 nowNanos + GroupClock.MAX_UPDATE_INTERVAL_NANOS);
-        state.clock.doWork(nowNanos);
+        state.clock.doWork(nowNanos, restartRule.isTermConfirmed());
         if (leader != null) {
             return Math.min(clockDeadlineNanos, leader.replicate(nowNanos, expectsAppend));
         }
@@ -346,7 +347,12 @@ public final class Raft {
             problems.add("Admits nothing: all sequencers are in one site. Add one in another with"
                     + " hexmoor cluster add-node --role sequencer --replaces.");
         }
-        if (leader != null && isTimeDisputed()) {
+        if (leader != null && state.clock.hasMajorityStepped()) {
+            long stepMillis = state.runtime.getEpochMillis() - state.clock.getEpochMillis();
+            problems.add("Admits nothing: most clocks have stepped by " + stepMillis / 1000
+                    + " s. If they are wrong, correct"
+                    + " them. If they are right, stop all sequencers and then start them, which makes the log follow.");
+        } else if (leader != null && isTimeDisputed()) {
             problems.add(
                     "Admits nothing: the sequencers' clocks differ by over 1 s, and too few relays and ledger nodes"
                             + " answer to decide between them.");
@@ -403,6 +409,16 @@ public final class Raft {
         }
     }
 
+    private void onTimestamp(Link link, long epochMillis, RaftMessage message) {
+        boolean isSenderAnchored = false;
+        if (message instanceof TermReply reply) {
+            isSenderAnchored = reply.isClockAnchored();
+            state.clock.setPeerAnchored(link.getPeer(), isSenderAnchored);
+        }
+        boolean isCounted = state.clock.addSample(link.getPeer(), epochMillis, isSenderAnchored);
+        peerClocks.forEach(reader -> reader.onTimestamp(link, epochMillis, isCounted));
+    }
+
     private void onRaftMessage(Link link, RaftMessage message, boolean isFromCurrentVoters) {
         if (message.term() > getTerm()) {
             startTerm(message.term());
@@ -438,7 +454,7 @@ public final class Raft {
     }
 
     private void sendTerm(Link link) {
-        state.send(link, new TermReply(getTerm(), restartRule.isTermConfirmed()));
+        state.send(link, new TermReply(getTerm(), restartRule.isTermConfirmed(), state.clock.isAnchored()));
     }
 
     private void onAppend(Link link, Append append) {

@@ -128,7 +128,7 @@ final class RaftState {
         while (!deferredMessages.isEmpty()
                 && deferredMessages.getFirst().message.term() <= log.getWriter().getDurableTerm()) {
             DeferredMessage deferred = deferredMessages.removeFirst();
-            MessageType.RAFT.startMessage(out.clear()).writeLong(runtime.getEpochMillis());
+            MessageType.RAFT.startMessage(out.clear()).writeLong(clock.getOwnEpochMillis());
             deferred.message.encode(out.writeVarint(deferred.layoutVersion));
             if (deferred.message instanceof RaftMessage.Append append) {
                 appendSender.sendAppend(deferred.link, out, append.entries());
