@@ -85,7 +85,8 @@ public final class ClusterValidator {
                     "a replaced node or its substitute does not exist");
             NodeConfig node = nodes.get(index);
             require(
-                    node.role() != Role.SEQUENCER && node.role() != Role.SPARE,
+                    node.role() != Role.SPARE
+                            && (node.role() != Role.SEQUENCER || SequencerPlacement.mayHaveSubstitute(layout, node)),
                     "%s node %s cannot have a substitute",
                     node.role().getName(),
                     node.id());

@@ -93,7 +93,7 @@ public record Layout(
     /** Returns the role whose logic the node runs: its own, or SPARE while it is a replaced relay or gateway. */
     public Role getRunningRole(int nodeIndex) {
         Role role = nodes.get(nodeIndex).role();
-        return !role.hostsReplicas() && repair.isReplaced(nodeIndex) ? Role.SPARE : role;
+        return (role == Role.RELAY || role == Role.GATEWAY) && repair.isReplaced(nodeIndex) ? Role.SPARE : role;
     }
 
     /** Returns whether the node has no work: it is removed, a spare, a replaced relay or gateway, or has no replica. */

@@ -148,6 +148,7 @@ public final class LayoutChanges {
         boolean isLearner = pending.learners().contains(nodeIndex);
         if (isLearner && pending.leaving().contains(nodeIndex)) {
             change.removedNodes.add(nodeIndex);
+            change.repair = change.repair.withoutSubstitute(nodeIndex);
         }
         change.sequencerChange = isLearner ? pending.without(nodeIndex) : pending.withLearner(nodeIndex);
         return change.build();
@@ -168,6 +169,7 @@ public final class LayoutChanges {
                 sourceId);
         var change = new LayoutChanges(layout);
         int target = change.appendNode(id, Role.SEQUENCER, source.zone(), host, firstPort);
+        change.repair = SequencerPlacement.recordSubstitute(layout, change.repair, source, target);
         if (layout.sequencerChange().learners().contains(source.index())) {
             change.removedNodes.add(source.index());
             change.sequencerChange = change.sequencerChange.without(source.index());
@@ -195,7 +197,7 @@ public final class LayoutChanges {
         return change.buildValidated();
     }
 
-    /** Removing a learner cancels the replacement of a sequencer in its zone. */
+    /** Removing a learner cancels the replacement for which it was added. */
     public static Layout removeNode(Layout layout, String id) {
         if (layout.findNode(id).filter(node -> layout.isRemoved(node.index())).isPresent()) {
             return layout;
@@ -209,15 +211,22 @@ public final class LayoutChanges {
         change.removedNodes.add(node.index());
         change.repair = change.repair.without(node.index());
         if (layout.sequencerChange().learners().contains(node.index())) {
-            int cancelled = layout.sequencerChange().leaving().stream()
-                    .filter(index -> layout.nodes().get(index).zone() == node.zone()
-                            && !layout.sequencerChange().learners().contains(index)
-                            && !layout.sequencerChange().leaving().contains(node.index()))
-                    .findFirst()
-                    .orElse(node.index());
-            change.sequencerChange =
-                    change.sequencerChange.without(node.index()).without(cancelled);
+            if (!layout.sequencerChange().leaving().contains(node.index())) {
+                SequencerPlacement.findReplacedVoter(layout, node).ifPresent(change::keepSequencer);
+            }
+            change.sequencerChange = change.sequencerChange.without(node.index());
         }
+        return change.buildValidated();
+    }
+
+    /** Keeps the leaving sequencer in service, and removes the learner that was to replace it. */
+    static Layout cancelReplacement(Layout layout, NodeConfig leaving) {
+        int learner = SequencerPlacement.getReplacingLearner(layout, leaving).index();
+        var change = new LayoutChanges(layout);
+        change.keepSequencer(leaving);
+        change.removedNodes.add(learner);
+        change.sequencerChange = change.sequencerChange.without(learner);
+        change.repair = change.repair.without(leaving.index()).without(learner);
         return change.buildValidated();
     }
 
@@ -269,6 +278,11 @@ public final class LayoutChanges {
         return hosted.stream()
                 .filter(ledger -> ledger < ledgerCount && !layout.isMoveTarget(nodeIndex, ledger))
                 .toList();
+    }
+
+    private void keepSequencer(NodeConfig leaving) {
+        sequencerChange = sequencerChange.without(leaving.index());
+        repair = repair.withoutSubstitute(leaving.index());
     }
 
     /** Returns the index of the new node. */

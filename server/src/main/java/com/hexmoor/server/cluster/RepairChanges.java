@@ -21,9 +21,10 @@ public final class RepairChanges {
 
     /** Returns a drained or replaced node to service. Its replicas stay where they are, and moves in progress continue. */
     public static Layout reinstateNode(Layout layout, String id) {
-        return toSuccessor(
-                layout,
-                layout.withRepair(layout.repair().without(layout.getNode(id).index())));
+        NodeConfig node = layout.getNode(id);
+        return layout.sequencerChange().leaving().contains(node.index())
+                ? LayoutChanges.cancelReplacement(layout, node)
+                : toSuccessor(layout, layout.withRepair(layout.repair().without(node.index())));
     }
 
     /** Takes source out of service, so that the other nodes of its role share its work. */
@@ -47,12 +48,13 @@ public final class RepairChanges {
         List<Integer> removedNodes = new ArrayList<>(layout.removedNodes());
         SequencerChange sequencers = layout.sequencerChange();
         RepairState repair = layout.repair().without(target.index());
-        if (source.role() != Role.SEQUENCER) {
-            repair = repair.withSubstitute(source.index(), target.index());
-        } else if (sequencers.learners().contains(source.index())) {
+        repair = source.role() == Role.SEQUENCER
+                ? SequencerPlacement.recordSubstitute(layout, repair, source, target.index())
+                : repair.withSubstitute(source.index(), target.index());
+        if (sequencers.learners().contains(source.index())) {
             removedNodes.add(source.index());
             sequencers = sequencers.without(source.index()).withLearner(target.index());
-        } else {
+        } else if (source.role() == Role.SEQUENCER) {
             sequencers = sequencers.withReplacement(source.index(), target.index());
         }
         return toSuccessor(

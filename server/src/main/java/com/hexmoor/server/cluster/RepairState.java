@@ -12,7 +12,8 @@ import java.util.TreeSet;
  * @param isPaused whether the leader repairs only drained nodes
  * @param drainedNodes the nodes that must lose their work, and get none
  * @param substitutes by replaced node, the node that takes its work, or {@link #NO_SUBSTITUTE} if the nodes in service share it. A
- *     replaced relay or gateway is idle, and a replaced ledger node loses its replicas. A replaced sequencer is removed instead.
+ *     replaced relay or gateway is idle, and a replaced ledger node loses its replicas. A sequencer has one while it is leaving, from
+ *     cluster version 5 on.
  */
 public record RepairState(boolean isPaused, List<Integer> drainedNodes, SortedMap<Integer, Integer> substitutes) {
     public static final RepairState NONE = new RepairState(false, List.of(), new TreeMap<>());
@@ -51,13 +52,17 @@ public record RepairState(boolean isPaused, List<Integer> drainedNodes, SortedMa
         return new RepairState(isPaused, drainedNodes, changed);
     }
 
-    /** Returns this state with nodeIndex neither drained nor replaced. */
-    RepairState without(int nodeIndex) {
+    RepairState withoutSubstitute(int nodeIndex) {
         var changed = new TreeMap<>(substitutes);
         changed.remove(nodeIndex);
+        return new RepairState(isPaused, drainedNodes, changed);
+    }
+
+    /** Returns this state with nodeIndex neither drained nor replaced. */
+    RepairState without(int nodeIndex) {
         return new RepairState(
                 isPaused,
                 drainedNodes.stream().filter(index -> index != nodeIndex).toList(),
-                changed);
+                withoutSubstitute(nodeIndex).substitutes);
     }
 }

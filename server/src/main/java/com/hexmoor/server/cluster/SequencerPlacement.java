@@ -6,6 +6,7 @@ import static com.hexmoor.server.cluster.ClusterValidator.require;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -15,6 +16,9 @@ import java.util.stream.IntStream;
 public final class SequencerPlacement {
     public static final int SMALL_GROUP_SIZE = 3;
     public static final int LARGE_GROUP_SIZE = 5;
+
+    /** From this cluster version on, the layout names the learner that replaces each leaving voter. */
+    private static final int SUBSTITUTES_VERSION = 5;
 
     private SequencerPlacement() {}
 
@@ -34,6 +38,7 @@ public final class SequencerPlacement {
                 .or(() -> findSurplusVoter(layout));
     }
 
+    /** Prefers the voter whose replacement has become a voter, so that none leaves before its own has caught up. */
     private static Optional<NodeConfig> findSurplusVoter(Layout layout) {
         List<NodeConfig> voters = layout.findVoters();
         List<NodeConfig> remaining = excludeLeaving(layout, voters);
@@ -41,6 +46,11 @@ public final class SequencerPlacement {
                 .filter(_ -> voters.size() > computeFinalSize(layout))
                 .filter(voter -> !remaining.contains(voter))
                 .max(Comparator.<NodeConfig>comparingLong(voter -> countInZone(voters, voter.zone()))
+                        .thenComparingLong(voter -> listLeavingVoters(layout, voter.zone())
+                                        .size()
+                                - listJoiningLearners(layout, voter.zone()).size())
+                        .thenComparing(voter ->
+                                listIndexes(voters).contains(layout.repair().getSubstitute(voter.index())))
                         .thenComparingLong(voter -> countInZone(remaining, voter.zone())));
     }
 
@@ -55,6 +65,22 @@ public final class SequencerPlacement {
                         computeFinalSize(layout) == LARGE_GROUP_SIZE || countInZone(remaining, learner.zone()) == 0)
                 .filter(learner -> 2 * (countInZone(voters, learner.zone()) + 1) <= voters.size() + 1)
                 .toList();
+    }
+
+    /**
+     * Returns a learner to promote now, among those that pass isCaughtUp. A group of four or six can have half of its voters in one
+     * zone, and then stops without it. So a promotion that creates one waits until the step that ends it is possible too.
+     */
+    public static Optional<NodeConfig> findNextPromotion(Layout layout, Predicate<NodeConfig> isCaughtUp) {
+        return findPromotableLearners(layout).stream()
+                .filter(isCaughtUp)
+                .filter(learner -> {
+                    Layout next = LayoutChanges.advanceSequencerChange(layout, learner.index());
+                    return next.findVoters().size() % 2 == 1
+                            || findSurplusVoter(next).isPresent()
+                            || findPromotableLearners(next).stream().anyMatch(isCaughtUp);
+                })
+                .findFirst();
     }
 
     /** Returns the sequencers that are voters once the layout's change has ended. */
@@ -85,6 +111,75 @@ public final class SequencerPlacement {
                 .sorted(Comparator.<NodeConfig>comparingInt(voter -> Math.floorMod(voter.zone() - zone, ZONE_COUNT))
                         .thenComparing(
                                 voter -> layout.sequencerChange().leaving().contains(voter.index())))
+                .toList();
+    }
+
+    static boolean mayHaveSubstitute(Layout layout, NodeConfig sequencer) {
+        return layout.clusterVersion() >= SUBSTITUTES_VERSION
+                && layout.sequencerChange().leaving().contains(sequencer.index());
+    }
+
+    /** Returns repair with the learner target in place of source, which is a voter or another voter's substitute. */
+    static RepairState recordSubstitute(Layout layout, RepairState repair, NodeConfig source, int target) {
+        if (layout.clusterVersion() < SUBSTITUTES_VERSION) {
+            return repair;
+        }
+        Optional<NodeConfig> voter =
+                layout.findVoters().contains(source) ? Optional.of(source) : findRecordedSource(layout, source);
+        return voter.map(node -> repair.withSubstitute(node.index(), target)).orElse(repair);
+    }
+
+    /** Returns the voter that learner replaces, if any. Throws IllegalArgumentException if the layout does not tell which. */
+    static Optional<NodeConfig> findReplacedVoter(Layout layout, NodeConfig learner) {
+        return findRecordedSource(layout, learner)
+                .or(() -> requireUnambiguous(
+                        learner,
+                        listLeavingVoters(layout, learner.zone()).stream()
+                                .filter(voter -> !layout.repair().isReplaced(voter.index()))
+                                .toList()));
+    }
+
+    /** Returns the learner that replaces the leaving sequencer. Throws IllegalArgumentException if it is too late, or ambiguous. */
+    static NodeConfig getReplacingLearner(Layout layout, NodeConfig leaving) {
+        int substitute = layout.repair().getSubstitute(leaving.index());
+        List<NodeConfig> learners = listJoiningLearners(layout, leaving.zone()).stream()
+                .filter(learner -> substitute == RepairState.NO_SUBSTITUTE || substitute == learner.index())
+                .filter(_ -> layout.findVoters().contains(leaving)
+                        && !findSurplusVoter(layout).equals(Optional.of(leaving)))
+                .toList();
+        return requireUnambiguous(leaving, learners)
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "sequencer " + leaving.id() + " is being removed, because its replacement already votes"));
+    }
+
+    private static Optional<NodeConfig> requireUnambiguous(NodeConfig node, List<NodeConfig> counterparts) {
+        require(
+                counterparts.size() <= 1,
+                "zone %d has two changes of its sequencers that began before cluster version %d, so the layout does not tell"
+                        + " which one includes %s; let one of them finish",
+                node.zone(),
+                SUBSTITUTES_VERSION,
+                node.id());
+        return counterparts.stream().findFirst();
+    }
+
+    private static Optional<NodeConfig> findRecordedSource(Layout layout, NodeConfig learner) {
+        return listLeavingVoters(layout, learner.zone()).stream()
+                .filter(voter -> layout.repair().getSubstitute(voter.index()) == learner.index())
+                .findFirst();
+    }
+
+    private static List<NodeConfig> listLeavingVoters(Layout layout, int zone) {
+        return layout.findVoters().stream()
+                .filter(voter -> voter.zone() == zone
+                        && layout.sequencerChange().leaving().contains(voter.index()))
+                .toList();
+    }
+
+    private static List<NodeConfig> listJoiningLearners(Layout layout, int zone) {
+        return excludeLeaving(layout, layout.findSequencers()).stream()
+                .filter(node -> node.zone() == zone
+                        && layout.sequencerChange().learners().contains(node.index()))
                 .toList();
     }
 

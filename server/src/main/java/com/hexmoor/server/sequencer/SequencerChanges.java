@@ -27,10 +27,11 @@ final class SequencerChanges {
         this.committedState = committedState;
     }
 
-    /** On the leader, adds one sentence for each learner that is to become a voter. */
+    /** On the leader, adds one sentence for each learner that a change waits for. */
     void addProblems(List<String> problems) {
         if (raft.isLeader()) {
-            SequencerPlacement.findPromotableLearners(runtime.getCluster().layout())
+            SequencerPlacement.findPromotableLearners(runtime.getCluster().layout()).stream()
+                    .filter(learner -> !raft.isPeerCaughtUp(learner.index()))
                     .forEach(learner -> problems.add(learner.id() + " votes once it has caught up with the log."));
         }
     }
@@ -45,9 +46,8 @@ final class SequencerChanges {
             return;
         }
         Optional<NodeConfig> next = SequencerPlacement.findSurplusSequencer(layout)
-                .or(() -> SequencerPlacement.findPromotableLearners(layout).stream()
-                        .filter(learner -> raft.isPeerCaughtUp(learner.index()))
-                        .findFirst());
+                .or(() ->
+                        SequencerPlacement.findNextPromotion(layout, learner -> raft.isPeerCaughtUp(learner.index())));
         if (next.isEmpty()) {
             return;
         }

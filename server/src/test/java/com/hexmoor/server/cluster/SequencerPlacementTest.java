@@ -15,6 +15,8 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SequencerPlacementTest {
     @Test
@@ -52,6 +54,54 @@ class SequencerPlacementTest {
                 .hasMessageContaining("already has a replacement");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void promotionRemovesAVoterOfItsOwnZone(int clusterVersion) {
+        Layout layout = replaceSequencer(createLayout(5).withClusterVersion(clusterVersion), "sequencer-0", "a");
+        assertThat(findSurplusAfterPromotion(replaceSequencer(layout, "sequencer-2", "b"), "b"))
+                .isEqualTo("sequencer-2");
+    }
+
+    @Test
+    void eachOfTwoLearnersInAZoneReplacesItsOwnVoter() {
+        Layout layout = replaceSequencer(replaceBothOfZoneZero(5), "b", "c");
+        assertThat(findSurplusAfterPromotion(layout, "a")).isEqualTo("sequencer-0");
+        assertThat(findSurplusAfterPromotion(layout, "c")).isEqualTo("sequencer-3");
+        assertThat(listSteps(LayoutChanges.removeNode(layout, "c"))).containsExactly("+a", "-sequencer-0");
+        assertThat(listSteps(LayoutChanges.removeNode(layout, "a"))).containsExactly("+c", "-sequencer-3");
+        assertThat(listSteps(RepairChanges.reinstateNode(layout, "sequencer-3")))
+                .containsExactly("+a", "-sequencer-0");
+    }
+
+    @Test
+    void ambiguousCancellationIsRefusedAtVersionFour() {
+        Layout layout = replaceBothOfZoneZero(4);
+        assertThat(layout.repair()).isEqualTo(RepairState.NONE);
+        assertThatThrownBy(() -> LayoutChanges.removeNode(layout, "b")).hasMessageContaining("does not tell");
+        assertThatThrownBy(() -> RepairChanges.reinstateNode(layout, "sequencer-3"))
+                .hasMessageContaining("does not tell");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void cancelledDrainKeepsTheSequencerOrFails(int clusterVersion) {
+        Layout drained = RepairChanges.drainNode(
+                LayoutChanges.addNode(
+                        createLayout(3).withClusterVersion(clusterVersion), "spare", Role.SPARE, 1, "spare", 1000),
+                "sequencer-1");
+        Layout replacing = RepairChanges.replaceNode(drained, drained.getNode("sequencer-1"), drained.getNode("spare"));
+
+        Layout cancelled = RepairChanges.reinstateNode(replacing, "sequencer-1");
+        assertThat(cancelled.findSequencers()).isEqualTo(drained.findSequencers());
+        assertThat(cancelled.sequencerChange()).isEqualTo(SequencerChange.NONE);
+        assertThat(cancelled.repair()).isEqualTo(RepairState.NONE);
+
+        Layout promoted = LayoutChanges.advanceSequencerChange(
+                replacing, replacing.getNode("spare").index());
+        assertThatThrownBy(() -> RepairChanges.reinstateNode(promoted, "sequencer-1"))
+                .hasMessageContaining("already votes");
+    }
+
     @Test
     void zoneNeverGetsAMajority() {
         assertThatThrownBy(() -> addSequencer(addSequencer(createLayout(3), "a", 0), "b", 0))
@@ -81,6 +131,10 @@ class SequencerPlacementTest {
                     .size()
                     .as("final voter count of %s", state)
                     .isIn(3, 5);
+            assertThat(SequencerPlacement.findNextPromotion(layout, _ -> true).isPresent())
+                    .as("a promotion in %s", state)
+                    .isEqualTo(
+                            !SequencerPlacement.findPromotableLearners(layout).isEmpty());
             queue.addAll(listSuccessors(layout));
         }
         assertThat(visitedStates).hasSizeGreaterThan(500);
@@ -95,6 +149,7 @@ class SequencerPlacementTest {
                 .forEach(node -> changes.add(() -> LayoutChanges.advanceSequencerChange(layout, node.index())));
         for (NodeConfig node : layout.findSequencers()) {
             changes.add(() -> LayoutChanges.removeNode(layout, node.id()));
+            changes.add(() -> RepairChanges.reinstateNode(layout, node.id()));
             // Commands can follow each other without limit before the leader has removed a leaving learner.
             if (layout.findSequencers().size() < 9) {
                 changes.add(() -> addSequencer(layout, id, node.zone()));
@@ -141,6 +196,18 @@ class SequencerPlacementTest {
             }
             ClusterValidator.validateLayout(layout);
         }
+    }
+
+    private static Layout replaceBothOfZoneZero(int clusterVersion) {
+        Layout layout = createLayout(5).withClusterVersion(clusterVersion);
+        return replaceSequencer(replaceSequencer(layout, "sequencer-0", "a"), "sequencer-3", "b");
+    }
+
+    private static String findSurplusAfterPromotion(Layout layout, String learnerId) {
+        return SequencerPlacement.findSurplusSequencer(LayoutChanges.advanceSequencerChange(
+                        layout, layout.getNode(learnerId).index()))
+                .orElseThrow()
+                .id();
     }
 
     private static Layout createLayout(int sequencerCount) {

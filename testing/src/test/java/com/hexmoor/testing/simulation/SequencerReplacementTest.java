@@ -96,6 +96,19 @@ class SequencerReplacementTest {
         cluster.requireCommit(SECOND);
     }
 
+    @Test
+    void growingGroupSurvivesAZoneWhileOneLearnerIsMissing() {
+        changeLayout(layout -> LayoutChanges.addNode(layout, "late", Role.SEQUENCER, 1, "late", 7400));
+        cluster.network.isolate(cluster.getLayout().getNode("late").index());
+        changeLayout(layout -> LayoutChanges.addNode(layout, "early", Role.SEQUENCER, 0, "early", 7400));
+        cluster.runTraffic(5 * SECOND);
+
+        cluster.context
+                .findMachines(node -> node.role() == Role.SEQUENCER && node.zone() == 0)
+                .forEach(SimulatedMachine::crash);
+        cluster.requireCommit(SECOND);
+    }
+
     private void replaceSequencer(SimulatedMachine source, String id) {
         changeLayout(layout ->
                 LayoutChanges.replaceSequencer(layout, source.getConfig().id(), id, id, 7400));
