@@ -91,7 +91,7 @@ class LayoutChangesTest {
                     .isEqualTo(layout.equals(finished));
         }
         Layout cancelled = LayoutChanges.moveReplica(MOVING, "USD", "ledger-eur-0", "ledger-usd-0");
-        assertThat(cancelled).isEqualTo(new Layout(2, LAYOUT.ledgers(), LAYOUT.nodes(), List.of(), List.of()));
+        assertThat(cancelled).isEqualTo(LAYOUT.withVersion(2));
     }
 
     @Test
