@@ -27,4 +27,4 @@ A commit in that state crosses to another site, as it does in any other. A clust
 Each computation of a quorum has one more loop over the voters, without allocation.
 
 **Tests.** `RepairTest.siteWithAMajorityOfTheSequencersAcknowledgesNothingAloneAndItsLossLosesNothing`, and `MembersTest` for every subset of groups of three to six. The simulator's
-durability check counts sites. The script that found the bug can no longer set its case up, because the 100 transfers are not acknowledged.
+durability check counts sites. The script that found the bug can no longer set its case up, because the 100 transfers are not acknowledged. With them sent before the pause, site 0 acknowledged no further one, and all were there after its loss and `recover`.

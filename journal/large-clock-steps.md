@@ -26,4 +26,4 @@ Each message between sequencers reads the monotonic clock once more. During a ro
 
 **Tests.** `SequencerClockTest`: `ignoresLargeStepOfAllSequencersAlsoAfterEachHasRestarted`, `largeStepOfAllClocksStopsTheLogUntilTheyReturn`, `followsLargeStepOfAllClocksOnceAllSequencersHaveStopped` and
 `witnessesOutvoteSequencersThatAllStartWithWrongClocks`. Two tests that required the log to follow a step of a day now use one of 4 s. The simulator again requires tokens and holds to expire whatever
-the clocks show. It stopped checking batch times once two sequencers had had a wrong clock, and now allows 5 s more from then on.
+the clocks show. It stopped checking batch times once two sequencers had had a wrong clock, and now allows 5 s more from then on. Seeds 0 to 999 pass with those checks.
