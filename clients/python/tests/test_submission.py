@@ -1,4 +1,4 @@
-from datetime import datetime
+from datetime import UTC, datetime
 from decimal import Decimal
 
 import pytest
@@ -81,3 +81,11 @@ def test_lost_history_stops_a_submission(cluster, admin, open_account):
     with cluster.create_client(history_mark=admin.history_mark) as client:
         assert client.read_balances([payer, ("USD", 0)]).balances[1] is None
         assert read_balances(client, payer) == [100]
+
+
+def test_time_has_the_same_content_as_its_text(admin, open_account):
+    expiry = datetime(2100, 1, 1, microsecond=123456, tzinfo=UTC)
+    transfer = create_transfer(open_account("USD", 1), open_account("USD"), 1)
+    [first] = admin.submit([transfer | {"expires_at": expiry}])
+    [retry] = admin.submit([transfer | {"expires_at": expiry.isoformat()}])
+    assert (retry.status, retry.duplicate, retry.position) == ("committed", True, first.position)

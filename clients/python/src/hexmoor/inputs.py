@@ -79,4 +79,4 @@ def _format_scalar(value: object) -> str:
         raise TypeError(f"{value!r} has the unsupported type {type(value).__name__}; amounts are int, in minor units")
     if value.utcoffset() is None:
         raise ValueError(f"the time {value} has no time zone")
-    return value.astimezone(UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+    return value.astimezone(UTC).isoformat().replace("+00:00", "Z")

@@ -29,9 +29,14 @@ final class JsonInput {
     static final int MAX_NESTING_DEPTH = 16;
 
     private static final int MAX_STRING_LENGTH = 1 << 20;
+
+    /** The factory keeps up to 6,000 field names from earlier documents, known or not, outside every budget. */
+    private static final int MAX_NAME_LENGTH = 64;
+
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(MAX_NESTING_DEPTH)
+                    .maxNameLength(MAX_NAME_LENGTH)
                     .maxStringLength(MAX_STRING_LENGTH)
                     .build())
             .build();

@@ -18,7 +18,7 @@ public final class RetainedHeap {
         return usedBytes - measureUsedBytes();
     }
 
-    private static long measureUsedBytes() {
+    public static long measureUsedBytes() {
         System.gc();
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }

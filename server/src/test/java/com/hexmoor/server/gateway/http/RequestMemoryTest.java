@@ -2,8 +2,10 @@ package com.hexmoor.server.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.json.OperationJson;
+import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.http.HttpConnection;
 import com.hexmoor.server.process.http.HttpResources;
@@ -19,6 +21,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.lang.System.Logger.Level;
 import java.util.Collections;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -61,6 +64,17 @@ class RequestMemoryTest {
                 .startsWith("HTTP/1.1 " + expectedStatus);
         channel.finishAndReleaseAll();
         assertThat(budget.createReservation("other").tryResize(BUDGET_BYTES)).isTrue();
+    }
+
+    @Test
+    void unknownFieldNamesAreNotRetained() {
+        long usedBytes = RetainedHeap.measureUsedBytes();
+        for (int index = 0; index < 500; index++) {
+            byte[] body = ("{\"" + index + "x".repeat(40_000) + "\":1}").getBytes(UTF_8);
+            assertThatThrownBy(() -> OperationJson.parseOpenings(body)).isInstanceOf(HexmoorException.class);
+        }
+
+        assertThat(RetainedHeap.measureUsedBytes() - usedBytes).isLessThan(10 << 20);
     }
 
     private static byte[] createBody(int transferCount, int legCount, int dataLength) {
