@@ -346,6 +346,11 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     }
 
     @Override
+    public boolean isLayoutConfirmed() {
+        return membership.isLayoutConfirmed();
+    }
+
+    @Override
     public boolean hasPeerArchive(int peer) {
         return membership.hasPeerArchive(peer);
     }

@@ -2,6 +2,7 @@ package com.hexmoor.server.bootstrap;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.process.ThreadedWorkerPool;
@@ -125,6 +126,10 @@ final class ScratchRuntime implements NodeRuntime {
     public ClusterConfig getCluster() {
         return group.cluster;
     }
+
+    /** A scratch log has only the layout of its group. */
+    @Override
+    public void adoptLayout(Layout layout) {}
 
     @Override
     public NodeConfig getSelf() {

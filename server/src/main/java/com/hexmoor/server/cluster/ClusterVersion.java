@@ -17,6 +17,9 @@ public final class ClusterVersion {
     /** The first version in which execution checks that a resolution's hold is open. */
     public static final int HOLD_CHECK = 5;
 
+    /** The first version in which a new log starts with its layout. */
+    public static final int LOGGED_FIRST_LAYOUT = 5;
+
     private ClusterVersion() {}
 
     /** Returns why this release cannot run with clusterVersion, or null. */

@@ -24,6 +24,11 @@ public interface NodeRuntime {
         throw new UnsupportedOperationException("this runtime has a fixed layout");
     }
 
+    /** Returns false while the layout comes only from this node's cluster.toml, which may have been edited. */
+    default boolean isLayoutConfirmed() {
+        return true;
+    }
+
     /** Returns whether the layout comes only from this node's cluster.toml, and a peer has an earlier version. */
     default boolean isLayoutDisputed() {
         return false;

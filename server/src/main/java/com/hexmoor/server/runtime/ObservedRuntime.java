@@ -53,6 +53,11 @@ public final class ObservedRuntime implements NodeRuntime {
     }
 
     @Override
+    public boolean isLayoutConfirmed() {
+        return parent.isLayoutConfirmed();
+    }
+
+    @Override
     public boolean hasPeerArchive(int peer) {
         return parent.hasPeerArchive(peer);
     }

@@ -52,6 +52,7 @@ public final class SequencerNode implements Node {
 
     private final NodeRuntime runtime;
     private final SequencerState committedState = new SequencerState();
+    private final FirstLayoutCheck firstLayoutCheck;
     private final SegmentLog log;
     private final LogHasher hasher;
     private final CompactSender compactSender;
@@ -91,6 +92,7 @@ public final class SequencerNode implements Node {
     public SequencerNode(NodeRuntime runtime) {
         this.runtime = runtime;
         maxUnwrittenBytes = Math.min(128 << 20, runtime.getMemoryBytes() / 8);
+        firstLayoutCheck = new FirstLayoutCheck(runtime, committedState);
         log = new SegmentLog(runtime);
         hasher = new LogHasher(runtime, log);
         var chunkCache = new ChunkCache(runtime);
@@ -143,6 +145,7 @@ public final class SequencerNode implements Node {
             case DURABLE_POSITIONS -> {
                 DurablePositions report = SchemaMessages.parseBody(DurablePositions.parser(), message);
                 retention.onDurablePositions(link, report);
+                firstLayoutCheck.onDurablePositions(report);
                 quotaReports.addReport(link.getPeer(), report);
                 repair.onDurablePositions(link.getPeer(), report);
             }
@@ -352,16 +355,14 @@ public final class SequencerNode implements Node {
         committedState.applyEntry(entry, proposer == null ? (_, _) -> {} : gateways::onPlacement);
         hasher.applyEntry(entry);
         checkFixedSettings();
+        if (entry.getType() == SequencerState.NO_OP_ENTRY) {
+            runtime.announceBranch(committedState.getLogBranches().getCurrentId());
+        }
         Layout layout = committedState.getLayout();
         if (layout != null) {
             runtime.adoptLayout(layout);
         }
-        int ledgerCount = runtime.getCluster().ledgers().size();
-        if (committedState.getSummary().getLedgerCount() > ledgerCount) {
-            throw new IllegalStateException(
-                    "the log has " + committedState.getSummary().getLedgerCount() + " ledgers, but cluster.toml lists "
-                            + ledgerCount + "; a ledger cannot be removed");
-        }
+        firstLayoutCheck.requireLedgerCount();
     }
 
     private void checkFixedSettings() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Settings;
@@ -55,9 +56,28 @@ final class SequencerGroup {
 
     /** Starts every node. Segments and the cache are tiny unless settings says otherwise. */
     SequencerGroup(long seed, Map<String, String> settings) {
-        cluster = new SimulatedCluster(seed, createConfig(new UUID(1, 1), settings));
+        this(seed, createConfig(new UUID(1, 1), settings));
+    }
+
+    private SequencerGroup(long seed, ClusterConfig config) {
+        cluster = new SimulatedCluster(seed, config);
         scheduler = cluster.getScheduler();
-        for (SimulatedMachine machine : cluster.getMachines()) {
+        startNodes(cluster.getMachines());
+        waitUntilReady();
+    }
+
+    /** Returns a group whose log has no layout, for tests that count the bytes of tiny segments. */
+    static SequencerGroup createWithoutLoggedLayout(Map<String, String> settings) {
+        ClusterConfig config = createConfig(new UUID(1, 1), settings);
+        return new SequencerGroup(1, config.withLayout(config.layout().withClusterVersion(ClusterVersion.INITIAL)));
+    }
+
+    /** machines must be stopped, and include every gateway and ledger node. */
+    void startNodes(List<SimulatedMachine> machines) {
+        gateways.clear();
+        gatewayProcesses.clear();
+        ledgerProcesses.clear();
+        for (SimulatedMachine machine : machines) {
             NodeConfig node = machine.getConfig();
             switch (node.role()) {
                 case SEQUENCER -> machine.start(SequencerNode::new);
@@ -76,7 +96,6 @@ final class SequencerGroup {
                 ledgerProcesses.add(machine.getRunningProcess());
             }
         }
-        waitUntilReady();
     }
 
     static ClusterConfig createConfig(UUID clusterId, Map<String, String> settings) {

@@ -178,7 +178,7 @@ class SequencerLimitsTest {
 
     @Test
     void commandsWithoutBatchesDoNotGrowTheLog() {
-        var group = new SequencerGroup(1, Map.of());
+        var group = SequencerGroup.createWithoutLoggedLayout(Map.of());
         group.checkAcknowledgements();
         LogCursor end = group.publishedLog.getEnd();
         group.reportDurable(SequencerGroup.USD, end.position(), 3);
@@ -272,18 +272,14 @@ class SequencerLimitsTest {
         }
     }
 
-    /** Starts the sequencers on empty disks, from an archive that has only what restore writes for them. */
+    /** Starts all nodes but the relays on empty disks, from an archive that has only what restore writes for them. */
     private static void restoreSequencers(SequencerGroup group, TokenTable tokens, List<String> adminTokenHashes) {
         for (SimulatedMachine machine : group.cluster.getMachines()) {
             ClusterConfig config = machine.getFileConfig();
-            if (machine.getConfig().role() == Role.RELAY) {
-                machine.crash();
-            } else if (machine.getConfig().role() == Role.SEQUENCER) {
-                machine.crash();
-                machine.setDisk(new SimulatedDisk(group.scheduler.getRandom()));
-                machine.setFileConfig(
-                        config.withSettings(config.settings().withOverrides(Map.of("restored_position", "2"))));
-            }
+            machine.crash();
+            machine.setDisk(new SimulatedDisk(group.scheduler.getRandom()));
+            machine.setFileConfig(
+                    config.withSettings(config.settings().withOverrides(Map.of("restored_position", "2"))));
         }
         group.cluster.getArchive().getObjects().clear();
         ManifestStore.publish(
@@ -292,7 +288,9 @@ class SequencerLimitsTest {
                         .setNumber(Manifests.FIRST_NUMBER)
                         .setPosition(2)
                         .build());
-        IntStream.range(0, 3).forEach(group::start);
+        group.startNodes(group.cluster.getMachines().stream()
+                .filter(machine -> machine.getConfig().role() != Role.RELAY)
+                .toList());
         group.scheduler.runFor(5 * SECOND);
         group.reportDurable(SequencerGroup.USD, 2, 3);
         group.waitUntilReady();

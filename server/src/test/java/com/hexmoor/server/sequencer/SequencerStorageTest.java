@@ -84,7 +84,7 @@ class SequencerStorageTest {
 
     @Test
     void keepsSegmentsForSlowestReplicaUpToLimit() {
-        group = new SequencerGroup(1, Map.of("log_lagging_bytes", "20000"));
+        group = SequencerGroup.createWithoutLoggedLayout(Map.of("log_lagging_bytes", "20000"));
         group.commitChunks(USD, 30);
         reportAllDurable(EUR, 3);
         reportAllDurable(USD, 2);
@@ -255,6 +255,7 @@ class SequencerStorageTest {
 
     @Test
     void repairsBitFlipFoundWhileRunning() {
+        group = SequencerGroup.createWithoutLoggedLayout(Map.of());
         group.commitChunks(USD, 50);
         group.checkAcknowledgements();
         group.getMachine(0).getDisk().flipBit(group.listSegments(0).getFirst(), 700, 3);

@@ -109,6 +109,11 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     }
 
     @Override
+    public boolean isLayoutConfirmed() {
+        return getMembership().isLayoutConfirmed();
+    }
+
+    @Override
     public boolean hasPeerArchive(int peer) {
         return getMembership().hasPeerArchive(peer);
     }

@@ -48,7 +48,7 @@ class StaleCopyTest {
 
     /** A standby that keeps running has been confirmed on the abandoned branch, and only the gateway tells it of the new one. */
     @ParameterizedTest
-    @ValueSource(booleans = true)
+    @ValueSource(booleans = {false, true})
     void standbysAnswerNoLookupOfALostTransfer(boolean restartsStandbys) {
         forkLog(standbys);
         commitTransfers("USD", 1, LOST_COUNT + 100);

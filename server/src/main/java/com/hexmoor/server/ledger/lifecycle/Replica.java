@@ -126,6 +126,7 @@ public final class Replica implements ReplicaView {
                 checkpointPosition,
                 memory.getTotalBytes(),
                 objects);
+        LedgerIndexCheck.requireIndex(runtime, history, ledger);
         history.requireLedger(ledger);
         // The files are closed if this fails, because an open file would keep its disk space after the rebuild has
         // deleted it.

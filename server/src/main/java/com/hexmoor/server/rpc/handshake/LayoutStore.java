@@ -7,12 +7,16 @@ import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.runtime.SettingConflictException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The newest layout that a node has seen, in a file for each version, so that a torn write leaves the previous one. */
 public final class LayoutStore {
     private static final String DIRECTORY = "layout";
+
+    /** An empty file has the value in its name, where damage to file contents cannot change it. */
+    private static final String RESTORED_PREFIX = "restored-";
 
     private final Disk disk;
 
@@ -65,6 +69,25 @@ public final class LayoutStore {
         listVersions().stream()
                 .filter(version -> version < layout.version())
                 .forEach(version -> disk.delete(getPath(version)));
+    }
+
+    /** Throws SettingConflictException if another value than restoredPosition has been saved. */
+    void requireRestoredPosition(long restoredPosition) {
+        for (String name : disk.list(DIRECTORY)) {
+            if (name.startsWith(RESTORED_PREFIX) && !name.equals(RESTORED_PREFIX + restoredPosition)) {
+                throw new SettingConflictException(
+                        "restored_position=%d cannot change: the data directory was used with %s"
+                                .formatted(restoredPosition, name.substring(RESTORED_PREFIX.length())));
+            }
+        }
+    }
+
+    void saveRestoredPosition(long restoredPosition) {
+        String path = DIRECTORY + "/" + RESTORED_PREFIX + restoredPosition;
+        if (!disk.exists(path)) {
+            disk.open(path).close();
+            disk.syncDirectory(DIRECTORY);
+        }
     }
 
     private static Layout decodeFile(DiskFile file, long version) {

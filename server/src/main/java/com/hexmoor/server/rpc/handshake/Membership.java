@@ -127,7 +127,9 @@ public final class Membership implements Node {
             return;
         }
         isReleaseDue = true;
-        runtime.log(Level.INFO, "layout_changed", "version", next.version());
+        if (next.version() > 0) {
+            runtime.log(Level.INFO, "layout_changed", "version", next.version());
+        }
         onChanged.accept(getCluster());
         new LinkedHashMap<>(links).forEach((link, state) -> {
             sendHandshake(link);
@@ -239,6 +241,11 @@ public final class Membership implements Node {
         return branches.getHeardCount();
     }
 
+    /** See {@link NodeRuntime#isLayoutConfirmed}. */
+    public boolean isLayoutConfirmed() {
+        return current.isConfirmed();
+    }
+
     /** See {@link NodeRuntime#isLayoutDisputed}. */
     public boolean isLayoutDisputed() {
         return !current.isConfirmed() && hasSeenEarlierLayout;
@@ -256,6 +263,7 @@ public final class Membership implements Node {
         HandshakeDetails details = HandshakeDetails.newBuilder()
                 .setIsLayoutConfirmed(current.isConfirmed())
                 .setHasArchive(hasArchive())
+                .setRestoredPosition(current.getRestoredPosition())
                 .addAllBranchIds(branches.listAnnouncedIds())
                 .setFixedSettings(SchemaMessages.toField(fixedSettings.encode(new ByteWriter())))
                 .build();
@@ -355,6 +363,10 @@ public final class Membership implements Node {
         HandshakeDetails details = SchemaMessages.parseBody(HandshakeDetails.parser(), message);
         String difference = FixedSettings.decode(SchemaMessages.readField(details.getFixedSettings()))
                 .findDifference(fixedSettings);
+        if (details.hasRestoredPosition() && details.getRestoredPosition() != current.getRestoredPosition()) {
+            difference = "restored_position=%d instead of %d"
+                    .formatted(details.getRestoredPosition(), current.getRestoredPosition());
+        }
         if (difference != null) {
             refusals.refuseLink(
                     link,

@@ -4,6 +4,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -11,8 +12,9 @@ import com.hexmoor.server.runtime.SettingConflictException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's newest layout, and the configuration that results from it and from cluster.toml. That file can be edited, so its
- * layout is stored only once the log or a peer has confirmed it.
+ * A node's newest layout, and the configuration that results from it and from cluster.toml. That file can be edited, so <b>it never
+ * decides what stored data means.</b> Its layout, version 0 included, and its restored_position are stored once the log or a peer has confirmed them,
+ * and then take precedence.
  */
 final class NodeLayout {
     private final NodeRuntime runtime;
@@ -33,7 +35,11 @@ final class NodeLayout {
         Layout stored = store.loadLayout();
         layout = stored != null ? stored : fileConfig.layout();
         requireSupported(layout);
-        isConfirmed = stored != null || layout.version() == 0;
+        isConfirmed = stored != null;
+        store.requireRestoredPosition(getRestoredPosition());
+        if (isConfirmed) {
+            store.saveRestoredPosition(getRestoredPosition());
+        }
         handshake = Handshake.createFor(layout);
         cluster = fileConfig.withLayout(layout.withAddressesOf(fileConfig.layout()));
         selfIndex = layout.getNode(selfId).index();
@@ -41,6 +47,10 @@ final class NodeLayout {
 
     Layout getLayout() {
         return layout;
+    }
+
+    long getRestoredPosition() {
+        return fileConfig.settings().get(SettingKeys.RESTORED_POSITION);
     }
 
     long getVersion() {
@@ -51,7 +61,7 @@ final class NodeLayout {
         return handshake;
     }
 
-    /** Returns whether the layout is the initial one, or is known to be committed. */
+    /** Returns whether the layout is known to be that of the log. */
     boolean isConfirmed() {
         return isConfirmed;
     }
@@ -82,10 +92,13 @@ final class NodeLayout {
             return false;
         }
         if (!next.isExtensionOf(layout)) {
-            throw new IllegalStateException("the sequencers' log contradicts this node: "
+            throw new SettingConflictException("the sequencers' log contradicts this node: "
                     + handshake.describeDifference(Handshake.createFor(next)));
         }
         requireSupported(next);
+        if (!isConfirmed) {
+            store.saveRestoredPosition(getRestoredPosition());
+        }
         saveLayout(next);
         layout = next;
         isConfirmed = true;
@@ -94,9 +107,10 @@ final class NodeLayout {
         return true;
     }
 
-    /** A node that restarted with an older layout could delete a replica that it has gained since, run in its earlier role, or run a release that cannot read its files, so those cases block. */
+    /** A node that restarted with an older layout could follow an edited file, delete a replica that it has gained since, run in its earlier role, or run a release that cannot read its files, so those cases block. */
     private void saveLayout(Layout next) {
-        if (next.isRemoved(selfIndex)
+        if (!isConfirmed
+                || next.isRemoved(selfIndex)
                 || next.clusterVersion() != layout.clusterVersion()
                 || next.requiresRestart(selfIndex, layout)
                 || !next.nodes().get(selfIndex).ledgers().equals(getSelf().ledgers())) {

@@ -7,6 +7,7 @@ import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.FixedSettings;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
@@ -120,6 +121,7 @@ public final class Proposer {
         if (isNewLog || state.getTokens().getVersion() == 0) {
             applyAdminTokenHash();
         }
+        recordFirstLayout();
         createMissingLedgers(false);
     }
 
@@ -311,7 +313,7 @@ public final class Proposer {
         return !raft.isTimeDisputed() && clockRounds.getConfirmedRound() >= clockRound;
     }
 
-    /** The log has no layout before the first change, and may lack the latest after all sequencers lost data. */
+    /** A log from before cluster version 5 has no layout before the first change. Any log may lack the latest after all sequencers lost data. */
     private Layout getLayout() {
         Layout logged = state.getLayout();
         Layout adopted = runtime.getCluster().layout();
@@ -477,8 +479,21 @@ public final class Proposer {
                 && tokenId != state.getLogBranches().getCurrentId();
     }
 
+    /** Makes the layout precede the log's first batch, so that no cluster.toml can give that batch another meaning. */
+    private void recordFirstLayout() {
+        Layout layout = getLayout();
+        if (state.getLayout() == null
+                && state.getCursor().checksum() == 0
+                && layout.version() == 0
+                && layout.clusterVersion() >= ClusterVersion.LOGGED_FIRST_LAYOUT) {
+            appendEntry(SequencerState.LAYOUT_ENTRY, state.getPosition(), layout.encode(LogEntry.createBuffer(4096)));
+        }
+    }
+
     private void createMissingLedgers(boolean isTimeConfirmed) {
-        List<String> codes = getLayout().ledgers();
+        // One batch has created all ledgers of version 0, so any further one comes from an edited file.
+        boolean hasAllLedgers = getLayout().version() == 0 && state.getSummary().getLedgerCount() > 0;
+        List<String> codes = hasAllLedgers ? List.of() : getLayout().ledgers();
         var records = new ByteWriter();
         var ledgers = new BitSet();
         var operation = new Operation();

@@ -40,7 +40,7 @@ public final class SequencerState {
     /** A {@link LogCatalog}, which replaces the previous one. */
     public static final int CATALOG_ENTRY = 8;
 
-    /** Tells a start state's optional log id from its optional layout, which starts with a positive version. */
+    /** Tells a start state's optional log id from its optional layout, which starts with its version. Version 0 therefore always follows a log id. */
     private static final int LOG_ID_TAG = 0;
 
     /** Likewise for the optional catalog, which follows the log id. */
@@ -86,7 +86,7 @@ public final class SequencerState {
         return state;
     }
 
-    /** Returns the layout, or null before the log's first change of it. */
+    /** Returns the layout, or null if the log started before cluster version 5 and has no change of it. */
     public @Nullable Layout getLayout() {
         return layout;
     }
@@ -198,7 +198,7 @@ public final class SequencerState {
         summary.encode(out);
         sessions.encode(out.writeVarint(timeMillis));
         tokens.encode(out);
-        if (logId != 0 || catalog.hasManifest()) {
+        if (logId != 0 || catalog.hasManifest() || (layout != null && layout.version() == 0)) {
             catalog.encode(out.writeByte(LOG_ID_TAG).writeLong(logId).writeByte(CATALOG_TAG), tokens.toBytes());
         }
         return layout == null ? out : layout.encode(out);

@@ -1,0 +1,50 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.server.cluster.ClusterVersion;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.SettingConflictException;
+import com.hexmoor.server.schema.DurablePositions;
+import com.hexmoor.server.sequencer.state.SequencerState;
+import java.util.BitSet;
+
+/**
+ * Keeps cluster.toml from reinterpreting a log that has no layout, because it was created before {@link ClusterVersion#LOGGED_FIRST_LAYOUT}. The
+ * file's layout counts as confirmed, and is stored, once it fits the log and a replica of every ledger.
+ */
+final class FirstLayoutCheck {
+    private final NodeRuntime runtime;
+    private final SequencerState committedState;
+
+    /** A replica whose records name another ledger index does not open. */
+    private final BitSet ledgersWithData = new BitSet();
+
+    FirstLayoutCheck(NodeRuntime runtime, SequencerState committedState) {
+        this.runtime = runtime;
+        this.committedState = committedState;
+    }
+
+    /** Throws SettingConflictException unless the layout can have the ledgers that the log has created. */
+    void requireLedgerCount() {
+        Layout layout = runtime.getCluster().layout();
+        int loggedCount = committedState.getSummary().getLedgerCount();
+        int listedCount = layout.ledgers().size();
+        if (loggedCount > listedCount || (layout.version() == 0 && loggedCount > 0 && loggedCount < listedCount)) {
+            throw new SettingConflictException("the log has " + loggedCount + " ledgers, but cluster.toml lists "
+                    + listedCount + "; undo the edit, and use hexmoor ledger add");
+        }
+    }
+
+    void onDurablePositions(DurablePositions report) {
+        Layout layout = runtime.getCluster().layout();
+        if (runtime.isLayoutConfirmed() || layout.version() > 0) {
+            return;
+        }
+        report.getReplicasList().stream()
+                .filter(replica -> replica.getPosition() > 0)
+                .forEach(replica -> ledgersWithData.set(replica.getLedger()));
+        if (ledgersWithData.cardinality() == layout.ledgers().size() && committedState.getPosition() > 0) {
+            runtime.adoptLayout(layout);
+        }
+    }
+}
