@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class LogRepairTest {
     private static final int HEADER_BYTES = 32;
 
-    private final SequencerGroup group = new SequencerGroup(1, Map.of("log_cache_bytes", "0"));
+    private final SequencerGroup group = SequencerGroup.createWithoutLoggedLayout(Map.of("log_cache_bytes", "0"));
     private final SimulatedNetwork network = group.cluster.getNetwork();
     private final int leader = group.findLeader();
     private final int follower = (leader + 1) % 3;

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A segment file returns to a version whose last entries never committed. */
 class StaleLogSegmentTest {
 
-    private final SequencerGroup group = new SequencerGroup(1, Map.of());
+    private final SequencerGroup group = SequencerGroup.createWithoutLoggedLayout(Map.of());
     private final int sequencer = group.findLeader();
     private final SimulatedDisk disk = group.getMachine(sequencer).getDisk();
 
