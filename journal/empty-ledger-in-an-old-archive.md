@@ -6,6 +6,6 @@
 
 **Cause.** The conversion builds a root for each ledger, also without a record. `LedgerSource.load` took that root for a history that ends at position 0, which limited all ledgers.
 
-**Fix.** A converted tree without a record is no history, so the ledger is left out, as in a current archive. It costs nothing.
+**Fix.** A converted tree without a record is no history, so the ledger is left out, as in a current archive. In format 2 that needs `--accept-data-loss`, because [lost tails](lost-tails-of-an-old-archive.md) look the same.
 
 **Test.** `ArchiveMigrationTest.restoreLeavesOutAnAddedLedgerWithoutARecord`, for formats 2 and 3.

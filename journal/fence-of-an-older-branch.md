@@ -6,10 +6,8 @@
 
 **Cause.** The restart starts a branch, and an idle cluster commits no manifest in it. The fence copies the last manifest, so the replicas took it for another log's. `restore` would also have ignored their proposals.
 
-**Fix.** A replica accepts a fence that directly follows its manifest. The acknowledgement names the current branch, and `restore` takes the proposals of both.
+**Fix.** A replica accepts a fence that directly follows its manifest. `restore` takes the proposals of the [later branch](proposals-of-a-new-branch.md).
 
 **Rejected, not built.** A manifest after each restart leaves a window, which a slow store widens.
-
-**Limit.** If an election makes the new leader announce a manifest whose number the fence has taken, the replicas still upload nothing. `restore` then names the missing positions, and needs consent.
 
 **Test.** `FencedLogTest.restartedIdleSourceArchivesWhatItHasAcknowledged`.

@@ -38,8 +38,12 @@ final class LedgerConversion {
         builder = LedgerTree.createEmpty(code).toBuilder();
     }
 
-    /** Stores the tree of the longest intact history. If lost objects end that before statePosition, it passes a description to onDamage. */
-    LedgerTree writeTree(long statePosition, Consumer<String> onDamage) {
+    /**
+     * Stores the tree of the longest intact history. If lost objects may have ended that early, it passes a description to onDamage.
+     *
+     * @param hasEndPositions whether the archive records how far its ledgers have uploaded; otherwise lost tails leave no trace
+     */
+    LedgerTree writeTree(long statePosition, boolean hasEndPositions, Consumer<String> onDamage) {
         // A running cluster records the position after its upload, and deletes a tail after the upload of its segment.
         long listedPosition = tails.readEndPosition();
         long segmentCount = 0;
@@ -47,6 +51,7 @@ final class LedgerConversion {
             segmentCount++;
         }
         boolean hasLostSegment = segments.hasObjectsFrom(segmentCount);
+        long segmentsEndPosition = position;
         for (List<ArchivedTails.Tail> listed = new ArrayList<>(tails.listTails()); !listed.isEmpty(); ) {
             listedPosition = Math.max(listedPosition, listed.getFirst().lastPosition());
             Optional<ArchivedTails.Tail> next = listed.stream()
@@ -58,7 +63,8 @@ final class LedgerConversion {
             listed.remove(next.get());
             addTail(next.get());
         }
-        if (position < statePosition && (position < listedPosition || hasLostSegment)) {
+        boolean mayLackTails = !hasEndPositions && position == segmentsEndPosition && position < statePosition;
+        if (position < listedPosition || hasLostSegment || mayLackTails) {
             onDamage.accept("ledger %s ends at position %d, because %s"
                     .formatted(
                             code,

@@ -93,9 +93,12 @@ public final class LegacyArchive {
         List<String> damage = Collections.synchronizedList(new ArrayList<>());
         LegacyState state = LegacyState.read(source, damage::add);
         Manifest.Builder manifest = createBuilder(state);
+        boolean hasEndPositions = state.layout().ledgers().stream()
+                .anyMatch(code -> new ArchivedTails(source, code).readEndPosition() > 0);
         List<LedgerTree> trees = mapper.mapItems(
                 state.layout().ledgers(),
-                code -> new LedgerConversion(source, treeStore, code).writeTree(state.position(), damage::add));
+                code -> new LedgerConversion(source, treeStore, code)
+                        .writeTree(state.position(), hasEndPositions, damage::add));
         for (LedgerTree tree : trees) {
             long position = tree.getEnd().position();
             manifest.addRoots(LedgerRoot.newBuilder()

@@ -9,6 +9,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.manifest.RestoreOrigins;
+import com.hexmoor.server.objects.tree.UploadedPositions;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.schema.Manifest;
@@ -92,14 +93,21 @@ record ArchivedCluster(String url, UUID id, Archive store) {
                 && manifest.getPosition() == origin.getPosition()
                 // The first leader adds the token of client.toml.
                 && Manifests.decodeTokens(manifest).getVersion() <= origin.getTokenVersion() + 1
+                && Manifests.decodeLayout(manifest).ledgers().stream()
+                        .allMatch(code -> UploadedPositions.findHighestPosition(store, code) <= origin.getPosition()
+                                || isUnfinished(manifest))
                 && !hasDroppedOperations(manifest);
+    }
+
+    /** See {@link #fenceUnfinishedRestore}. */
+    private static boolean isUnfinished(Manifest manifest) {
+        return manifest.getNumber() == Manifests.FIRST_NUMBER && Manifests.isFence(manifest);
     }
 
     /** A rehearsal and an unfinished restore have never replaced their source. The position of an earlier format needs a conversion. */
     private boolean hasDroppedOperations(Manifest manifest) {
         RestoreOrigin origin = manifest.getOrigin();
-        if ((manifest.getNumber() == Manifests.FIRST_NUMBER && Manifests.isFence(manifest))
-                || !RestoreOrigins.hasFencedSource(origin)) {
+        if (isUnfinished(manifest) || !RestoreOrigins.hasFencedSource(origin)) {
             return false;
         }
         ArchivedCluster source = open(url, UUID.fromString(origin.getClusterId()));

@@ -3,19 +3,19 @@ package com.hexmoor.server.backup;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.ClusterVersion;
-import com.hexmoor.server.objects.manifest.FenceObjects;
+import com.hexmoor.server.objects.manifest.LaterBranches;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.manifest.RestoreOrigins;
 import com.hexmoor.server.objects.manifest.StoreId;
 import com.hexmoor.server.objects.tree.ObjectKeys;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.schema.FenceAcknowledgement;
 import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.schema.RestoreOrigin;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -55,11 +55,9 @@ public record Backup(Manifest manifest, List<Archive> stores, List<String> damag
 
     /** Returns the branches whose proposed roots continue manifest. */
     Set<Long> readBranchIds() {
-        FenceAcknowledgement acknowledgement =
-                Manifests.isFence(manifest) ? FenceObjects.readAcknowledgement(stores.getFirst()) : null;
-        return acknowledgement == null
-                ? Set.of(manifest.getBranchId())
-                : Set.copyOf(List.of(manifest.getBranchId(), acknowledgement.getBranchId()));
+        long number = manifest.getNumber() - (Manifests.isFence(manifest) ? 1 : 0);
+        return Stream.concat(Stream.of(manifest.getBranchId()), LaterBranches.readBranchIds(stores.getFirst(), number))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the codes of the ledgers whose objects were uploaded elsewhere, and which no replica has finished copying to the first store. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.hexmoor.migration.LegacyArchive;
+import com.hexmoor.migration.legacy.LegacyState;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
@@ -49,6 +50,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How the objects of an old archive enter a manifest, through an upgrade or a restore. */
@@ -220,9 +222,13 @@ class ArchiveMigrationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {SEGMENT_KEY, "ledgers/USD/tails/"})
-    void restorePassesALostObjectOnlyWithConsent(String lostPrefix) throws IOException {
-        SimulatedArchive archive = loadArchive("format-v3-release");
+    @CsvSource({
+        "format-v3-release," + SEGMENT_KEY,
+        "format-v3-release,ledgers/USD/tails/",
+        "format-v2,ledgers/USD/tails/"
+    })
+    void restorePassesALostObjectOnlyWithConsent(String name, String lostPrefix) throws IOException {
+        SimulatedArchive archive = loadArchive(name);
         long intactPosition = restoreArchive(archive, false);
         assertThat(archive.getObjects().keySet().removeIf(key -> key.startsWith(lostPrefix)))
                 .isTrue();
@@ -231,6 +237,21 @@ class ArchiveMigrationTest {
                 .hasMessageContaining("ledger USD ends at position")
                 .hasMessageContaining("--accept-data-loss");
         assertThat(restoreArchive(archive, true)).isPositive().isLessThan(intactPosition);
+    }
+
+    /** The older state has no later position than the intact objects. */
+    @Test
+    void damagedTailAfterTheStatesPositionNeedsConsent() throws IOException {
+        SimulatedArchive archive = loadArchive("format-v3-release");
+        long lastPosition = restoreArchive(archive, false);
+        archive.getObjects()
+                .keySet()
+                .removeIf(key -> key.equals(LegacyState.KEY) || key.startsWith("cluster/states/0000000000000231"));
+        assertThat(LegacyArchive.readManifest(archive).getPosition()).isLessThanOrEqualTo(lastPosition);
+        String key = "ledgers/USD/tails/%016x-%016x".formatted(lastPosition, lastPosition + 9);
+        archive.getObjects().put(key, new byte[20]);
+
+        assertThatThrownBy(() -> restoreArchive(archive, false)).hasMessageContainingAll(key, "--accept-data-loss");
     }
 
     @Test

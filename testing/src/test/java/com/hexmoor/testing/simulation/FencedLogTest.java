@@ -114,16 +114,13 @@ class FencedLogTest {
         sequencers.forEach(sequencer -> sequencer.start(NodeFactory::createNode));
         cluster.runFor(10);
         long restoredPosition = SimulatedRestores.findPosition(store);
-        long fenceBranchId = ManifestStore.writeFence(store, SUCCESSOR).getBranchId();
+        ManifestStore.writeFence(store, SUCCESSOR);
         store.setFailureProbability(1);
         cluster.commitTransfers("USD", 10);
         store.setFailureProbability(0);
         cluster.runFor(10);
 
         assertThat(SimulatedRestores.findPosition(store)).isEqualTo(restoredPosition + 10);
-        assertThat(FenceObjects.readAcknowledgement(store))
-                .extracting(FenceAcknowledgement::getBranchId)
-                .isNotEqualTo(fenceBranchId);
     }
 
     @Test

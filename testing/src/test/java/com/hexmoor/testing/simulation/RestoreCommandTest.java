@@ -269,6 +269,16 @@ class RestoreCommandTest {
         assertThat(runRestore(1, "old", "first")).contains("at position 1234", "choose one with --cluster");
     }
 
+    /** Its sequencers have published no manifest since its first operation. */
+    @Test
+    void restoreWithOnlyProposedOperationsIsNotSkipped() throws IOException {
+        runRestore(0, "old", "old", "--take-over");
+        Files.write(
+                getNewPath("old", "ledgers/USD/roots/%016x-%016x-%064x".formatted(999, position + 1, 0)), new byte[1]);
+
+        assertThat(runRestore(1, "old", "first")).contains("choose one with --cluster");
+    }
+
     @Test
     void sourcePathMayHaveReservedCharacters() throws IOException {
         Files.move(directory.resolve("old"), directory.resolve("a%20b #1?"));
@@ -670,7 +680,6 @@ class RestoreCommandTest {
                 store,
                 FenceAcknowledgement.newBuilder()
                         .setLogId(manifest.getLogId())
-                        .setBranchId(manifest.getBranchId())
                         .setPosition(position + 1)
                         .build());
 

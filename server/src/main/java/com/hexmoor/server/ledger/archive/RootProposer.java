@@ -70,6 +70,7 @@ final class RootProposer {
             List<String> idNames,
             List<TreeEntry> backups) {
         long storeId = roots.verifyStore(objects.getStore());
+        roots.recordBranch(objects.getStore());
 
         long repairCount = context.segments.getRepairCount();
         LedgerTree start = previous != null

@@ -28,13 +28,14 @@ public final class FenceObjects {
         return payload == null ? null : payload.readString();
     }
 
-    /** Keeps an intact acknowledgement, because a later restart of the sequencers starts a branch that has no records. */
+    /** Keeps an intact acknowledgement, because sequencers that return on old disks would give an earlier position. */
     public static void writeAcknowledgement(Archive store, FenceAcknowledgement acknowledgement) {
-        if (readAcknowledgement(store) == null) {
-            byte[] bytes = acknowledgement.toByteArray();
-            ChecksummedObjects.writeAndVerify(
-                    store, ACKNOWLEDGEMENT_KEY, new ByteWriter().writeBytes(bytes, 0, bytes.length));
+        if (readAcknowledgement(store) != null) {
+            return;
         }
+        byte[] bytes = acknowledgement.toByteArray();
+        ChecksummedObjects.writeAndVerify(
+                store, ACKNOWLEDGEMENT_KEY, new ByteWriter().writeBytes(bytes, 0, bytes.length));
     }
 
     /** Returns null if the acknowledgement is missing or damaged. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param candidates the latest proposal of each replica whose parent is root
  * @param branchId the current branch of the log
  * @param restorablePosition see {@link Manifests#getRestorablePosition}
+ * @param unpublishedParentHash the hash of the previous manifest, or null unless the store may still lack the committed one
  * @param restoreSourceUrls see {@link RestoreOrigins#listSourceUrls}
  */
 public record LedgerRoots(
@@ -26,8 +27,9 @@ public record LedgerRoots(
         long restorablePosition,
         long manifestNumber,
         Sha256 manifestHash,
+        @Nullable Sha256 unpublishedParentHash,
         List<String> restoreSourceUrls) {
-    /** Returns the id of store. Blocks, and throws ArchiveException unless store has the committed manifest, and so may be written. */
+    /** Returns the id of store. Blocks, and throws ArchiveException unless store has the committed manifest or awaits it, and so may be written. */
     public long verifyStore(Archive store) {
         long id = findStoreId(store);
         if (id == StoreId.NONE) {
@@ -43,21 +45,44 @@ public record LedgerRoots(
 
     /** Like {@link #verifyStore}, but returns {@link StoreId#NONE} if store answers without the committed manifest. */
     public long findStoreId(Archive store) {
-        return ManifestStore.hasHash(store, manifestNumber, manifestHash) && !hasForeignSuccessor(store)
-                ? StoreId.read(store)
-                : StoreId.NONE;
+        if (isHead(store, manifestNumber, manifestHash)) {
+            return StoreId.read(store);
+        }
+        // The proposals are the only backup while the sequencers cannot publish.
+        boolean awaitsManifest =
+                unpublishedParentHash != null && isHead(store, manifestNumber - 1, unpublishedParentHash);
+        long id = awaitsManifest ? StoreId.read(store) : StoreId.NONE;
+        return storeId == StoreId.NONE || id == storeId ? id : StoreId.NONE;
+    }
+
+    /** Lets a restore find the roots that are proposed in this branch. It blocks, and must follow {@link #verifyStore}. */
+    public void recordBranch(Archive store) {
+        if (!ManifestStore.hasBranch(store, manifestNumber, branchId)) {
+            LaterBranches.recordBranch(store, manifestNumber - (isPublished(store) ? 0 : 1), branchId);
+        }
     }
 
     /** Returns whether store may hold the only copy of an object in root's tree. Blocks, and throws like {@link #verifyStore}. */
     public boolean allowsLocalDeletion(Archive store) {
-        return verifyStore(store) == storeId && store.getStoreState() == Archive.StoreState.PERMANENT;
+        return verifyStore(store) == storeId
+                && isPublished(store)
+                && store.getStoreState() == Archive.StoreState.PERMANENT;
     }
 
-    /** The leader may have published the next manifest since its announcement. A fence has the last manifest's branch, which can precede branchId. */
-    private boolean hasForeignSuccessor(Archive store) {
-        return ManifestStore.hasManifest(store, manifestNumber + 1)
-                && !ManifestStore.hasBranch(store, manifestNumber + 1, branchId)
-                && !ManifestStore.hasFenceAfter(store, manifestNumber + 1, manifestHash);
+    /** store must have passed {@link #verifyStore}. */
+    private boolean isPublished(Archive store) {
+        return unpublishedParentHash == null || ManifestStore.hasHash(store, manifestNumber, manifestHash);
+    }
+
+    /**
+     * Returns whether number has hash, and no other log has continued it. The leader may have published the next manifest since its
+     * announcement. A fence has the last manifest's branch, which can precede branchId.
+     */
+    private boolean isHead(Archive store, long number, Sha256 hash) {
+        return ManifestStore.hasHash(store, number, hash)
+                && (!ManifestStore.hasManifest(store, number + 1)
+                        || ManifestStore.hasBranch(store, number + 1, branchId)
+                        || ManifestStore.hasFenceAfter(store, number + 1, hash));
     }
 
     /** Returns whether a restore has yet to copy the objects that the cluster has inherited. */

@@ -80,6 +80,9 @@ public final class RootClient {
                             reply.getRestorablePosition(),
                             reply.getManifestNumber(),
                             new Sha256(reply.getManifestHash()),
+                            reply.getUnpublishedParentHash().isEmpty()
+                                    ? null
+                                    : new Sha256(reply.getUnpublishedParentHash()),
                             RestoreOrigins.listSourceUrls(reply.getOrigin())),
                     (previous, received) -> previous.equals(received) ? previous : received);
         }

@@ -231,7 +231,7 @@ public final class CatalogService {
         long number = catalog.getManifest().getNumber();
         boolean isPublished = findPublishedHead().getNumber() == number;
         if (number > collector.getAnnouncedNumber() && (isPublished || collector.getAnnouncedNumber() == 0)) {
-            collector.announceManifest(catalog);
+            collector.announceManifest(catalog, isPublished);
         }
         boolean isDamaged =
                 number > 0 && rollbackCheck.streamReports().anyMatch(report -> report.getDamagedNumber() == number);

@@ -7,7 +7,6 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.schema.FenceAcknowledgement;
-import com.hexmoor.server.sequencer.state.LogCatalog;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,13 +38,11 @@ final class FenceWatch {
         if (isCalling || isAcknowledged || nowNanos < nextCallNanos) {
             return;
         }
-        LogCatalog catalog = committedState.getCatalog();
         if (successorId.isEmpty()) {
             startCall(nowNanos, () -> readNotice(store), () -> onNotice.accept(successorId));
-        } else if (!catalog.getSuccessorId().isEmpty()) {
+        } else if (!committedState.getCatalog().getSuccessorId().isEmpty()) {
             FenceAcknowledgement acknowledgement = FenceAcknowledgement.newBuilder()
                     .setLogId(committedState.getLogId())
-                    .setBranchId(catalog.getBranchId())
                     .setPosition(committedState.getPosition())
                     .build();
             BooleanSupplier write = () -> {

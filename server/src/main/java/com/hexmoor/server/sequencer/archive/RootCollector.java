@@ -35,6 +35,8 @@ final class RootCollector {
     /** The catalog whose manifest the ledger nodes are told, or null while they are told nothing. */
     private @Nullable LogCatalog announcedCatalog;
 
+    private boolean wasPublished;
+
     RootCollector(NodeRuntime runtime) {
         this.runtime = runtime;
     }
@@ -106,7 +108,8 @@ final class RootCollector {
     }
 
     /** Tells the ledger nodes the manifest of catalog, which is committed. */
-    void announceManifest(LogCatalog catalog) {
+    void announceManifest(LogCatalog catalog, boolean isPublished) {
+        wasPublished = isPublished;
         announcedCatalog = catalog;
         ledgersByLink.forEach(this::sendRoots);
     }
@@ -123,6 +126,9 @@ final class RootCollector {
                 .setManifestNumber(manifest.getNumber())
                 .setManifestHash(catalog.getSummary().getHash())
                 .setRestorablePosition(Manifests.getRestorablePosition(manifest));
+        if (!wasPublished) {
+            body.setUnpublishedParentHash(manifest.getParentHash());
+        }
         for (int ledger : ledgers) {
             LedgerRoot announced = Manifests.getLedgerRoot(manifest, ledger);
             // A proposal continues the root at the end of the log, which a new leader may not have announced yet.

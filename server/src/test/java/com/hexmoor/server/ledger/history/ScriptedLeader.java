@@ -57,6 +57,7 @@ final class ScriptedLeader {
                         0,
                         MANIFEST.getNumber(),
                         Manifests.computeHash(MANIFEST),
+                        null,
                         List.of());
     }
 

@@ -22,7 +22,7 @@ class LedgerRootsTest {
 
     private final SimulatedArchive store = new SimulatedArchive(new SplittableRandom(1));
     private final LedgerRoots roots =
-            new LedgerRoots(null, STORE_ID, List.of(), BRANCH, 0, 1, Manifests.computeHash(MANIFEST), List.of());
+            new LedgerRoots(null, STORE_ID, List.of(), BRANCH, 0, 1, Manifests.computeHash(MANIFEST), null, List.of());
 
     @BeforeEach
     void createStoreId() {
@@ -44,6 +44,27 @@ class LedgerRootsTest {
         assertThat(roots.findStoreId(store)).isEqualTo(StoreId.NONE);
         ManifestStore.publish(store, MANIFEST.toBuilder().setPosition(1).build());
         assertThat(roots.findStoreId(store)).isEqualTo(StoreId.NONE);
+    }
+
+    @Test
+    void storeThatAwaitsTheManifestTakesUploadsButAllowsNoDeletion() {
+        Manifest next = MANIFEST.toBuilder().setNumber(2).build();
+        var unpublished = new LedgerRoots(
+                null,
+                STORE_ID,
+                List.of(),
+                BRANCH,
+                0,
+                2,
+                Manifests.computeHash(next),
+                Manifests.computeHash(MANIFEST),
+                List.of());
+        ManifestStore.publish(store, MANIFEST);
+        assertThat(unpublished.findStoreId(store)).isEqualTo(STORE_ID);
+        assertThat(unpublished.allowsLocalDeletion(store)).isFalse();
+
+        ManifestStore.publish(store, next);
+        assertThat(unpublished.allowsLocalDeletion(store)).isTrue();
     }
 
     @Test

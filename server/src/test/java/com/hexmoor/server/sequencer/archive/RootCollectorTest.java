@@ -33,7 +33,7 @@ class RootCollectorTest {
         RootReportProto proposal = RootReportProto.newBuilder()
                 .setParentHash(ByteString.copyFromUtf8("second root"))
                 .build();
-        collector.announceManifest(first);
+        collector.announceManifest(first, true);
 
         collector.onReportRoots(
                 link,
@@ -43,7 +43,7 @@ class RootCollectorTest {
                 second.getManifest());
         assertThat(takeCandidates()).isEmpty();
 
-        collector.announceManifest(second);
+        collector.announceManifest(second, true);
         assertThat(takeCandidates()).containsExactly(proposal);
     }
 
