@@ -217,6 +217,7 @@ final class GatewayService {
 
     /** Executes the commands that no longer wait, and then offers the chunks that were deferred for them. */
     void executeDeferredCommands(Proposer currentProposer) {
+        refuseExpiredChunks(currentProposer);
         isTokenCommandWaiting = false;
         for (Gateway gateway : gateways.values()) {
             executeCommands(gateway, currentProposer);
@@ -303,6 +304,16 @@ final class GatewayService {
                     .setEvictionLimitPosition(currentProposer.getEvictionLimitPosition())
                     .build());
             gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex(), raft.requestRound()));
+        }
+    }
+
+    private void refuseExpiredChunks(Proposer currentProposer) {
+        for (SubmittedChunk expired; (expired = currentProposer.pollExpiredChunk()) != null; ) {
+            for (Gateway gateway : gateways.values()) {
+                if (gateway.session == expired.chunk().session()) {
+                    offerChunk(gateway, currentProposer, expired);
+                }
+            }
         }
     }
 

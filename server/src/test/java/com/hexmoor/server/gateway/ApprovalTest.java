@@ -309,12 +309,19 @@ class ApprovalTest {
         fixture.cluster.getNetwork().heal();
         FrameClient.Result original = payer.waitForResult(first);
 
-        assertThat(original.outcome()).isEqualTo(Outcome.COMMITTED);
         assertThat(retry.code()).isEqualTo(ErrorCode.OVERLOADED);
-        assertThat(retrying.submitOperation(createExchange(1, 92, 100, approval))
-                        .position())
-                .isEqualTo(original.position());
-        fixture.runForMillis(2500);
+        if (clockOffsetMillis == 0) {
+            // The original has reached the leader after the expiry.
+            assertThat(original.code()).isEqualTo(ErrorCode.OVERLOADED);
+            fixture.runForMillis(2500);
+            assertForbidden(createExchange(1, 92, 100, approval), "has ended");
+        } else {
+            assertThat(original.outcome()).isEqualTo(Outcome.COMMITTED);
+            assertThat(retrying.submitOperation(createExchange(1, 92, 100, approval))
+                            .position())
+                    .isEqualTo(original.position());
+            fixture.runForMillis(2500);
+        }
         assertForbidden(createExchange(2, 92, 100, approval), "has ended");
     }
 

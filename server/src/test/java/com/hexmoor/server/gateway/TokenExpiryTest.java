@@ -65,7 +65,7 @@ class TokenExpiryTest {
         fixture.findMachines(Role.GATEWAY).forEach(gateway -> gateway.setClockOffsetMillis(-3_600_000));
         assertThat(member.waitForGoodbye().code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
         assertThat(fixture.findLeader().getRunningProcess().getEpochMillis())
-                .isBetween(expiresAtMillis, expiresAtMillis + 1500);
+                .isBetween(expiresAtMillis, expiresAtMillis + 5);
     }
 
     @Test

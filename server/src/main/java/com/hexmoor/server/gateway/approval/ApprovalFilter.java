@@ -76,7 +76,7 @@ public final class ApprovalFilter {
                 operation,
                 Objects.requireNonNull(sequencer.getTokenTable()),
                 runtime.getCluster().ledgers(),
-                runtime.getEpochMillis());
+                sequencer.getTokenTimeMillis());
     }
 
     /**

@@ -121,7 +121,7 @@ public final class ClientConnections {
         for (ClientConnection connection : connections.values()) {
             if (connection.isOpen()
                     && (table.findValidToken(connection.getToken().hash()) == null
-                            || connection.getToken().isExpired(runtime.getEpochMillis()))) {
+                            || connection.getToken().isExpired(sequencer.getTokenTimeMillis()))) {
                 connection.isRevoked = true;
                 if (connection.readPermits[PermitKind.QUERIES.getIndex()] == 0) {
                     endRevokedConnection(connection);
@@ -136,7 +136,7 @@ public final class ClientConnections {
     }
 
     private void endRevokedConnection(ClientConnection connection) {
-        boolean isExpired = connection.getToken().isExpired(runtime.getEpochMillis());
+        boolean isExpired = connection.getToken().isExpired(sequencer.getTokenTimeMillis());
         output.endConnection(
                 connection,
                 ErrorCode.UNAUTHENTICATED,
@@ -231,7 +231,7 @@ public final class ClientConnections {
         String hash = TokenSecrets.hashSecret(hello.token());
         TokenTable table = sequencer.getTokenTable();
         Token token = table == null ? null : table.findByHash(hash);
-        if (token != null && (token.revoked() || token.isExpired(runtime.getEpochMillis()))) {
+        if (token != null && (token.revoked() || token.isExpired(sequencer.getTokenTimeMillis()))) {
             output.endConnection(connection, ErrorCode.UNAUTHENTICATED, INVALID_TOKEN_MESSAGE);
         } else if (!acceptToken(connection, hash)) {
             // The token may have just been created elsewhere. The leader's table precedes its answer to this request.
@@ -243,7 +243,7 @@ public final class ClientConnections {
     private boolean acceptToken(ClientConnection connection, String hash) {
         TokenTable table = sequencer.getTokenTable();
         Token token = table == null ? null : table.findValidToken(hash);
-        if (token == null || token.isExpired(runtime.getEpochMillis())) {
+        if (token == null || token.isExpired(sequencer.getTokenTimeMillis())) {
             return false;
         }
         connection.markAuthenticated(

@@ -192,7 +192,7 @@ final class EventRead implements EventTurn {
 
     /** Fails the call unless its token is known to be valid, and returns whether it did. */
     boolean failIfUnauthorized() {
-        if (subscription.token.isExpired(context.runtime().getEpochMillis())) {
+        if (subscription.token.isExpired(context.sequencer().getTokenTimeMillis())) {
             call.sendFailure(ErrorCode.UNAUTHENTICATED, "the token has expired");
         } else if (call.isAbandoned()) {
             call.sendFailure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");

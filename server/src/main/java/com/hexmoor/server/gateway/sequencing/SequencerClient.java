@@ -153,6 +153,11 @@ public final class SequencerClient {
         return leaderClockMillis + (runtime.getNanoTime() - leaderClockNanos) / 1_000_000;
     }
 
+    /** Returns the time by which this gateway refuses expired tokens, so that its slow clock extends none. */
+    public long getTokenTimeMillis() {
+        return Math.max(runtime.getEpochMillis(), estimateEpochMillis());
+    }
+
     /** Returns the newest token table, or null until a leader has sent one. */
     public @Nullable TokenTable getTokenTable() {
         return tokens.getTable();

@@ -13,9 +13,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a token's expiry into a revocation. A gateway refuses the token by its own clock, but revokes it only once the log's time has
- * passed the expiry. It asks the leader about that every second, whatever its own clock shows. So a fast clock revokes no token,
- * and a slow one extends a token by about a second.
+ * Turns a token's expiry into a revocation, which frees its part of the table. The leader sequences nothing of an expired token
+ * meanwhile. A gateway refuses the token by {@link SequencerClient#getTokenTimeMillis}, but revokes it only once the log's time has
+ * passed the expiry, so a fast clock revokes no token.
  */
 public final class TokenExpiry {
     private static final long NANOS_PER_MILLI = 1_000_000;
@@ -23,6 +23,8 @@ public final class TokenExpiry {
 
     /** Bounds the effect of a step of the clock, and the conversion to nanoseconds. */
     private static final long MAX_SLEEP_MILLIS = 1000;
+
+    private static final int MAX_REVOCATIONS_PER_ROUND = 64;
 
     private final NodeRuntime runtime;
     private final SequencerClient sequencer;
@@ -37,10 +39,10 @@ public final class TokenExpiry {
     /** The last of expiringTokens that onExpired has been called for, or null. */
     private @Nullable Token lastReported;
 
-    private boolean isRevoking;
+    private int pendingCommandCount;
     private long nextAttemptNanos;
 
-    /** onExpired receives the current table whenever one of its tokens has expired by this node's clock. */
+    /** onExpired receives the current table whenever one of its tokens has expired by this node's time. */
     public TokenExpiry(NodeRuntime runtime, SequencerClient sequencer, Consumer<TokenTable> onExpired) {
         this.runtime = runtime;
         this.sequencer = sequencer;
@@ -73,7 +75,7 @@ public final class TokenExpiry {
         if (expiringTokens.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        long nowMillis = runtime.getEpochMillis();
+        long nowMillis = sequencer.getTokenTimeMillis();
         // A step back of the clock lets tokens connect again.
         while (lastReported != null && !lastReported.isExpired(nowMillis)) {
             lastReported = expiringTokens.lower(lastReported);
@@ -86,8 +88,8 @@ public final class TokenExpiry {
             onExpired.accept(table);
             nextAttemptNanos = 0;
         }
-        if (!isRevoking && nowNanos >= nextAttemptNanos) {
-            revokeToken(expiringTokens.getFirst());
+        if (pendingCommandCount == 0 && nowNanos >= nextAttemptNanos) {
+            revokeTokens();
         }
         long sleepMillis =
                 next == null ? MAX_SLEEP_MILLIS : Math.min(MAX_SLEEP_MILLIS, next.expiresAtMillis() - nowMillis);
@@ -101,21 +103,31 @@ public final class TokenExpiry {
         }
     }
 
-    /** The token is its own caller. Several gateways may do this, because a repeated revocation has no effect. */
-    private void revokeToken(Token token) {
-        isRevoking = true;
-        sequencer.advanceTimePast(token.expiresAtMillis() - 1, refusal -> {
-            // A rollback of the log may have reassigned the id meanwhile.
-            if (refusal != null || !token.equals(table.findById(token.id()))) {
-                finishAttempt(refusal);
-            } else {
-                sequencer.changeTokens(token.id(), new TokenCommand.Revoke(token.id()), this::finishAttempt);
+    /**
+     * Revokes the first token, and the next ones that have expired by the leader's time. Each is its own caller. Several gateways may
+     * do this, because a repeated revocation has no effect.
+     */
+    private void revokeTokens() {
+        long timeMillis = Math.max(expiringTokens.getFirst().expiresAtMillis(), sequencer.estimateEpochMillis());
+        List<Token> expired = expiringTokens.stream()
+                .limit(MAX_REVOCATIONS_PER_ROUND)
+                .takeWhile(token -> token.isExpired(timeMillis))
+                .toList();
+        pendingCommandCount++;
+        sequencer.advanceTimePast(expired.getLast().expiresAtMillis() - 1, refusal -> {
+            for (Token token : expired) {
+                // A rollback of the log may have reassigned the id meanwhile.
+                if (refusal == null && token.equals(table.findById(token.id()))) {
+                    pendingCommandCount++;
+                    sequencer.changeTokens(token.id(), new TokenCommand.Revoke(token.id()), this::finishAttempt);
+                }
             }
+            finishAttempt(refusal);
         });
     }
 
     private void finishAttempt(Reply.@Nullable Failure refusal) {
-        isRevoking = false;
+        pendingCommandCount--;
         long delayNanos = lastReported != null ? RETRY_INTERVAL_NANOS : MAX_SLEEP_MILLIS * NANOS_PER_MILLI;
         nextAttemptNanos = refusal == null ? 0 : runtime.getNanoTime() + delayNanos;
     }

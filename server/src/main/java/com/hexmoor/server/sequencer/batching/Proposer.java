@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -56,8 +57,12 @@ public final class Proposer {
     private static final long MAX_CUTOFF_WAIT_MILLIS = 1000;
     private static final long[] NO_TOKENS = {};
 
-    /** The chunk waits for clockRound, the first that starts after its arrival, or until stamps confirm minTimeMillis. */
-    private record PendingChunk(SubmittedChunk submitted, long clockRound, long minTimeMillis) {}
+    /**
+     * The chunk waits for clockRound, the first that starts after its arrival, or until stamps confirm minTimeMillis.
+     *
+     * @param expiresAtMillis the earliest expiry of its tokens. No batch with that time or a later one has the chunk.
+     */
+    private record PendingChunk(SubmittedChunk submitted, long clockRound, long minTimeMillis, long expiresAtMillis) {}
 
     private final NodeRuntime runtime;
     private final Raft raft;
@@ -75,6 +80,7 @@ public final class Proposer {
     private final SequencerState state;
 
     private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
+    private final ArrayDeque<SubmittedChunk> expiredChunks = new ArrayDeque<>();
     private final Map<Long, Long> lastPendingNumbers = new HashMap<>();
     private long pendingBytes;
     private long intervalBytes;
@@ -187,7 +193,7 @@ public final class Proposer {
 
     /**
      * Queues the chunk if it is its session's next one; any other is already in the log, or will be resent. Returns the
-     * revoked tokens for which the next one is refused.
+     * revoked or expired tokens for which the next one is refused.
      */
     public long[] offerChunk(int gateway, SubmittedChunk submitted) {
         Batch.Chunk chunk = submitted.chunk();
@@ -195,21 +201,31 @@ public final class Proposer {
                 lastPendingNumbers.getOrDefault(chunk.session(), 0L),
                 state.getSessions().getLastSequenceNumber(chunk.session()));
         if (chunk.sequenceNumber() == Math.max(lastNumber + 1, submitted.firstUnplaced())) {
+            long expiresAtMillis = Long.MAX_VALUE;
             for (long tokenId : submitted.tokenIds()) {
-                if (isRevoked(tokenId)) {
-                    return Arrays.stream(submitted.tokenIds())
-                            .filter(this::isRevoked)
-                            .distinct()
-                            .toArray();
-                }
+                expiresAtMillis = Math.min(expiresAtMillis, findExpiryMillis(tokenId));
+            }
+            if (expiresAtMillis <= state.getTimeMillis()) {
+                return Arrays.stream(submitted.tokenIds())
+                        .filter(tokenId -> findExpiryMillis(tokenId) <= state.getTimeMillis())
+                        .distinct()
+                        .toArray();
             }
             lastPendingNumbers.put(chunk.session(), chunk.sequenceNumber());
             pendingChunks.add(new PendingChunk(
-                    submitted, clockRounds.getStartedRound() + 1, stamps.addStamp(gateway, submitted.stampMillis())));
+                    submitted,
+                    clockRounds.getStartedRound() + 1,
+                    stamps.addStamp(gateway, submitted.stampMillis()),
+                    expiresAtMillis));
             intervalBytes += chunk.length();
             pendingBytes += chunk.length();
         }
         return NO_TOKENS;
+    }
+
+    /** Returns a chunk that was dropped because one of its tokens expired while it waited. {@link #offerChunk} now refuses it. */
+    public @Nullable SubmittedChunk pollExpiredChunk() {
+        return expiredChunks.pollFirst();
     }
 
     /** Appends command unless it is obsolete, or returns its refusal. It requires {@link #canAppendCommand}. */
@@ -220,6 +236,9 @@ public final class Proposer {
         }
         if (command.isObsolete(state.getTokens(), getLayout())) {
             return null;
+        }
+        if (hasCallerExpired(command)) {
+            return new Reply.Failure(ErrorCode.UNAUTHENTICATED, "the token has expired");
         }
         if (command.entryType() == SequencerState.LAYOUT_ENTRY && runtime.isLayoutDisputed()) {
             String message = "the leader's cluster.toml has layout_version="
@@ -357,12 +376,16 @@ public final class Proposer {
         if (clockMillis <= cutoffMillis || isTooSoon) {
             return new Reply.Failure(ErrorCode.OVERLOADED, "the log has not passed the time yet");
         }
+        appendTime(clockMillis);
+        return null;
+    }
+
+    private void appendTime(long epochMillis) {
         timeEntryPosition = state.getPosition();
         appendEntry(
                 SequencerState.TIME_ENTRY,
                 timeEntryPosition,
-                LogEntry.createBuffer(10).writeSignedVarint(clockMillis));
-        return null;
+                LogEntry.createBuffer(10).writeSignedVarint(epochMillis));
     }
 
     private void appendCommand(int entryType, byte[] payload) {
@@ -408,11 +431,35 @@ public final class Proposer {
         while (hasChunk.getAsBoolean()) {
             var chunks = new ArrayList<SubmittedChunk>();
             for (long limit = pendingBytes - maxBatchBytes; hasChunk.getAsBoolean() && pendingBytes > limit; ) {
-                chunks.add(pendingChunks.removeFirst().submitted);
-                pendingBytes -= chunks.getLast().chunk().length();
+                if (pendingChunks.getFirst().expiresAtMillis <= Math.max(state.getTimeMillis(), epochMillis)) {
+                    dropExpiredChunk();
+                } else {
+                    chunks.add(pendingChunks.removeFirst().submitted);
+                    pendingBytes -= chunks.getLast().chunk().length();
+                }
             }
-            appendBatch(chunks, epochMillis);
+            if (!chunks.isEmpty()) {
+                appendBatch(chunks, epochMillis);
+            } else if (epochMillis > state.getTimeMillis()) {
+                // A refusal is final only once the log has passed the expiry.
+                appendTime(epochMillis);
+            }
         }
+    }
+
+    /** Drops the first pending chunk and the later ones of its session, which the gateway resends after the refusal. */
+    private void dropExpiredChunk() {
+        SubmittedChunk expired = pendingChunks.getFirst().submitted;
+        long session = expired.chunk().session();
+        for (Iterator<PendingChunk> pending = pendingChunks.iterator(); pending.hasNext(); ) {
+            Batch.Chunk chunk = pending.next().submitted.chunk();
+            if (chunk.session() == session) {
+                pendingBytes -= chunk.length();
+                pending.remove();
+            }
+        }
+        lastPendingNumbers.put(session, expired.chunk().sequenceNumber() - 1);
+        expiredChunks.add(expired);
     }
 
     private boolean hasConfirmedChunk() {
@@ -473,10 +520,23 @@ public final class Proposer {
                 raft.append(LogEntry.SEGMENT_END, state.getPosition(), LogEntry.createBuffer(0)), (_, _) -> {});
     }
 
-    /** See {@link LogBranches#getCurrentId}. */
-    private boolean isRevoked(long tokenId) {
-        return !state.getTokens().isValid(tokenId)
-                && tokenId != state.getLogBranches().getCurrentId();
+    /** Returns Long.MIN_VALUE for a revoked token. For the id that is no token, see {@link LogBranches#getCurrentId}. */
+    private long findExpiryMillis(long tokenId) {
+        Token token = state.getTokens().findById(tokenId);
+        if (token != null && !token.revoked()) {
+            return token.expiresAtMillis();
+        }
+        return tokenId == state.getLogBranches().getCurrentId() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    }
+
+    /** An expired token may only revoke itself, which is how a gateway removes it from the table. */
+    private boolean hasCallerExpired(AdminCommand command) {
+        Token caller = state.getTokens().findById(command.callerTokenId());
+        return caller != null
+                && caller.isExpired(Math.max(state.getTimeMillis(), clockRounds.estimateEpochMillis()))
+                && !(command.entryType() == SequencerState.TOKEN_ENTRY
+                        && TokenCommand.decode(new ByteReader(command.payload())) instanceof TokenCommand.Revoke revoke
+                        && revoke.id() == caller.id());
     }
 
     /** Makes the layout precede the log's first batch, so that no cluster.toml can give that batch another meaning. */
