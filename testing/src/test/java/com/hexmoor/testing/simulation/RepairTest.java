@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -279,6 +280,39 @@ class RepairTest {
                 .anyMatch(warning -> warning.startsWith("No node can take the work of relay-1"));
         assertThat(findLeader().getRunningProcess().sumMetric("hexmoor_repair_blocked_nodes"))
                 .isOne();
+    }
+
+    @Test
+    void drainOfAllRootsRestartsOneAtATime() {
+        startCluster(new Topology(List.of("USD", "EUR"), 2, 3, 0, 1));
+        List<SimulatedMachine> leaves = findMachines(node -> node.id().matches("relay-[345]"));
+        leaves.forEach(leaf -> leaf.setRestartHandler(
+                () -> cluster.context.getScheduler().schedule(SECOND, () -> leaf.start(NodeFactory::createNode))));
+        changeLayout(layout -> {
+            Layout drained = layout;
+            for (int zone = 0; zone < 3; zone++) {
+                drained = RepairChanges.drainNode(drained, "relay-" + zone);
+            }
+            return drained.withVersion(Math.min(drained.version(), layout.version() + 1));
+        });
+
+        boolean hasFewerThanTwoRoots = cluster.context
+                .getScheduler()
+                .runUntil(
+                        () -> Stream.of(0, 1, 2)
+                                        .map(getLayout()::getRootRelay)
+                                        .filter(root -> cluster.started
+                                                .getMachine(root.id())
+                                                .isActive())
+                                        .count()
+                                < 2,
+                        15 * SECOND);
+
+        assertThat(hasFewerThanTwoRoots).isFalse();
+        assertThat(getLayout().findNodes(Role.RELAY))
+                .extracting(NodeConfig::id)
+                .containsExactly("relay-3", "relay-4", "relay-5");
+        cluster.auditCluster();
     }
 
     private void startCluster(Topology topology) {

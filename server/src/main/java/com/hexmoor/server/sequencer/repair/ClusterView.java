@@ -22,12 +22,10 @@ record ClusterView(
         boolean hasArchive,
         int maxMoveCount,
         boolean hasRegions) {
-    /** Returns the view after a step. A node whose role it has changed must first restart. */
+    /** Returns the view after a step. A node that must restart for it is not live until then. */
     ClusterView withLayout(Layout next) {
         List<NodeHealth> nextHealth = next.nodes().stream()
-                .map(node -> next.getRunningRole(node.index()) == layout.getRunningRole(node.index())
-                        ? getHealth(node)
-                        : NodeHealth.UNCONFIRMED)
+                .map(node -> next.requiresRestart(node.index(), layout) ? NodeHealth.UNCONFIRMED : getHealth(node))
                 .toList();
         return new ClusterView(next, nextHealth, quotas, hasArchive, maxMoveCount, hasRegions);
     }

@@ -2,7 +2,6 @@ package com.hexmoor.server.sequencer.repair;
 
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
-import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -24,10 +23,10 @@ final class LivenessMonitor {
     private static final long MAX_PROBE_INTERVAL_NANOS = 2_000_000_000L;
     private static final long MAX_SILENCE_THRESHOLD_NANOS = 5_000_000_000L;
 
-    /** A process has this long to start, after this sequencer's start or a change of its role, before its silence counts. */
+    /** A process has this long to start, after this sequencer's start or a layout that restarts it, before its silence counts. */
     private static final long START_ALLOWANCE_NANOS = 20_000_000_000L;
 
-    /** For this long after a change of its role, a node's messages may come from the process that is about to restart. */
+    /** For this long after a layout that restarts it, a node's messages may come from the process that is about to restart. */
     private static final long RESTART_NANOS = 2_000_000_000L;
 
     /** After this long without an answer, a probe uses a new connection, because TCP retransmits ever more rarely. */
@@ -37,7 +36,6 @@ final class LivenessMonitor {
     private static final long MAX_REPORT_AGE_NANOS = 3 * REPORT_INTERVAL_NANOS;
 
     private static final class Peer {
-        Role role;
         boolean hasSentMessage;
         boolean wasHeard;
         long ignoredUntilNanos;
@@ -52,10 +50,6 @@ final class LivenessMonitor {
         // A sequencer's last report.
         Set<Integer> silentNodes = Set.of();
         long reportNanos;
-
-        Peer(Role role) {
-            this.role = role;
-        }
     }
 
     private final NodeRuntime runtime;
@@ -64,6 +58,7 @@ final class LivenessMonitor {
     private final long delayNanos;
     private final long probeIntervalNanos;
     private final long silenceThresholdNanos;
+    private Layout sampledLayout;
     private long lastSampleNanos;
     private long nextReportNanos;
 
@@ -73,6 +68,7 @@ final class LivenessMonitor {
         delayNanos = runtime.getCluster().settings().get(SettingKeys.REPAIR_DELAY_MILLIS) * 1_000_000;
         probeIntervalNanos = Math.min(MAX_PROBE_INTERVAL_NANOS, delayNanos / 8);
         silenceThresholdNanos = Math.min(MAX_SILENCE_THRESHOLD_NANOS, delayNanos / 2);
+        sampledLayout = runtime.getCluster().layout();
         lastSampleNanos = runtime.getNanoTime();
     }
 
@@ -102,7 +98,7 @@ final class LivenessMonitor {
         Layout layout = runtime.getCluster().layout();
         var report = SilentNodes.newBuilder();
         for (NodeConfig node : layout.nodes()) {
-            Peer peer = updatePeer(node.index(), layout.getRunningRole(node.index()), nowNanos);
+            Peer peer = updatePeer(node.index(), layout, nowNanos);
             if (!layout.isRemoved(node.index())) {
                 peer.hasSentMessage |= node.index() == runtime.getSelf().index();
                 sampleNode(node.index(), peer, elapsedNanos, nowNanos);
@@ -111,6 +107,7 @@ final class LivenessMonitor {
                 }
             }
         }
+        sampledLayout = layout;
         if (report.getNodesCount() > 0 && nowNanos >= nextReportNanos) {
             nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
             layout.findVoters().stream()
@@ -156,12 +153,12 @@ final class LivenessMonitor {
         return peer.wasHeard ? Liveness.SILENT : Liveness.UNCONFIRMED;
     }
 
-    private Peer updatePeer(int index, Role role, long nowNanos) {
+    private Peer updatePeer(int index, Layout layout, long nowNanos) {
         if (index == peers.size()) {
-            peers.add(new Peer(role));
+            peers.add(new Peer());
             peers.get(index).probeDueNanos = nowNanos + probeIntervalNanos;
-        } else if (peers.get(index).role != role) {
-            Peer previous = peers.set(index, new Peer(role));
+        } else if (layout.requiresRestart(index, sampledLayout)) {
+            Peer previous = peers.set(index, new Peer());
             peers.get(index).ignoredUntilNanos = nowNanos + RESTART_NANOS;
             // A dead relay or gateway that has just been replaced is not starting.
             if (previous.silentNanos >= silenceThresholdNanos) {

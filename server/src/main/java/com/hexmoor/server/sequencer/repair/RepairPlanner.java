@@ -235,7 +235,14 @@ final class RepairPlanner {
                 roots.stream()
                         .allMatch(root ->
                                 root.equals(node) || view.getHealth(root).isLive());
-            case GATEWAY -> layout.findNodes(Role.GATEWAY).size() == 1 || targets.hasLivePeer(node, _ -> true);
+            // A drained gateway serves until it is replaced.
+            case GATEWAY -> {
+                List<NodeConfig> gateways = layout.findNodes(Role.GATEWAY);
+                yield gateways.size() == 1
+                        || gateways.stream()
+                                .anyMatch(other -> !other.equals(node)
+                                        && view.getHealth(other).isLive());
+            }
             case LEDGER, STANDBY, SPARE -> true;
         };
     }

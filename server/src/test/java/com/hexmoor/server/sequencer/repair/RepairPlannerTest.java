@@ -16,6 +16,7 @@ import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.messages.AccountQuotas;
 import com.hexmoor.server.sequencer.repair.NodeHealth.Liveness;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.Test;
 /** The planner's choices in a cluster of four ledgers on two nodes a zone, each on its own host. Each ledger has 100 accounts. */
 class RepairPlannerTest {
     private static final NodeHealth STABLE = new NodeHealth(Liveness.LIVE, true, false);
+    private static final String REPAIR_PROMISE = "a spare takes the replica of a failed node";
+    private static final String RETURN_PROMISE = "a returning gateway gets its own work back";
 
     private final ClusterConfig cluster = new Topology(List.of("USD", "EUR", "GBP", "JPY"), 2, 3, 1, 0)
             .createCluster(new UUID(0, 1), "hash", new Settings(Map.of()));
@@ -217,6 +220,76 @@ class RepairPlannerTest {
     }
 
     @Test
+    void drainedRootsAreReplacedOneAtATime() {
+        for (int zone = 0; zone < 3; zone++) {
+            layout = LayoutChanges.addNode(layout, "leaf-" + zone, Role.RELAY, zone, "leaf-" + zone, 7400);
+            layout = RepairChanges.drainNode(layout, "relay-" + zone);
+        }
+        for (int zone = 0; zone < 3; zone++) {
+            assertThat(planSteps()).containsExactly("share the work of relay-" + zone + " among its peers");
+        }
+    }
+
+    @Test
+    void drainOfAllGatewaysKeepsOneRunningAndEnds() {
+        for (int zone = 0; zone < 3; zone++) {
+            addSpare("spare-" + zone, zone);
+            layout = RepairChanges.drainNode(layout, "gateway-" + zone);
+        }
+        assertThat(planSteps()).containsExactly("replace gateway-0 with spare-0", "replace gateway-1 with spare-1");
+        assertThat(planSteps()).containsExactly("replace gateway-2 with spare-2");
+    }
+
+    @Test
+    void sparesOnTwoHostsReplaceALedgerNodeAndAStandbyOfOneHost() {
+        assertSharedHostIsReplaced("second-host");
+    }
+
+    @Test
+    @ExpectedFailure(REPAIR_PROMISE)
+    void sparesOnOneHostReplaceALedgerNodeAndAStandbyOfOneHost() {
+        assertSharedHostIsReplaced("first-host");
+    }
+
+    @Test
+    void addedSpareTakesAReplicaThatFitsNoOtherNode() {
+        failNodeWithoutFreeCapacity();
+        assertAddedSpareTakesTheReplica();
+    }
+
+    @Test
+    @ExpectedFailure(REPAIR_PROMISE)
+    void addedSpareTakesAReplicaThatDoesNotFitTheSubstitute() {
+        failNodeWithoutFreeCapacity();
+        addSpare("small", 1);
+        quotasById.put("small", 99L);
+        assertThat(planSteps()).containsExactly("replace ledger-0-1 with small");
+        assertAddedSpareTakesTheReplica();
+    }
+
+    @Test
+    void returningGatewayReplacesItsSubstitute() {
+        addSpare("spare", 0);
+        assertGatewayReplacesItsSubstitute("gateway-0");
+    }
+
+    @Test
+    @ExpectedFailure(RETURN_PROMISE)
+    void returningGatewayDoesNotReplaceAnotherGatewayOfItsZone() {
+        layout = LayoutChanges.addNode(layout, "second", Role.GATEWAY, 0, "second", 7400);
+        addSpare("spare", 0);
+        assertGatewayReplacesItsSubstitute("gateway-0");
+    }
+
+    @Test
+    @ExpectedFailure(RETURN_PROMISE)
+    void returningGatewayReplacesASubstituteWithALowerIndex() {
+        addSpare("spare", 0);
+        layout = LayoutChanges.addNode(layout, "added", Role.GATEWAY, 0, "added", 7400);
+        assertGatewayReplacesItsSubstitute("added");
+    }
+
+    @Test
     void repairedLayoutSurvivesItsEncodings() {
         addSpare("away", 0);
         addSpare("unused", 0);
@@ -228,6 +301,51 @@ class RepairPlannerTest {
         assertThat(ClusterToml.parse(ClusterToml.format(cluster.withLayout(layout)), "test")
                         .layout())
                 .isEqualTo(layout);
+    }
+
+    /** With three machines, init puts a ledger node and a standby of the same ledgers on each. */
+    private void assertSharedHostIsReplaced(String secondSpareHost) {
+        int site = layout.getNode("standby-0").site();
+        String ledgerNodeId = "ledger-0-" + site;
+        layout = layout.withNodes(layout.nodes().stream()
+                .map(node -> node.id().equals("standby-0") ? node.withAddress(ledgerNodeId, 8000) : node)
+                .toList());
+        layout = LayoutChanges.addNode(layout, "first", Role.SPARE, site, "first-host", 7400);
+        layout = LayoutChanges.addNode(layout, "second", Role.SPARE, site, secondSpareHost, 8000);
+        setLiveness(Liveness.FAILED, ledgerNodeId, "standby-0");
+        planSteps();
+        planSteps();
+        assertThat(layout.getNode("first").ledgers()).containsExactly(0);
+        assertThat(layout.getNode("second").ledgers()).isNotEmpty();
+        completeMoves();
+        planSteps();
+        assertThat(layout.getNode("second").ledgers()).as(REPAIR_PROMISE).contains(0);
+    }
+
+    private void completeMoves() {
+        for (Layout.Move move : layout.moves()) {
+            layout = LayoutChanges.finishMove(layout, move);
+        }
+    }
+
+    private void failNodeWithoutFreeCapacity() {
+        quotasById.put("ledger-1-1", 399L);
+        setLiveness(Liveness.FAILED, "ledger-0-1");
+    }
+
+    private void assertAddedSpareTakesTheReplica() {
+        assertThat(planSteps()).isEmpty();
+        addSpare("large", 1);
+        planSteps();
+        assertThat(planSteps()).as(REPAIR_PROMISE).containsExactly("move USD from ledger-0-1 to large");
+    }
+
+    private void assertGatewayReplacesItsSubstitute(String gatewayId) {
+        setLiveness(Liveness.FAILED, gatewayId);
+        assertThat(planSteps()).containsExactly("replace " + gatewayId + " with spare");
+        healthById.clear();
+        assertThat(planSteps()).as(RETURN_PROMISE).containsExactly("replace spare with " + gatewayId);
+        assertThat(planSteps()).isEmpty();
     }
 
     private void swapSitesOfTwoSequencers() {
