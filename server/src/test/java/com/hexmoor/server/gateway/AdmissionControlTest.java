@@ -343,6 +343,27 @@ class AdmissionControlTest {
         assertThat(client.submitOperation(createOpening(USD, 2002, 0)).code()).isNull();
     }
 
+    @Test
+    void refusedOpeningsUseNoShareOfTheQuota() {
+        fixture.reportAccountQuota(12);
+        fixture.runForMillis(500);
+        FrameClient member =
+                fixture.connectWithNewToken("bank", TokenRole.MEMBER_ADMIN, new ScopeRange(USD, 0, Long.MAX_VALUE));
+        assertThat(member.submitOperation(createOpening(USD, 1, 0)).code()).isNull();
+        List<SimulatedMachine> sequencers = fixture.findMachines(Role.SEQUENCER);
+        for (int round = 0; round < 6; round++) {
+            sequencers.forEach(SimulatedMachine::pause);
+            // The gateway now sends no chunk, but still admits operations.
+            fixture.runForMillis(2500);
+            assertThat(member.submitOperation(createOpening(USD, 2, 0)).code())
+                    .isEqualTo(ErrorCode.SEQUENCER_UNAVAILABLE);
+            sequencers.forEach(SimulatedMachine::resume);
+            fixture.runForMillis(3000);
+        }
+
+        assertThat(member.submitOperation(createOpening(USD, 2, 0)).code()).isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restartedGatewayKeepsTheUsedShareOfTheQuota(boolean losesPower) {

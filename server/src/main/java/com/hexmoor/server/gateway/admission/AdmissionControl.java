@@ -263,16 +263,25 @@ public final class AdmissionControl {
     /** Counts an operation of submission as answered with outcome. */
     public void completeOperation(AdmittedOperations submission, int outcome) {
         changeOperationsInFlight(submission.connection(), -1);
-        if (submission.hasCountedOpenings() && outcome != Outcome.COMMITTED) {
-            openingShares.addOpenings(submission.connection().getToken(), -1);
+        if (outcome != Outcome.COMMITTED) {
+            refundOpening(submission);
         }
         window.completeOperation(
                 submission.charge(), Outcome.isDuplicate(outcome) || Outcome.getCode(outcome) == Outcome.ID_CONFLICT);
     }
 
-    /** Counts an operation of submission as answered without an outcome. */
-    public void abandonOperation(AdmittedOperations submission) {
+    /** Counts an operation of submission as answered without an outcome. mayBeSequenced is false for a refusal. */
+    public void abandonOperation(AdmittedOperations submission, boolean mayBeSequenced) {
         changeOperationsInFlight(submission.connection(), -1);
+        if (!mayBeSequenced) {
+            refundOpening(submission);
+        }
+    }
+
+    private void refundOpening(AdmittedOperations submission) {
+        if (submission.hasCountedOpenings()) {
+            openingShares.addOpenings(submission.connection().getToken(), -1);
+        }
     }
 
     /** Returns the cause for a ledger of accounts whose backlog is near or above the target, or null. */

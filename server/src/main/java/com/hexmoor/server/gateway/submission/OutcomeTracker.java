@@ -259,7 +259,7 @@ public final class OutcomeTracker {
             for (int index = 0; index < chunk.getEntryCount(); index++) {
                 if (chunk.getSubmission(index) != null) {
                     Submission submission = chunk.removeEntry(index);
-                    admission.abandonOperation(submission);
+                    admission.abandonOperation(submission, /* mayBeSequenced= */ false);
                     if (submission.listener() != null) {
                         submission.listener().onFailure(cause.countRefusal());
                         continue;
@@ -337,7 +337,7 @@ public final class OutcomeTracker {
     private void failEntry(TrackedChunk chunk, int index, Reply.Failure failure) {
         chunk.heapCharges = List.of();
         Submission submission = chunk.removeEntry(index);
-        admission.abandonOperation(submission);
+        admission.abandonOperation(submission, /* mayBeSequenced= */ failure.code() == ErrorCode.TIMEOUT);
         if (submission.listener() != null) {
             submission.listener().onFailure(failure);
             return;
