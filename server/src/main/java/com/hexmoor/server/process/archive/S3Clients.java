@@ -7,7 +7,7 @@ import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.endpoints.Endpoint;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.profiles.ProfileFileSupplier;
+import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
@@ -24,11 +24,12 @@ final class S3Clients {
 
     private S3Clients() {}
 
-    /** Throws if there are no credentials yet, because the client would never read a profile file that is absent now. */
+    /** Throws if there are no credentials yet, because the client reads a profile's region and endpoint only now. */
     static S3Client createClient(ArchiveUrl.Bucket bucket) {
         DefaultCredentialsProvider credentials = DefaultCredentialsProvider.builder()
-                // This supplier reloads the files, so rotated keys need no restart.
-                .profileFile(ProfileFileSupplier.defaultSupplier())
+                // Each request reads the files, so rotated keys need no restart. ProfileFileSupplier.defaultSupplier()
+                // misses a file that appears later, or has an older modification time.
+                .profileFile(ProfileFile::defaultProfileFile)
                 .build();
         try {
             credentials.resolveCredentials();

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.AfterEach;
@@ -71,7 +73,14 @@ class S3ConfigurationTest {
                 directory.resolve("config"),
                 "[default]\nrole_arn = arn:aws:iam::111122223333:role/archive\nsource_profile = source\n");
 
-        assertAccessKey(openArchive(), "AssumeRole");
+        Archive archive = openArchive();
+        assertAccessKey(archive, "AssumeRole");
+
+        store.lastStsRequest = "";
+        assertAccessKey(archive, "AssumeRole");
+        assertThat(store.lastStsRequest)
+                .as("a second exchange with unchanged files")
+                .isEmpty();
     }
 
     @Test
@@ -92,6 +101,30 @@ class S3ConfigurationTest {
     void credentialsFileMayAppearLater() throws IOException {
         Archive archive = openArchive();
         assertThatThrownBy(() -> archive.delete("key")).isInstanceOf(ArchiveException.class);
+
+        writeCredentials("default");
+
+        assertAccessKey(archive, "FILE");
+    }
+
+    @Test
+    void credentialsFileMayBeReplacedByAnOlderOne() throws IOException {
+        Path prepared = writeProfile("prepared", "default", "PREPARED");
+        Files.setLastModifiedTime(prepared, FileTime.fromMillis(0));
+        writeCredentials("default");
+        Archive archive = openArchive();
+        assertAccessKey(archive, "FILE");
+
+        Files.move(prepared, directory.resolve("credentials"), StandardCopyOption.ATOMIC_MOVE);
+
+        assertAccessKey(archive, "PREPARED");
+    }
+
+    @Test
+    void laterCredentialsFileOverridesTheConfigFile() throws IOException {
+        writeProfile("config", "default", "CONFIG");
+        Archive archive = openArchive();
+        assertAccessKey(archive, "CONFIG");
 
         writeCredentials("default");
 
@@ -142,9 +175,13 @@ class S3ConfigurationTest {
     }
 
     private void writeCredentials(String profile) throws IOException {
-        Files.writeString(
-                directory.resolve("credentials"),
-                "[" + profile + "]\naws_access_key_id = FILE\naws_secret_access_key = secret\n");
+        writeProfile("credentials", profile, "FILE");
+    }
+
+    private Path writeProfile(String fileName, String profile, String accessKey) throws IOException {
+        return Files.writeString(
+                directory.resolve(fileName),
+                "[" + profile + "]\naws_access_key_id = " + accessKey + "\naws_secret_access_key = secret\n");
     }
 
     private void assertAccessKey(Archive archive, String expectedKey) {
