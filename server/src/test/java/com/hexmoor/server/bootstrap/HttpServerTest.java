@@ -11,6 +11,12 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ReplyFrame;
 import com.hexmoor.protocol.frame.RequestFrame;
 import com.hexmoor.server.bootstrap.TestNodes.RecordingNode;
+import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.cluster.LayoutChanges;
+import com.hexmoor.server.cluster.RepairChanges;
+import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.monitoring.ClusterStatus;
@@ -79,6 +85,19 @@ class HttpServerTest {
         nodes.stop(gateway);
         assertThat(sendGet(0, "/metrics", TestNodes.VALID_TOKEN)).startsWith("HTTP/1.1 200");
         assertThat(sendGet(0, "/metrics", "other")).startsWith("HTTP/1.1 503");
+    }
+
+    @Test
+    void replacedGatewayIsNoGatewayInItsMetrics() throws Exception {
+        ClusterConfig cluster = nodes.readCluster();
+        Layout layout = LayoutChanges.addNode(
+                cluster.layout(), "spare", Role.SPARE, 0, Topology.LOOPBACK_HOST, TestNodes.findFreePorts(3));
+        layout = RepairChanges.replaceNode(layout, nodes.getNode(TestNodes.GATEWAY), layout.getNode("spare"));
+        ClusterToml.write(nodes.files.getClusterFile(), cluster.withLayout(layout));
+        nodes.start(TestNodes.GATEWAY);
+
+        assertThat(sendGetUntilChecked(TestNodes.GATEWAY, "/metrics", TestNodes.VALID_TOKEN))
+                .contains("hexmoor_node_info{node=\"gateway-0\",role=\"spare\"");
     }
 
     @Test

@@ -9,6 +9,9 @@ import com.hexmoor.server.objects.manifest.StoreId;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -245,6 +248,25 @@ class ArchiveUrlChangeTest {
                         assertThat(machine.getStatus().problems()).anyMatch(text -> text.contains("different stores")));
 
         changeUrl(cluster.context.findMachines(node -> node.role() != restartedRole), NEW_URL, 0);
+        assertThat(listProblemsAndWarnings()).isEmpty();
+    }
+
+    @Test
+    void rollingRestartReportsOnlyTheProblemsThatItsRunbookQuotes() throws IOException {
+        String runbook = Files.readString(Path.of(System.getProperty("hexmoor.checkout"), "docs/operations.md"))
+                .split("### A rolling restart", -1)[1]
+                .split("###", -1)[0];
+        newStore.getObjects().clear();
+        for (int zone : List.of(0, 1, 2)) {
+            changeUrl(cluster.context.findMachines(node -> node.zone() == zone), NEW_URL, 10);
+
+            assertThat(listProblemsAndWarnings())
+                    .allMatch(text -> Stream.of(
+                                    "different stores",
+                                    "needs the previous archive",
+                                    "wait for a second replica's confirmation")
+                            .anyMatch(phrase -> text.contains(phrase) && runbook.contains(phrase)));
+        }
         assertThat(listProblemsAndWarnings()).isEmpty();
     }
 

@@ -26,7 +26,7 @@ public final class ProcessMetrics {
                 "node",
                 self.id(),
                 "role",
-                self.role().getName(),
+                runtime.getCluster().layout().getRunningRole(self.index()).getName(),
                 "zone",
                 Integer.toString(self.zone()),
                 "version",
