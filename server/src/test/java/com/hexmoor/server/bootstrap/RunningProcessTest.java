@@ -7,6 +7,7 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -16,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RunningProcessTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final String EMPTY_BODY = "{\"transfers\":[]}";
 
     @TempDir
     Path directory;
@@ -61,23 +65,44 @@ class RunningProcessTest {
     @Test
     void stoppingGatewayClosesIdleConnectionsAndFinishesItsHttpRequests() throws Exception {
         NodeProcess gateway = nodes.start(TestNodes.GATEWAY).process;
-        String body = "{\"transfers\":[]}";
         try (Socket busy = connectToGateway();
                 Socket idle = connectToGateway()) {
             BufferedReader idleInput = createReader(idle);
             sendText(idle, "GET /healthz HTTP/1.1\r\n\r\n");
             assertThat(idleInput.readLine()).startsWith("HTTP/1.1 200");
-            BufferedReader busyInput = createReader(busy);
-            sendText(
-                    busy,
-                    "POST /v1/transfers HTTP/1.1\r\nAuthorization: Bearer " + TestNodes.VALID_TOKEN
-                            + "\r\nExpect: 100-continue\r\nContent-Length: " + body.length() + "\r\n\r\n");
-            assertThat(busyInput.readLine()).startsWith("HTTP/1.1 100");
+            BufferedReader busyInput = startUpload(busy);
 
             CompletableFuture<Boolean> stopped = gateway.shutDown();
             assertThat(idleInput.lines()).noneMatch(line -> line.contains("HTTP/1.1"));
-            sendText(busy, body);
+            sendText(busy, EMPTY_BODY);
             assertThat(busyInput.lines()).contains("HTTP/1.1 200 OK");
+            assertThat(stopped).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("the gateway stopped during an upload")
+    void stoppingGatewayAcceptsWorkUntilAnEarlierUploadEnds() throws Exception {
+        nodes = new TestNodes(
+                directory.resolve("short-delay"), Topology.LOOPBACK_HOST, Map.of("gateway_stop_delay_millis", "0"));
+        var refusesWork = new CountDownLatch(1);
+        NodeProcess gateway = nodes.start(nodes.getNode(TestNodes.GATEWAY), new TestNodes.RecordingNode() {
+                    @Override
+                    public void shutDown(Runnable onStopped) {
+                        refusesWork.countDown();
+                        onStopped.run();
+                    }
+                })
+                .process;
+        try (Socket upload = connectToGateway()) {
+            BufferedReader input = startUpload(upload);
+
+            var stopped = gateway.leaveLoadBalancers().thenCompose(_ -> gateway.shutDown());
+            assertThat(refusesWork.await(5, TimeUnit.SECONDS))
+                    .as("the gateway stopped during an upload")
+                    .isFalse();
+            sendText(upload, EMPTY_BODY);
+            assertThat(input.lines()).contains("HTTP/1.1 200 OK");
             assertThat(stopped).succeedsWithin(TIMEOUT);
         }
     }
@@ -94,6 +119,17 @@ class RunningProcessTest {
             var _ = gateway.process.shutDown();
             assertThat(client.getInputStream().readAllBytes().length).isEqualTo(Integer.BYTES + frame.length);
         }
+    }
+
+    /** Sends the head of a request with EMPTY_BODY, and waits until the gateway asks for the body. */
+    private static BufferedReader startUpload(Socket socket) throws Exception {
+        BufferedReader input = createReader(socket);
+        sendText(
+                socket,
+                "POST /v1/transfers HTTP/1.1\r\nAuthorization: Bearer " + TestNodes.VALID_TOKEN
+                        + "\r\nExpect: 100-continue\r\nContent-Length: " + EMPTY_BODY.length() + "\r\n\r\n");
+        assertThat(input.readLine()).startsWith("HTTP/1.1 100");
+        return input;
     }
 
     private Socket connectToGateway() throws Exception {

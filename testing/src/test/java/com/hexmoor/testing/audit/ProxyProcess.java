@@ -63,8 +63,9 @@ record ProxyProcess(Process process, int port) implements AutoCloseable {
     }
 
     private static Path writeConfiguration(Path directory, String name, int port) throws IOException {
-        List<NodeConfig> gateways =
-                ClusterToml.read(directory.resolve("cluster.toml")).findNodes(Role.GATEWAY);
+        List<NodeConfig> gateways = ClusterToml.read(directory.resolve("cluster.toml")).nodes().stream()
+                .filter(node -> node.role() == Role.GATEWAY)
+                .toList();
         String text = Files.readString(Path.of(System.getProperty("hexmoor.checkout"), "deploy", name))
                 .replace(
                         "/etc/hexmoor/proxy.pem",

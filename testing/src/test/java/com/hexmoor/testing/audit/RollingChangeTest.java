@@ -203,7 +203,7 @@ class RollingChangeTest {
                 .contains("\"committed\"");
     }
 
-    private static SSLContext createTlsContext(Path authorityFile, Path keyFile) throws IOException {
+    static SSLContext createTlsContext(Path authorityFile, Path keyFile) throws IOException {
         SslContextBuilder builder =
                 SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(authorityFile.toFile());
         if (keyFile != null) {
@@ -213,7 +213,7 @@ class RollingChangeTest {
     }
 
     /** Searches below the ports of local clusters and of outgoing connections. */
-    private static int findFreePort() {
+    static int findFreePort() {
         for (int port = 8000; ; port++) {
             try (var socket = new ServerSocket(port)) {
                 return socket.getLocalPort();

@@ -7,6 +7,7 @@ import com.hexmoor.cli.Main;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.testing.api.SharedCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -297,6 +298,31 @@ class ClientCommandsTest {
                         .lines()
                         .skip(1))
                 .containsExactly("EUR," + account + ",7,0,open");
+    }
+
+    @Test
+    @ExpectedFailure("the accounts after the refused import")
+    void importWithARowThatTheRoleForbidsOpensNoAccount() throws IOException {
+        long account = SharedCluster.allocateAccount();
+        String token = runCommand(
+                        "token",
+                        "create",
+                        "--principal=importing-member",
+                        "--role=member_admin",
+                        "--scope=EUR:" + account,
+                        "--scope=USD:" + account)
+                .parseLines()
+                .getFirst()
+                .path("token")
+                .asText();
+        writeClientFile(loadClientFile().endpoints().getFirst(), token);
+        String rows = HEADER + "EUR," + account + ",0,0\nUSD," + account + ",5,0\n";
+
+        CommandRun.runCommand(directory, "accounts", "import", writeFile(rows)).assertFailure("member_admin");
+
+        assertThat(SharedCluster.getClient().readAccount("EUR", account).join())
+                .as("the accounts after the refused import")
+                .isEmpty();
     }
 
     @Test
