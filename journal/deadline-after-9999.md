@@ -8,18 +8,18 @@ A hold until the year 10001 made the resolver's Python `read_hold` fail for good
 
 ## Cause
 
-`JsonOutput.formatExpiry` printed a five-digit year, which is not RFC 3339. `expires_at` had the same defect.
+Such a time is printed in the expanded form of ISO 8601, `+10001-01-01T00:00:00Z`. A `datetime` cannot hold it, and the client took the `ValueError` for a gateway's failure.
 
 ## Fix
 
-A time outside the range of RFC 3339 is printed as the end of that range. The stored value is unchanged.
+The client reads such a deadline as `datetime.max`.
 
-Refusing such times was rejected. It would leave the stored ones unreadable, and it would answer the retry of a committed transfer with `refused`.
-
-## Cost
-
-Submitting such a printed transfer again gives `id_conflict`, not `duplicate`. Neither pays twice.
+| Option | Assessment |
+|---|---|
+| Refuse such times | The stored ones would stay unreadable, and the retry of a committed transfer would be `refused`. |
+| Print the end of RFC 3339's range | Built and withdrawn. The log over HTTP then differed from what was submitted, and the audit, whose workload has such expiries, failed. |
+| **Parse it in the client** | Chosen. The released Python client keeps the defect. |
 
 ## Test
 
-`HttpApiTest.printsMoreDistantExpiryAsTheEndOfTheRfc3339Range` and `test_reads.py::test_hold_with_a_deadline_after_the_year_9999_is_read`
+`test_reads.py::test_hold_with_a_deadline_after_the_year_9999_is_read`

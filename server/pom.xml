@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.hexmoor</groupId>
     <artifactId>hexmoor</artifactId>
-    <version>3.0.0</version>
+    <version>4.0.0</version>
   </parent>
   <artifactId>hexmoor-server</artifactId>
   <description>The node roles and their production runtime.</description>

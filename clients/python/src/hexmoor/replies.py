@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Any, Literal, Self, TypeVar
 
 Json = Mapping[str, Any]
@@ -12,6 +12,11 @@ _Value = TypeVar("_Value")
 
 def _parse_optional(fields: Json, name: str, parse: Callable[[Any], _Value]) -> _Value | None:
     return parse(fields[name]) if name in fields else None
+
+
+def _parse_deadline(text: str) -> datetime:
+    """A payer may choose a year after 9999, which has a sign and does not fit a datetime."""
+    return datetime.max.replace(tzinfo=UTC) if text.startswith("+") else datetime.fromisoformat(text)
 
 
 @dataclass(frozen=True)
@@ -152,7 +157,7 @@ class Hold:
             transfer_id=fields["transfer_id"],
             hold_state=fields["hold_state"],
             resolver=fields["resolver"],
-            until=datetime.fromisoformat(fields["until"]),
+            until=_parse_deadline(fields["until"]),
             held_legs=_parse_legs(fields, "held_legs"),
             principal=fields.get("principal"),
             resolution_position=_parse_optional(fields, "resolution_position", int),

@@ -26,7 +26,6 @@ import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -340,28 +339,16 @@ public final class JsonOutput implements Closeable, Flushable {
         }
     }
 
-    /**
-     * Keeps the four-digit year of RFC 3339. An offset preserves the value of a time up to 18 hours outside that range, and a more
-     * distant time is printed as the end of the range.
-     */
+    /** Keeps the four-digit year of RFC 3339 for a time that rounding or its offset has moved out of that range. */
     static String formatExpiry(Instant time) {
         if (time.isBefore(MIN_TIME)) {
-            OffsetDateTime local = time.atOffset(ZoneOffset.MAX);
-            return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
-                    local.getYear() < 0 ? replaceOffset(MIN_TIME, ZoneOffset.MAX) : local);
+            return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atOffset(ZoneOffset.MAX));
         }
         // An expiry is rounded up to the microsecond, so this is the same value.
         Instant printed = time.isAfter(MAX_TIME) ? time.minusNanos(1) : time;
-        if (!printed.isAfter(MAX_TIME)) {
-            return printed.toString();
-        }
-        OffsetDateTime local = printed.atOffset(ZoneOffset.MIN);
-        return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
-                local.getYear() > 9999 ? replaceOffset(MAX_TIME, ZoneOffset.MIN) : local);
-    }
-
-    private static OffsetDateTime replaceOffset(Instant utcTime, ZoneOffset offset) {
-        return utcTime.atOffset(ZoneOffset.UTC).withOffsetSameLocal(offset);
+        return printed.isAfter(MAX_TIME)
+                ? DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(printed.atOffset(ZoneOffset.MIN))
+                : printed.toString();
     }
 
     private void writeCondition(Condition condition) throws IOException {

@@ -48,6 +48,11 @@ public final class ObservedRuntime implements NodeRuntime {
     }
 
     @Override
+    public void announceBranch(long branchId) {
+        parent.announceBranch(branchId);
+    }
+
+    @Override
     public int getBranchCount() {
         return parent.getBranchCount();
     }

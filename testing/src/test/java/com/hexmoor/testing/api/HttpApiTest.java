@@ -162,21 +162,6 @@ class HttpApiTest {
                 .containsExactly("true");
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "+10001-01-01T00:00:00Z, 9999-12-31T23:59:59.999999999-18:00",
-        "-0005-01-01T00:00:00Z, 0000-01-01T00:00:00+18:00"
-    })
-    void printsMoreDistantExpiryAsTheEndOfTheRfc3339Range(String expiry, String expectedText) {
-        UUID id = randomUUID();
-        ADMIN.submitTransfers(formatTransfer(id, payer, payee, 1).replace("]}", "],'expires_at':'" + expiry + "'}"));
-
-        assertThat(ADMIN.get("/v1/ledgers/USD/transfers/" + id)
-                        .get("expires_at")
-                        .asText())
-                .isEqualTo(expectedText);
-    }
-
     @Test
     void commitsLargestRequestInOrder() {
         String[] transfers = IntStream.range(0, 10_000)
