@@ -3,8 +3,10 @@ package com.hexmoor.server.ledger.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,31 @@ class ClaimDigestsTest {
         fixture.hasUnstableOutcomes = true;
         assertThatThrownBy(() -> addArchivedIds(IdPattern.RANDOM, 1)).hasMessageContaining("has entryHash");
         assertThat(fixture.listFiles(DigestFile.SUFFIX)).isEmpty();
+    }
+
+    /** The restart opens the files as the receiver of a snapshot does. Their source has twice derived another outcome than the records have. */
+    @Test
+    @ExpectedFailure("the outcome in an inherited digest")
+    void copyDoesNotInheritAWrongDigest() {
+        requireRecordOutcomeAfterRestart(Outcome.EXPIRED);
+    }
+
+    @Test
+    void copyHasTheOutcomeOfACorrectDigest() {
+        requireRecordOutcomeAfterRestart(Outcome.COMMITTED);
+    }
+
+    private void requireRecordOutcomeAfterRestart(int derivedOutcome) {
+        fixture.recordOutcome = derivedOutcome;
+        addArchivedIds(IdPattern.RANDOM, 2);
+        fixture.completeCheckpoint();
+        fixture.recordOutcome = Outcome.COMMITTED;
+        fixture.restartAfterPowerLoss();
+        fixture.harness.runFor(600 * Scheduler.SECOND);
+
+        assertThat(fixture.archivedOutcomes.applyAsInt(1))
+                .as("the outcome in an inherited digest")
+                .isEqualTo(Outcome.COMMITTED);
     }
 
     private void addArchivedIds(IdPattern pattern, int roundCount) {

@@ -27,6 +27,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import java.util.regex.Matcher;
 
 /** An id index on a simulated machine, with a log of operations against which every answer is checked. */
@@ -80,6 +81,10 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     boolean hasUnstableOutcomes;
 
     int recordOutcome = Outcome.COMMITTED;
+
+    /** The outcomes that the index has in its digests, by position. */
+    LongToIntFunction archivedOutcomes = _ -> Outcome.UNDECIDED;
+
     long recordReadCount;
 
     private final int ledger;
@@ -294,6 +299,11 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     @Override
     public boolean isSealed(long position) {
         return !isInMemory(position);
+    }
+
+    @Override
+    public void setArchivedOutcomes(LongToIntFunction findOutcome) {
+        archivedOutcomes = findOutcome;
     }
 
     @Override
