@@ -93,6 +93,16 @@ public final class LegacyArchive {
         List<String> damage = Collections.synchronizedList(new ArrayList<>());
         LegacyState state = LegacyState.read(source, damage::add);
         Manifest.Builder manifest = createBuilder(state);
+        // An upgraded cluster publishes its tokens long before its trees have reached the old objects.
+        ManifestStore.Head head = ManifestStore.findHead(source);
+        Manifest upgraded = head == null ? null : head.manifest();
+        if (upgraded != null
+                && Manifests.decodeTokens(upgraded).getVersion()
+                        > state.tokens().getVersion()) {
+            manifest.setTokens(upgraded.getTokens())
+                    .clearAdminTokenHashes()
+                    .addAllAdminTokenHashes(upgraded.getAdminTokenHashesList());
+        }
         boolean hasEndPositions = state.layout().ledgers().stream()
                 .anyMatch(code -> new ArchivedTails(source, code).readEndPosition() > 0);
         List<LedgerTree> trees = mapper.mapItems(

@@ -23,6 +23,7 @@ import com.hexmoor.server.backup.RestorePoint;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.ledger.checkpoint.CommonCheckpoints;
 import com.hexmoor.server.ledger.history.HistoryRecord;
@@ -237,6 +238,27 @@ class ArchiveMigrationTest {
                 .hasMessageContaining("ledger USD ends at position")
                 .hasMessageContaining("--accept-data-loss");
         assertThat(restoreArchive(archive, true)).isPositive().isLessThan(intactPosition);
+    }
+
+    @Test
+    void restoreFromOldObjectsKeepsTheRevocationsOfTheUpgradedCluster() throws IOException {
+        SimulatedArchive archive = loadArchive("format-v3-release");
+        Manifest old = LegacyArchive.readManifest(archive);
+        TokenTable revoked = Manifests.decodeTokens(old).revokeAllTokens();
+        ManifestStore.publish(
+                archive,
+                old.toBuilder()
+                        .setNumber(Manifests.FIRST_NUMBER)
+                        .setTokens(revoked.toBytes())
+                        .build());
+        assertThat(LegacyArchive.isRequired(archive)).isTrue();
+
+        Backup backup =
+                LegacyArchive.convert(archive, new SimulatedArchive(new SplittableRandom(1)), ItemMapper::mapSerially);
+
+        assertThat(SimulatedRestores.findPoint(backup).tokens().getRevocationCount())
+                .isEqualTo(revoked.getRevocationCount())
+                .isGreaterThan(Manifests.decodeTokens(old).getRevocationCount());
     }
 
     /** The older state has no later position than the intact objects. */
