@@ -19,6 +19,9 @@ A flag in the reply to a term query tells the two kinds apart; release 3.0.0 ign
 | A command for the operator's consent | Not needed: stopping all sequencers and starting them is that consent, and takes seconds. |
 | A limit of 1 s | A leap second would halt the log. |
 
+**A mistake.** The first version counted any witness within 5 s of the leader's wall clock as having made its step. One seed gave the leader a clock that was 5.003 s ahead, and the right
+witnesses halted the log. A witness must now be nearer to that clock than to the group's time (`stepOfTheLeaderNearTheLimitDoesNotStopTheLog`).
+
 **Cost.** A cluster whose clocks are all corrected by over 5 s, or whose machines are all suspended for that long, admits nothing until its sequencers have all been stopped and started.
 Each message between sequencers reads the monotonic clock once more. During a rolling upgrade, a sequencer of release 3.0.0 still shows its wall clock.
 

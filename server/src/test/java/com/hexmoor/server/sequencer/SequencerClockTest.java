@@ -215,6 +215,17 @@ class SequencerClockTest {
         checkBatchTimesForTwoSeconds();
     }
 
+    /** The witnesses are within a small step of the leader's wall clock, but have not made its step. */
+    @Test
+    void stepOfTheLeaderNearTheLimitDoesNotStopTheLog() {
+        findMachines(node -> node.role() == Role.RELAY || node.role() == Role.LEDGER)
+                .forEach(machine -> machine.setClockOffsetMillis(20));
+        group.scheduler.runFor(SECOND);
+        group.getMachine(leader).setClockOffsetMillis(5010);
+
+        checkBatchTimesForTwoSeconds();
+    }
+
     /** The wall clock of a virtual machine is set when it resumes. */
     @Test
     void followsThePeersAfterALongSuspensionOfTheLeader() {

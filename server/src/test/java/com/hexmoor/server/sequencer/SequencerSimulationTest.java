@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -98,7 +97,6 @@ class SequencerSimulationTest {
             // A graceful stop may still have been under way.
             group.scheduler.runFor(SECOND);
             healAll();
-            acceptClockStep();
             group.waitUntilPlaced();
             group.waitUntilReady();
             reportDurable();
@@ -108,21 +106,6 @@ class SequencerSimulationTest {
             for (int sequencer = 0; sequencer < 3; sequencer++) {
                 group.checkSlices(sequencer, USD, durableCursors[USD]);
                 group.checkSlices(sequencer, EUR, durableCursors[EUR]);
-            }
-        }
-
-        /** The clocks stay wrong after the faults, and a running log follows a large step only once the operator has restarted it. */
-        private void acceptClockStep() {
-            BooleanSupplier isStepReported = () -> IntStream.range(0, 3)
-                    .filter(sequencer -> group.getMachine(sequencer).isActive())
-                    .anyMatch(sequencer -> group.getStatus(sequencer).problems().stream()
-                            .anyMatch(problem -> problem.contains("most clocks have stepped")));
-            group.waitUntil(
-                    "every chunk is placed, or the leader asks for the operator",
-                    () -> group.gateways.stream().allMatch(TestGateway::hasPlacedAll) || isStepReported.getAsBoolean());
-            if (isStepReported.getAsBoolean()) {
-                List.of(0, 1, 2).forEach(sequencer -> stop(sequencer, false));
-                healAll();
             }
         }
 

@@ -307,7 +307,7 @@ public final class GroupClock {
         }
         hasMajorityStepped = ownClock.isIgnoringStep()
                 && !SteadyClock.isWithinStep(ownClock.getWallOffset(), groupOffset)
-                && 2 * (1 + countWitnessesNear(ownClock.getWallOffset(), nowMillis))
+                && 2 * (1 + countSteppedWitnesses(nowMillis))
                         > sortedOffsets.length + witnesses.getClocks().size();
         isDisputed |= hasMajorityStepped;
     }
@@ -344,11 +344,18 @@ public final class GroupClock {
         return Arrays.stream(peerClocks).anyMatch(clock -> clock.isAnchored && !clock.isSilent(nowMillis));
     }
 
-    private long countWitnessesNear(long offset, long nowMillis) {
+    private long countSteppedWitnesses(long nowMillis) {
         return witnesses.getClocks().stream()
                 .filter(clock -> clock.getSilenceMillis(nowMillis) <= SAMPLE_LIFETIME_MILLIS
-                        && SteadyClock.isWithinStep(clock.getUpperOffset(nowMillis), offset))
+                        && hasMadeOwnStep(clock.getLowerOffset(nowMillis))
+                        && hasMadeOwnStep(clock.getUpperOffset(nowMillis)))
                 .count();
+    }
+
+    /** Returns whether offset is near this node's wall clock, and nearer to it than to the group's time. */
+    private boolean hasMadeOwnStep(long offset) {
+        return SteadyClock.isWithinStep(offset, ownClock.getWallOffset())
+                && Math.abs(offset - ownClock.getWallOffset()) < Math.abs(offset - groupOffset);
     }
 
     /** The gaps were pauses. A silent peer replaces no sample, so its discounts would otherwise add up. */
