@@ -106,7 +106,8 @@ class AuthenticationTest {
         assertThat(control.readStatus(0)).succeedsWithin(Duration.ofMinutes(1));
 
         Layout initial = nodes.readCluster().layout();
-        var next = new Layout(1, initial.ledgers(), initial.nodes(), List.of(TestNodes.GATEWAY), List.of());
+        var next = new Layout(1, initial.ledgers(), initial.nodes(), List.of(TestNodes.GATEWAY), List.of())
+                .withClusterVersion(initial.clusterVersion());
         sequencer
                 .getLoop()
                 .compute(() -> {
