@@ -1,6 +1,7 @@
 package com.hexmoor.server.messages;
 
 import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.server.schema.QueryRequest.HoldRecords.Extent;
 import java.util.BitSet;
 import java.util.List;
 
@@ -73,8 +74,12 @@ public sealed interface Query {
         public static final int MAX_PART_BYTES = 4 << 20;
     }
 
-    /** The records of the committed holds among holdPositions, which ascend and end at position. */
-    record HoldRecords(long position, List<Long> holdPositions) implements Query {}
+    /**
+     * The records of the committed holds among holdPositions, which ascend and end at position. The answer also has an undecided record without
+     * a payload for each position that the replica has not read. The extent selects those that it reads: ALL, which only gateways of release 3.0.0
+     * send; LOCAL, the decided ones on its disk; or ONE_BLOCK, the decided ones in the block of the highest such position, for which it waits.
+     */
+    record HoldRecords(long position, List<Long> holdPositions, Extent extent) implements Query {}
 
     /** The account's first parts in the holds after afterPosition that are open at exactly position. */
     record AccountHolds(long position, long account, long afterPosition, int limit) implements Query {}

@@ -49,8 +49,9 @@ public final class QueryRequests {
                         .setMinPosition(search.minPosition())
                         .addAllLostLedgers(search.lostLedgers().stream().boxed().toList()));
             case Query.HoldRecords holds ->
-                request.setHoldRecords(
-                        QueryRequest.HoldRecords.newBuilder().addAllHoldPositions(holds.holdPositions()));
+                request.setHoldRecords(QueryRequest.HoldRecords.newBuilder()
+                        .addAllHoldPositions(holds.holdPositions())
+                        .setExtent(holds.extent()));
             case Query.AccountHolds holds ->
                 request.setAccountHolds(QueryRequest.AccountHolds.newBuilder()
                         .setAccount(holds.account())
@@ -133,7 +134,10 @@ public final class QueryRequests {
                         request.getLog().getFromPosition(),
                         request.getLog().getMaxPartBytes());
             case HOLD_RECORDS ->
-                new Query.HoldRecords(position, request.getHoldRecords().getHoldPositionsList());
+                new Query.HoldRecords(
+                        position,
+                        request.getHoldRecords().getHoldPositionsList(),
+                        request.getHoldRecords().getExtent());
             case ACCOUNT_HOLDS -> {
                 QueryRequest.AccountHolds holds = request.getAccountHolds();
                 yield new Query.AccountHolds(position, holds.getAccount(), holds.getAfterPosition(), holds.getLimit());

@@ -3,6 +3,7 @@ package com.hexmoor.server.messages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.server.schema.QueryRequest.HoldRecords.Extent;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,7 @@ class QueryRequestsTest {
                 new Query.Totals(1, true),
                 new Query.PositionAt(1, -2, 3),
                 new Query.LogPositionAt(1, 2, 3, BitSet.valueOf(new long[] {5})),
-                new Query.HoldRecords(2, List.of(1L, 2L)),
+                new Query.HoldRecords(2, List.of(1L, 2L), Extent.ONE_BLOCK),
                 new Query.AccountHolds(1, 2, 3, 4),
                 new Query.DueHolds(1, 2, 3, 4),
                 new Query.Events(1, 2, List.of(new ScopeRange(3, 4, 5)), List.of(-7L), 6),

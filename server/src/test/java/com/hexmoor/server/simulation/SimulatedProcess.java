@@ -52,6 +52,9 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     private boolean alive = true;
     private boolean paused;
     private boolean workRequested;
+    /** The archive's total call time at the start of the running query task, whose clock its own calls advance; otherwise -1. */
+    private long queryStartCallNanos = -1;
+
     private long timerNanos = Long.MAX_VALUE;
     private long workCallCount;
     private long clockSourceJumpNanos;
@@ -120,7 +123,8 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public long getNanoTime() {
-        return scheduler.getNowNanos() + nanoTimeOffset + getDriftNanos();
+        long callNanos = queryStartCallNanos < 0 ? 0 : cluster.getArchive().getTotalCallNanos() - queryStartCallNanos;
+        return scheduler.getNowNanos() + nanoTimeOffset + getDriftNanos() + callNanos;
     }
 
     @Override
@@ -422,7 +426,12 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
         private void runDueSteps() {
             while (!isBlocked && !dueSteps.isEmpty()) {
                 long earlierCallNanos = cluster.getArchive().getTotalCallNanos();
-                dueSteps.removeFirst().run();
+                queryStartCallNanos = name.startsWith("query-") ? earlierCallNanos : -1;
+                try {
+                    dueSteps.removeFirst().run();
+                } finally {
+                    queryStartCallNanos = -1;
+                }
                 long blockedNanos = cluster.getArchive().getTotalCallNanos() - earlierCallNanos;
                 if (blockedNanos > 0) {
                     isBlocked = true;

@@ -72,9 +72,12 @@ final class HistoryParts {
         return partsByLedger.containsKey(ledger);
     }
 
+    /** A query that a page no longer waits for counts as failed, so that the reader learns why its cursor has stopped. */
     boolean hasFailed(int ledger) {
         Part part = partsByLedger.get(ledger);
-        return part != null && part.hasFailed;
+        return part != null
+                && (part.hasFailed
+                        || (part.chunk == null && context.runtime().getNanoTime() - part.startNanos >= maxWaitNanos));
     }
 
     @Nullable

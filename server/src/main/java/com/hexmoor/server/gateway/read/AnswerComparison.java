@@ -112,6 +112,12 @@ final class AnswerComparison {
                             ? part.page().hasSameRecords(longer.page())
                             : part.page().isPrefixOf(longer.page(), part.position()));
         }
+        if (query instanceof Query.HoldRecords
+                && answer instanceof Reply.Records holds
+                && other instanceof Reply.Records otherHolds) {
+            return holds.page().hasSameRecords(otherHolds.page())
+                    || HoldRecordsAnswer.isConfirmedBy(holds.page(), otherHolds.page());
+        }
         return Arrays.equals(encodeReply(answer), encodeReply(other));
     }
 

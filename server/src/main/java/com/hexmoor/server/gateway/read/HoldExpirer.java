@@ -28,6 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Submits the expiry of due holds as the principal system. Every gateway does so, each with its own delay, and the hold's key makes all but the
@@ -38,6 +40,7 @@ public final class HoldExpirer {
     private static final long POLL_INTERVAL_NANOS = 20_000_000;
     private static final long SWEEP_INTERVAL_NANOS = 100_000_000;
     private static final long QUERY_TIMEOUT_NANOS = 2_000_000_000;
+    private static final long ARCHIVE_QUERY_TIMEOUT_NANOS = 30_000_000_000L;
     private static final long RESUBMISSION_INTERVAL_NANOS = 2_000_000_000;
 
     /** A ledger's gateways have the delays 0 to MAX_DELAY_STEPS times this. */
@@ -45,8 +48,13 @@ public final class HoldExpirer {
 
     private static final int MAX_DELAY_STEPS = 3;
 
-    /** A page of the largest expiries fits in one chunk. */
-    private static final int PAGE_PART_COUNT = 256;
+    /** The holds of one query for records. That many of the largest expiries fit in one chunk. */
+    private static final int BATCH_HOLD_COUNT = 256;
+
+    /** The batches of a page are read in parallel. */
+    private static final int LOCAL_PAGE_PART_COUNT = 2048;
+
+    private static final int FIRST_SWEEPER_COUNT = 3;
 
     /** The expiries that may wait for the sequencer, beside which a gateway still admits its clients' operations. */
     private static final long MAX_UNPLACED_BYTES = 1 << 20;
@@ -54,24 +62,57 @@ public final class HoldExpirer {
     private record Expiry(long holdPosition, byte[] encoded) {}
 
     /**
-     * One ledger's sweeps. The first takes each deadline once, and the second repeats those that the first has passed. Holds that stay open, for
-     * example because another of their ledgers is down, therefore delay no later one.
+     * One ledger's sweeps, which keep one due hold from delaying another. The first sweepers take each deadline once, in ranges that run in parallel,
+     * so many holds with one deadline delay no later one. The retry sweeper repeats the deadlines that they have passed, for holds that stay open, for
+     * example because another of their ledgers is down. Only the archive sweeper waits for records that are not local.
      */
     private final class LedgerSweeps {
-        private final Sweeper firstSweeper;
-        private final Sweeper retrySweeper;
+        final int ledger;
+        final Map<Long, Long> submissionNanosByPosition = new HashMap<>();
+
+        /** Whether a sweep has skipped a hold since the start of the archive sweeper's last one. */
+        boolean hasUnreadHolds;
+
+        private final List<Sweeper> firstSweepers = Stream.generate(() -> new Sweeper(this, false))
+                .limit(FIRST_SWEEPER_COUNT)
+                .toList();
+        private final Sweeper retrySweeper = new Sweeper(this, false);
+        private final Sweeper archiveSweeper = new Sweeper(this, true);
+
+        /** The end of the first sweepers' latest range. */
+        private long assignedMicros;
+
+        private long nextRangeNanos;
 
         LedgerSweeps(int ledger) {
-            var submissionNanosByPosition = new HashMap<Long, Long>();
-            firstSweeper = new Sweeper(ledger, submissionNanosByPosition);
-            retrySweeper = new Sweeper(ledger, submissionNanosByPosition);
+            this.ledger = ledger;
         }
 
         void startIdleSweeps(ClusterHealth.Ledger health, long dueMicros, long nowNanos) {
-            long sweptMicros = Math.min(firstSweeper.sweptMicros, dueMicros);
-            firstSweeper.startIfIdle(health.liveNodes(), sweptMicros, dueMicros, nowNanos);
+            List<Integer> nodes = health.liveNodes();
+            assignedMicros = Math.min(assignedMicros, dueMicros);
+            long sweptMicros = assignedMicros;
+            boolean hasCompleteSweeper = firstSweepers.stream().anyMatch(sweeper -> sweeper.isComplete);
+            for (Sweeper sweeper : firstSweepers) {
+                if (!sweeper.isComplete) {
+                    sweptMicros = Math.min(sweptMicros, sweeper.afterMicros);
+                    // If no sweeper can take a new range, the one with the latest range extends it.
+                    boolean isExtended = !hasCompleteSweeper && sweeper.dueMicros >= assignedMicros;
+                    long endMicros = isExtended ? dueMicros : Math.min(sweeper.dueMicros, dueMicros);
+                    if (sweeper.startIfIdle(nodes, sweeper.afterMicros, endMicros, nowNanos) && isExtended) {
+                        assignedMicros = dueMicros;
+                    }
+                } else if (nowNanos >= nextRangeNanos
+                        && sweeper.startIfIdle(nodes, assignedMicros, dueMicros, nowNanos)) {
+                    assignedMicros = dueMicros;
+                    nextRangeNanos = nowNanos + SWEEP_INTERVAL_NANOS;
+                }
+            }
             if (health.load().holds().firstDeadlineMicros() <= sweptMicros) {
-                retrySweeper.startIfIdle(health.liveNodes(), 0, sweptMicros, nowNanos);
+                retrySweeper.startIfIdle(nodes, 0, sweptMicros, nowNanos);
+            }
+            if (hasUnreadHolds && archiveSweeper.startIfIdle(nodes, 0, dueMicros, nowNanos)) {
+                hasUnreadHolds = false;
             }
         }
     }
@@ -132,83 +173,106 @@ public final class HoldExpirer {
         return Math.min(rank, MAX_DELAY_STEPS) * DELAY_STEP_MICROS;
     }
 
-    /** Goes through one ledger's holds in a range of deadlines, a page at a time. Any failure ends the sweep, and the next one asks another replica. */
+    /** Goes through one ledger's holds in a range of deadlines, a page at a time. Each sweep lists them on another replica. */
     private final class Sweeper {
-        private final int ledger;
-        private final Map<Long, Long> submissionNanosByPosition;
-        /** The end of the range of the last complete sweep. */
-        long sweptMicros;
+        private final LedgerSweeps sweeps;
+        private final boolean readsArchive;
+
+        /** Whether the last sweep has ended, and neither a failure nor admission has made it omit a hold. */
+        boolean isComplete = true;
 
         private long nextSweepNanos;
         private int sweepCount;
 
         // The current sweep.
+        long afterMicros;
+        long dueMicros;
         private String nodeId = "";
-        private long afterMicros;
-        private long dueMicros;
         private long branchId;
-        /** Whether admission has deferred an expiry, so that the sweep is incomplete. */
-        private boolean hasDeferredExpiry;
+        private boolean hasOmittedHold;
+        /** The log's time has reached this deadline. */
+        private long passedMicros;
+        /** The cursor of the next page, or 0 after the last. */
+        private int nextCursor;
+        /** The listing, reads and time commands of the current page that have not ended. */
+        private int pendingTaskCount;
 
-        Sweeper(int ledger, Map<Long, Long> submissionNanosByPosition) {
-            this.ledger = ledger;
-            this.submissionNanosByPosition = submissionNanosByPosition;
+        Sweeper(LedgerSweeps sweeps, boolean readsArchive) {
+            this.sweeps = sweeps;
+            this.readsArchive = readsArchive;
         }
 
-        void startIfIdle(List<Integer> liveNodes, long newAfterMicros, long newDueMicros, long nowNanos) {
-            if (nowNanos >= nextSweepNanos) {
-                nextSweepNanos = Long.MAX_VALUE;
-                submissionNanosByPosition.values().removeIf(nanos -> nowNanos - nanos >= RESUBMISSION_INTERVAL_NANOS);
-                // liveNodes starts with the least lag. A copy that has stopped still lists holds that are long
-                // resolved.
-                int currentCount = Math.min(liveNodes.size(), Quorum.REQUIRED_COUNT);
-                nodeId = runtime.getCluster()
-                        .getPeer(liveNodes.get(Math.floorMod(sweepCount++, currentCount)))
-                        .id();
-                afterMicros = newAfterMicros;
-                dueMicros = newDueMicros;
-                hasDeferredExpiry = false;
-                branchId = sequencer.getHistory().getCurrentBranchId();
-                listPage(0);
+        /** Returns whether it has started a sweep. */
+        boolean startIfIdle(List<Integer> liveNodes, long newAfterMicros, long newDueMicros, long nowNanos) {
+            if (nowNanos < nextSweepNanos) {
+                return false;
             }
+            nextSweepNanos = Long.MAX_VALUE;
+            sweeps.submissionNanosByPosition
+                    .values()
+                    .removeIf(nanos -> nowNanos - nanos >= RESUBMISSION_INTERVAL_NANOS);
+            // liveNodes starts with the least lag. A copy that has stopped still lists holds that are long
+            // resolved.
+            int currentCount = Math.min(liveNodes.size(), Quorum.REQUIRED_COUNT);
+            nodeId = runtime.getCluster()
+                    .getPeer(liveNodes.get(Math.floorMod(sweepCount++, currentCount)))
+                    .id();
+            afterMicros = newAfterMicros;
+            dueMicros = newDueMicros;
+            isComplete = false;
+            hasOmittedHold = false;
+            passedMicros = Long.MIN_VALUE;
+            branchId = sequencer.getHistory().getCurrentBranchId();
+            listPage(0);
+            return true;
         }
 
         private void listPage(int cursor) {
+            nextCursor = 0;
+            pendingTaskCount++;
             queries.sendToNode(
-                    ledger,
+                    sweeps.ledger,
                     nodeId,
-                    new Query.DueHolds(afterMicros, dueMicros, cursor, PAGE_PART_COUNT),
-                    createCaller(),
+                    new Query.DueHolds(
+                            afterMicros, dueMicros, cursor, readsArchive ? BATCH_HOLD_COUNT : LOCAL_PAGE_PART_COUNT),
+                    createCaller(QUERY_TIMEOUT_NANOS),
                     reply -> {
                         if (reply instanceof Reply.Holds page) {
-                            readHolds(page);
+                            nextCursor = Math.toIntExact(page.position());
+                            page.parts().stream()
+                                    .map(HoldPart::holdPosition)
+                                    .filter(position -> !sweeps.submissionNanosByPosition.containsKey(position))
+                                    .distinct()
+                                    .sorted()
+                                    .gather(Gatherers.windowFixed(BATCH_HOLD_COUNT))
+                                    .toList()
+                                    .forEach(this::readHolds);
                         } else {
-                            endSweep();
+                            hasOmittedHold = true;
                         }
+                        finishTask();
                     });
         }
 
-        private void readHolds(Reply.Holds page) {
-            List<Long> positions = page.parts().stream()
-                    .map(HoldPart::holdPosition)
-                    .filter(position -> !submissionNanosByPosition.containsKey(position))
-                    .distinct()
-                    .sorted()
-                    .toList();
-            if (positions.isEmpty()) {
-                continueAfter(page);
-                return;
+        private void readHolds(List<Long> positions) {
+            pendingTaskCount++;
+            var reader = new HoldRecordReader(
+                    queries,
+                    sweeps.ledger,
+                    this::createReadCaller,
+                    (_, page) -> expireHolds(page),
+                    (_, _) -> hasOmittedHold = true);
+            if (readsArchive) {
+                reader.readAllRecords(positions, this::finishTask);
+            } else {
+                reader.readLocalRecords(positions, unreadPositions -> {
+                    sweeps.hasUnreadHolds |= !unreadPositions.isEmpty();
+                    finishTask();
+                });
             }
-            queries.sendQuery(ledger, new Query.HoldRecords(positions.getLast(), positions), createCaller(), reply -> {
-                if (reply instanceof Reply.Records records) {
-                    expireHolds(records.page(), () -> continueAfter(page));
-                } else {
-                    endSweep();
-                }
-            });
         }
 
-        private void expireHolds(RecordPage page, Runnable onDone) {
+        private void expireHolds(RecordPage page) {
             var recent = new ArrayList<Expiry>();
             var archived = new ArrayList<Expiry>();
             long deadlineMicros = Long.MIN_VALUE;
@@ -219,22 +283,32 @@ public final class HoldExpirer {
                     (mayNeedArchive.test(hold.operation) ? archived : recent).add(expiry);
                 }
             }
-            if (recent.isEmpty() && archived.isEmpty()) {
-                onDone.run();
-                return;
-            }
             long pageBranchId = branchId;
-            sequencer.advanceTimePast(Math.ceilDiv(deadlineMicros, 1000) - 1, false, refusal -> {
-                if (refusal != null) {
-                    endSweep();
-                    return;
-                }
-                archived.forEach(expiry -> submissionNanosByPosition.put(expiry.holdPosition, runtime.getNanoTime()));
+            runAfterDeadline(deadlineMicros, () -> {
+                archived.forEach(
+                        expiry -> sweeps.submissionNanosByPosition.put(expiry.holdPosition, runtime.getNanoTime()));
                 submitExpiries(recent, pageBranchId);
                 if (!archived.isEmpty()) {
                     submitIfArchiveAnswers(archived, pageBranchId);
                 }
-                onDone.run();
+            });
+        }
+
+        /** Runs action once the log's time has reached deadlineMicros, unless the sequencer refuses. */
+        private void runAfterDeadline(long deadlineMicros, Runnable action) {
+            if (deadlineMicros <= passedMicros) {
+                action.run();
+                return;
+            }
+            pendingTaskCount++;
+            sequencer.advanceTimePast(Math.ceilDiv(deadlineMicros, 1000) - 1, false, refusal -> {
+                if (refusal == null) {
+                    passedMicros = Math.max(passedMicros, deadlineMicros);
+                    action.run();
+                } else {
+                    hasOmittedHold = true;
+                }
+                finishTask();
             });
         }
 
@@ -242,7 +316,10 @@ public final class HoldExpirer {
         private void submitIfArchiveAnswers(List<Expiry> expiries, long pageBranchId) {
             long position = expiries.getFirst().holdPosition;
             queries.sendQuery(
-                    ledger, CommittedHold.createResolutionLookup(position, position), createCaller(), reply -> {
+                    sweeps.ledger,
+                    CommittedHold.createResolutionLookup(position, position),
+                    createReadCaller(),
+                    reply -> {
                         if (!(reply instanceof Reply.Failure failure) || failure.code() == ErrorCode.NOT_FOUND) {
                             submitExpiries(expiries, pageBranchId);
                         }
@@ -256,11 +333,11 @@ public final class HoldExpirer {
             for (Expiry expiry : expiries) {
                 OperationCodec.decode(new ByteReader(expiry.encoded), decodedExpiry);
                 if (!admission.tryAdmitExpiry(decodedExpiry)) {
-                    submissionNanosByPosition.remove(expiry.holdPosition);
-                    hasDeferredExpiry = true;
+                    sweeps.submissionNanosByPosition.remove(expiry.holdPosition);
+                    hasOmittedHold = true;
                     continue;
                 }
-                submissionNanosByPosition.put(expiry.holdPosition, runtime.getNanoTime());
+                sweeps.submissionNanosByPosition.put(expiry.holdPosition, runtime.getNanoTime());
                 int prefixOffset = SubmitFrame.startItem(records);
                 records.writeVarint(TokenTable.SYSTEM_PRINCIPAL).writeBytes(expiry.encoded, 0, expiry.encoded.length);
                 if (runtime.getCluster().layout().clusterVersion() >= ClusterVersion.HOLD_CHECK) {
@@ -279,26 +356,28 @@ public final class HoldExpirer {
         /** Every ledger of a hold lists it, and the sweep of the first one expires it. */
         private boolean mayExpire(Operation due) {
             return due.holdUntilMicros <= dueMicros
-                    && due.legLedgers[0] == ledger
+                    && due.legLedgers[0] == sweeps.ledger
                     && admission.hasAvailableLedgers(due);
         }
 
-        private void continueAfter(Reply.Holds page) {
-            if (page.hasMore() && sequencer.getUnplacedBytes() < MAX_UNPLACED_BYTES) {
-                listPage(Math.toIntExact(page.position()));
+        private void finishTask() {
+            if (--pendingTaskCount > 0) {
+                return;
+            }
+            if (nextCursor != 0 && sequencer.getUnplacedBytes() < MAX_UNPLACED_BYTES) {
+                listPage(nextCursor);
             } else {
-                sweptMicros = page.hasMore() || hasDeferredExpiry ? sweptMicros : dueMicros;
-                endSweep();
+                isComplete = nextCursor == 0 && !hasOmittedHold;
+                nextSweepNanos = runtime.getNanoTime() + SWEEP_INTERVAL_NANOS;
             }
         }
 
-        private void endSweep() {
-            nextSweepNanos = runtime.getNanoTime() + SWEEP_INTERVAL_NANOS;
+        private QueryCaller createReadCaller() {
+            return createCaller(readsArchive ? ARCHIVE_QUERY_TIMEOUT_NANOS : QUERY_TIMEOUT_NANOS);
         }
 
-        private QueryCaller createCaller() {
-            return new QueryCaller(
-                    TokenTable.SYSTEM_PRINCIPAL, runtime.getNanoTime() + QUERY_TIMEOUT_NANOS, () -> false);
+        private QueryCaller createCaller(long timeoutNanos) {
+            return new QueryCaller(TokenTable.SYSTEM_PRINCIPAL, runtime.getNanoTime() + timeoutNanos, () -> false);
         }
     }
 }

@@ -19,6 +19,7 @@ import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.gateway.submission.OutcomeListener;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.schema.QueryRequest.HoldRecords.Extent;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
@@ -109,7 +110,7 @@ public final class HoldRequests {
             }
             services.queries.sendQuery(
                     request.ledger(),
-                    new Query.HoldRecords(holdPosition, List.of(holdPosition)),
+                    new Query.HoldRecords(holdPosition, List.of(holdPosition), Extent.ONE_BLOCK),
                     call.createCaller(),
                     reply -> {
                         if (reply instanceof Reply.Records records) {

@@ -7,12 +7,18 @@ import com.hexmoor.server.runtime.NodeRuntime;
 /** Keeps the text of a replica's refusal from clients, because it can name files and exceptions. The gateway logs it instead. */
 final class ReplicaRefusals {
     private static final long MIN_LOG_INTERVAL_NANOS = 10_000_000_000L;
+    private static final String UNREADABLE_CAUSE = "cannot read the requested data now";
 
     private final NodeRuntime runtime;
     private long nextLogNanos;
 
     ReplicaRefusals(NodeRuntime runtime) {
         this.runtime = runtime;
+    }
+
+    /** Returns whether failure is a replica's refusal of the requested data, so that a query for other data can still succeed. */
+    static boolean isUnreadable(Reply.Failure failure) {
+        return failure.message().endsWith(UNREADABLE_CAUSE);
     }
 
     /** Returns the failure that a client gets for refusal, a retryable failure of a replica of ledger. */
@@ -25,7 +31,7 @@ final class ReplicaRefusals {
         String cause = switch (refusal.code()) {
             case OVERLOADED -> "have too many unanswered queries";
             case TIMEOUT -> "did not answer before the timeout";
-            default -> "cannot read the requested data now";
+            default -> UNREADABLE_CAUSE;
         };
         return new Reply.Failure(refusal.code(), "replicas of ledger=" + ledgerCode + " " + cause);
     }

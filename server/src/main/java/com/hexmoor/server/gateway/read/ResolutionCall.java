@@ -15,7 +15,6 @@ import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.submission.OperationValidator;
 import com.hexmoor.server.gateway.submission.OutcomeListener;
-import com.hexmoor.server.messages.Query;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +23,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,21 +113,24 @@ final class ResolutionCall {
             replyIfComplete();
         }
         admitResolutions();
-        indexesByLedger.forEach((ledger, indexes) -> {
-            List<Long> positions = indexes.stream()
-                    .map(index -> items.get(index).holdPosition())
-                    .distinct()
-                    .sorted()
-                    .toList();
-            services.queries()
-                    .sendQuery(ledger, new Query.HoldRecords(positions.getLast(), positions), caller, reply -> {
-                        if (reply instanceof Reply.Records records) {
-                            onHoldsRead(indexes, records.page());
-                        } else {
-                            indexes.forEach(index -> failItem(index, (Reply.Failure) reply));
-                        }
-                    });
-        });
+        indexesByLedger.forEach(this::readRecords);
+    }
+
+    private void readRecords(int ledger, List<Integer> indexes) {
+        TreeMap<Long, List<Integer>> indexesByPosition = indexes.stream()
+                .collect(Collectors.groupingBy(
+                        index -> items.get(index).holdPosition(), TreeMap::new, Collectors.toList()));
+        Function<List<Long>, List<Integer>> findIndexes = positions -> positions.stream()
+                .flatMap(position -> indexesByPosition.getOrDefault(position, List.of()).stream())
+                .sorted()
+                .toList();
+        new HoldRecordReader(
+                        services.queries(),
+                        ledger,
+                        () -> caller,
+                        (positions, page) -> onHoldsRead(findIndexes.apply(positions), page),
+                        (positions, failure) -> findIndexes.apply(positions).forEach(index -> failItem(index, failure)))
+                .readAllRecords(List.copyOf(indexesByPosition.keySet()), () -> {});
     }
 
     private void onHoldsRead(List<Integer> indexes, RecordPage page) {

@@ -50,6 +50,10 @@ final class BlockReader {
         }
     }
 
+    boolean hasBufferedBlock() {
+        return unreadBlocks.hasRemaining();
+    }
+
     /** Must precede a call with other late outcomes, which may lack those of the buffered blocks. */
     void discardBuffer() {
         nextPosition = -1;

@@ -159,6 +159,11 @@ public final class HistoryScanner {
         return index == block.getCount() - 1;
     }
 
+    /** Returns whether {@link #next} would pass the blocks that have been read ahead. */
+    public boolean isAtBufferEnd() {
+        return isAtBlockEnd() && !reader.hasBufferedBlock();
+    }
+
     /** Returns the sealed segment with the first record at or after position, which must not exceed the sealed one. */
     public SegmentRange findSealedSegment(long position) {
         SegmentRange range = readSegmentRange(store.findSegment(position));

@@ -12,9 +12,13 @@ import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.history.HistoryScanner;
 import com.hexmoor.server.messages.Query;
 import com.hexmoor.server.scheduling.HoldChange;
+import com.hexmoor.server.schema.QueryRequest.HoldRecords.Extent;
+import java.util.HashSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** Answers the queries about holds. */
 final class HoldReader {
@@ -23,21 +27,64 @@ final class HoldReader {
 
     private HoldReader() {}
 
-    /** Returns a position of query whose operation is undecided, or 0. */
-    static long findUndecidedPosition(ReplicaView view, Query.HoldRecords query) {
-        long decidedPosition = view.getDecidedPosition();
-        return query.holdPositions().stream()
-                .filter(position -> position > decidedPosition && view.isUndecided(position))
-                .findFirst()
-                .orElse(0L);
+    /** Returns the position whose outcome query must wait for, or 0. */
+    static long findAwaitedPosition(ReplicaView view, Query.HoldRecords query) {
+        Predicate<Long> isUndecided = position -> isUndecided(view, position);
+        return switch (query.extent()) {
+            case LOCAL -> 0;
+            case ONE_BLOCK -> query.holdPositions().stream().allMatch(isUndecided) ? query.position() : 0;
+            default ->
+                query.holdPositions().stream().filter(isUndecided).findFirst().orElse(0L);
+        };
     }
 
-    /** It blocks. */
-    static Reply readRecords(HistoryScanner scanner, Query.HoldRecords query) {
+    /** Returns whether query, which waits for no outcome, reads a record that is only in the archive. */
+    static boolean readsArchive(ReplicaView view, Query.HoldRecords query) {
+        long localPosition = view.getHistory().getLocalPosition();
+        return switch (query.extent()) {
+            case LOCAL -> false;
+            case ONE_BLOCK -> listDecidedPositions(view, query).getLast() <= localPosition;
+            default -> query.holdPositions().getFirst() <= localPosition;
+        };
+    }
+
+    /** Selects the positions of query on the node thread. The result blocks, and stops reading once pending has finished. */
+    static Function<HistoryScanner, Reply> startReading(
+            ReplicaView view, Query.HoldRecords query, PendingQuery pending) {
+        List<Long> decidedPositions = listDecidedPositions(view, query);
+        return scanner -> {
+            var selectedPositions = new HashSet<>(decidedPositions);
+            if (query.extent() == Extent.LOCAL) {
+                selectedPositions.removeIf(position -> position <= scanner.getLocalPosition());
+            } else if (query.extent() == Extent.ONE_BLOCK) {
+                long lastPosition = decidedPositions.getLast();
+                scanner.seekPosition(lastPosition);
+                selectedPositions.removeIf(position -> position < lastPosition && !scanner.isInCurrentBlock(position));
+            }
+            return readRecords(
+                    scanner, query, position -> selectedPositions.contains(position) && !pending.isFinished());
+        };
+    }
+
+    private static List<Long> listDecidedPositions(ReplicaView view, Query.HoldRecords query) {
+        return query.holdPositions().stream()
+                .filter(position -> !isUndecided(view, position))
+                .toList();
+    }
+
+    private static boolean isUndecided(ReplicaView view, long position) {
+        return position > view.getDecidedPosition() && view.isUndecided(position);
+    }
+
+    private static Reply readRecords(HistoryScanner scanner, Query.HoldRecords query, LongPredicate isSelected) {
         var decoder = new RecordDecoder();
         var page = new RecordPage.Builder();
         HistoryRecord record = scanner.record;
         for (long position : query.holdPositions()) {
+            if (!isSelected.test(position)) {
+                page.addRecord(position, 0, Outcome.UNDECIDED, 0, new byte[0], 0, 0);
+                continue;
+            }
             if (!scanner.seekPosition(position) || record.position != position) {
                 continue;
             }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Answers one {@link Query.Log} or {@link Query.Events} on a replica. A repeat's outcome is in its original's record, which can be anywhere in the
  * history. A first scan reads a few local originals, and lists the others. Those are read in parallel, in rounds of growing
  * size, until {@link #MAX_ROUNDS_NANOS}. A second scan then ends the part before the first repeat that is still unresolved.
+ * Each scan ends the part at its {@link ScanDeadline}.
  */
 final class LogPartReader {
 
@@ -47,6 +48,7 @@ final class LogPartReader {
     // A scan or the node thread uses these, never both at once.
     private final Map<Long, Integer> outcomesByOriginal = new HashMap<>();
     private final SequencedSet<Long> unreadOriginals = new LinkedHashSet<>();
+    private long endPosition;
 
     private int runningTaskCount;
 
@@ -63,6 +65,7 @@ final class LogPartReader {
         this.pending = pending;
         this.selection = selection;
         this.onUnavailable = onUnavailable;
+        endPosition = selection.toPosition();
         maxOriginalCount = Math.max(MIN_ORIGINAL_COUNT, runtime.getMemoryBytes() / HEAP_BYTES_PER_ORIGINAL);
     }
 
@@ -91,11 +94,13 @@ final class LogPartReader {
         var page = new RecordPage.Builder();
         var decoder = new RecordDecoder();
         HistoryRecord record = scanner.record;
-        long endPosition = selection.toPosition();
+        var deadline = new ScanDeadline(runtime, pending);
         long scannedCount = 0;
         boolean found = scanner.seekPosition(selection.fromPosition());
-        for (; found && record.position <= endPosition; found = scanner.next()) {
-            endPosition = ++scannedCount >= selection.maxScannedCount() ? record.position : endPosition;
+        for (; found && record.position <= endPosition; found = tryReadNext(scanner)) {
+            if (++scannedCount >= selection.maxScannedCount() || (scanner.isAtBufferEnd() && deadline.isReached())) {
+                endPosition = record.position;
+            }
             if (!selection.filter().test(record)) {
                 continue;
             }
@@ -116,6 +121,17 @@ final class LogPartReader {
         return isFirstScan && !unreadOriginals.isEmpty()
                 ? null
                 : new Reply.Records(endPosition, List.of(), page.buildPage());
+    }
+
+    /** Returns false at the part's end, which an unreadable segment also sets: only the query that starts there fails. */
+    private boolean tryReadNext(HistoryScanner scanner) {
+        long position = scanner.record.position;
+        try {
+            return position < endPosition && scanner.next();
+        } catch (HistoryUnavailableException unreadable) {
+            endPosition = position;
+            return false;
+        }
     }
 
     /** Sets the outcome of the scanner's current record, and returns false instead if its original is unread. */

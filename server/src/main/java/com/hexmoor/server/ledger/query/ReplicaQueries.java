@@ -22,6 +22,7 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.schema.QueryRequest;
+import com.hexmoor.server.schema.QueryRequest.HoldRecords.Extent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -241,9 +242,8 @@ public final class ReplicaQueries {
         boolean isReady = switch (pending.query) {
             case Query.Lookup _, Query.PositionAt _ -> view.getExecutedPosition() >= position;
             case Query.HoldRecords holds -> {
-                pending.awaitedPosition = view.getExecutedPosition() >= position
-                        ? HoldReader.findUndecidedPosition(view, holds)
-                        : position;
+                pending.awaitedPosition =
+                        view.getExecutedPosition() >= position ? HoldReader.findAwaitedPosition(view, holds) : position;
                 yield pending.awaitedPosition == 0;
             }
             case Query.Log log
@@ -259,8 +259,7 @@ public final class ReplicaQueries {
         switch (pending.query) {
             case Query.Lookup lookup -> startLookup(pending, lookup);
             case Query.HoldRecords holds ->
-                answerInBackground(
-                        pending, queues.choosePageQueue(), scanner -> HoldReader.readRecords(scanner, holds));
+                answerInBackground(pending, queues.choosePageQueue(), HoldReader.startReading(view, holds, pending));
             case Query.AccountHolds holds -> startHoldListing(pending, holds);
             case Query.DueHolds holds ->
                 pending.finish(pending.encodeAnswer(() -> HoldReader.listDueHolds(view, holds)));
@@ -351,6 +350,7 @@ public final class ReplicaQueries {
         Function<Query.Statement, StatementReader> createReader =
                 query -> new StatementReader(scanner, tailFilters, summarySpace, ledger, query, decidedPosition);
         StatementReader reader = createReader.apply(statement);
+        var deadline = new ScanDeadline(runtime, pending);
         ByteWriter message = pending.encodeAnswer(() -> {
             StatementCursor start = current == null
                     ? null
@@ -358,7 +358,10 @@ public final class ReplicaQueries {
             if (start == null && pastAccounts != null && pending.readsArchive) {
                 start = pastAccounts.findStatementStart(scanner, statement, statement.clampPosition(decidedPosition));
             }
-            return reader.readPage(start == null ? statement.cursor() : start);
+            // A page with an endPosition is compared with one that has reached that position in time.
+            return reader.readPage(
+                    start == null ? statement.cursor() : start,
+                    pending.readsArchive && statement.endPosition() == 0 ? deadline::isReached : pending::isFinished);
         });
         return new StatementAnswer(message, reader.getAwaitedPosition());
     }
@@ -422,7 +425,7 @@ public final class ReplicaQueries {
         return pastAccounts != null
                 && switch (query) {
                     case Query.Lookup _, Query.LogPositionAt _, Query.AccountHolds _, Query.DueHolds _ -> false;
-                    case Query.HoldRecords holds -> holds.holdPositions().getFirst() <= localPosition;
+                    case Query.HoldRecords holds -> HoldReader.readsArchive(view, holds);
                     case Query.Log log -> log.fromPosition() <= localPosition;
                     case Query.Events _ -> query.position() <= localPosition;
                     case Query.PositionAt _ -> localPosition > 0;
@@ -449,7 +452,7 @@ public final class ReplicaQueries {
 
     private @Nullable QueryPermits findPermits(PendingQuery pending) {
         if (pending.readsArchive) {
-            return queues.archivePermits;
+            return readsOneBlock(pending) ? queues.recordPermits : queues.archivePermits;
         }
         return switch (pending.query) {
             case Query.Statement _ -> queues.statementPermits;
@@ -460,11 +463,16 @@ public final class ReplicaQueries {
         };
     }
 
+    private static boolean readsOneBlock(PendingQuery pending) {
+        return pending.query instanceof Query.HoldRecords holds && holds.extent() == Extent.ONE_BLOCK;
+    }
+
     private void answerInBackground(
             PendingQuery pending, BackgroundQueue queue, Function<HistoryScanner, Reply> reader) {
+        QueuePool archivePool = readsOneBlock(pending) ? queues.recordQueues : queues.archiveQueues;
         view.getHistory()
                 .scan(
-                        pending.readsArchive ? queues.archiveQueues.chooseQueue() : queue,
+                        pending.readsArchive ? archivePool.chooseQueue() : queue,
                         scanner -> pending.encodeAnswer(() -> reader.apply(scanner)),
                         pending::finish,
                         cause -> failUnavailable(pending, cause));

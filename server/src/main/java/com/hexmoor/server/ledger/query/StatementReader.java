@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +68,13 @@ final class StatementReader {
         readPosition = query.clampPosition(replyPosition);
     }
 
-    /** start is the query's cursor, or a later one that precedes its time range. The reply is a failure if {@link #getAwaitedPosition} is not 0. */
-    Reply readPage(StatementCursor start) {
+    /**
+     * The reply is a failure if {@link #getAwaitedPosition} is not 0.
+     *
+     * @param start the query's cursor, or a later one that precedes its time range
+     * @param isOverdue ends the page early, once it has passed the query's cursor
+     */
+    Reply readPage(StatementCursor start, BooleanSupplier isOverdue) {
         position = start.position();
         isOpened = start.isOpened();
         balance = start.balance();
@@ -76,8 +82,8 @@ final class StatementReader {
         SegmentRange range = position < sealedPosition ? scanner.findSealedSegment(position + 1) : null;
         // During a replay after a restart, decidedPosition can be inside a sealed segment.
         while (range != null && range.lastPosition() <= decidedPosition) {
-            readSegment(range);
-            hasMore |= !isFinished() && pageCost >= MAX_PAGE_COST;
+            readSegment(range, isOverdue);
+            hasMore |= !isFinished() && mustEndPage(isOverdue);
             range = isFinished() || position >= sealedPosition ? null : scanner.readSegmentRange(range.number() + 1);
         }
         tailFilters.removeFiltersThrough(sealedPosition);
@@ -108,7 +114,7 @@ final class StatementReader {
     /** Like {@link #readPage}, but returns the state at its end, or null if the page has ended early. */
     @Nullable
     StatementCursor sumChanges(StatementCursor start) {
-        readPage(start);
+        readPage(start, () -> false);
         return hasMore || awaitedPosition != 0 ? null : new StatementCursor(position, isOpened, balance);
     }
 
@@ -127,7 +133,11 @@ final class StatementReader {
         return hasMore || awaitedPosition != 0 || (isPastTimeRange && isOpened && query.endPosition() == 0);
     }
 
-    private void readSegment(SegmentRange range) {
+    private boolean mustEndPage(BooleanSupplier isOverdue) {
+        return pageCost >= MAX_PAGE_COST || isOverdue.getAsBoolean();
+    }
+
+    private void readSegment(SegmentRange range, BooleanSupplier isOverdue) {
         SegmentSummary.Postings postings = loadPostings(range);
         ByteReader blockDeltas = postings.blockDeltas();
         if (range.lastTimeMillis() < query.fromTimeMillis() && position <= range.afterPosition()) {
@@ -136,7 +146,7 @@ final class StatementReader {
         } else {
             for (int block = 0; blockDeltas.hasRemaining() && !isFinished(); ) {
                 block += blockDeltas.readVarintAsInt();
-                readBlock(range, block);
+                readBlock(range, block, isOverdue);
             }
         }
         if (!hasMore) {
@@ -145,11 +155,11 @@ final class StatementReader {
         }
     }
 
-    private void readBlock(SegmentRange range, int block) {
+    private void readBlock(SegmentRange range, int block, BooleanSupplier isOverdue) {
         if (scanner.getBlockEndPosition(range, block) <= position) {
             return;
         }
-        if (pageCost >= MAX_PAGE_COST && position > query.cursor().position()) {
+        if (mustEndPage(isOverdue) && position > query.cursor().position()) {
             hasMore = true;
             return;
         }
