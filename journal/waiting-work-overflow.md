@@ -1,87 +1,90 @@
 # Waiting work that overflows to disk
 
-**This is a design. None of it is built, and its figures are estimates.**
+**Step 1 is built. The other steps are a plan.**
 
 ## Problem
 
-An operation that waits for a lost ledger keeps its heap, and a replica whose heap is full stops its input. Admission therefore
+An operation that waits for a lost ledger keeps its heap, and a replica whose heap was full stopped its input until that ledger returned. Admission therefore
 [predicts](waiting-work-admission.md) what will wait: probes, two predictors, heap allowances and debit reservations. A prediction cannot see
-what is admitted but not executed, nor what a crash forgets. Seven [known issues](../docs/known-issues.md) are wrong predictions, in both directions.
+what is admitted but not executed, nor what a crash forgets, so every mistake in it halted a healthy ledger, and every precaution refused funded transfers.
 
-If waiting work never stops the input, nothing has to be predicted. The promises of `LostLedgerBacklogTest` must stay:
-
-| Promise | Today | With overflow |
-|---|---|---|
-| A transfer that depends on no waiting one commits, or gets its rejection | Admission refuses what might wait | Its check needs only an account's bounds, which have a fixed size |
-| Every copy takes its input, whatever its heap | The allowance of the smallest heap | No heap is reserved |
-| The backlog completes when the ledger returns | It is in memory | It is executed again from the history, a window at a time |
+The invariant is: **waiting work never stops a healthy ledger's input, checkpoints, backup or deletion.** Step 1 gives the first of the four.
 
 ## Options
 
+These were compared by reading the code. Only the last was built.
+
 | Option | Assessment |
 |---|---|
-| Map `OperationLog`, the decisions and the entries to files | The smallest change of logic. But queues are linked objects, a page fault blocks the node thread, and a checkpoint still encodes every entry. |
-| Write them to a file of their own in chunks | No page faults, but a second stored form of an operation, with its checksums, certification, snapshot transfer and migration |
-| **Keep only sums, and read the operations from the history again** | The history already has every undecided operation, is certified, and keeps its segments local. Chosen. |
+| Keep only sums, and execute the history again (the earlier plan) | Rejected. The replay needs every record since the oldest evicted one, decided or not, so it contradicts deleting that history, and its time follows all traffic of the outage. It also needed stored verdicts and a linear `UndecidedHash`, both changes of format. |
+| Summaries in the heap, and on disk later | Rejected. A summary takes about 200 bytes, and an account with a passed leg takes 64 today, so evicting wide transfers would have *raised* the heap. |
+| Map the graph to files, or compress it | A constant factor. Certification alone keeps an estimated 350 bytes for each undecided operation. |
+| Forget stalled operations, and reopen the replica when the lost ledger returns | Two copies must replay at once to give two verdicts, so the healthy ledger would have an outage at the recovery. |
+| Refuse or park operations deterministically, by a record in the log | It needs an outcome that claims no id, or one that is not final, in every reader of the history. |
+| Escrow for each account | It makes the probes more exact, but not the allowances, and any other mistake would still halt. |
+| **Dump the whole graph in the checkpoint's encoding, and decide it a batch at a time** | No new encoding, no stored format, no version gate, and it runs only where the input would have stopped. Chosen. |
 
-## Design
+## Step 1: eviction
 
-A replica *evicts* its oldest undecided operations once they exceed the heap's budget. Let the *eviction position* be the last of them. Only
-stalled operations are evicted, so a healthy cluster never runs this code.
+[The architecture](../docs/internals/architecture.md#eviction) has the rules, and `EvictedOperations` the mechanism. The reasons:
 
-An evicted operation loses its decision, its entries and its record in the log. What remains is one *summary* for each of its accounts:
+- **All operations go at once.** The evicted ones then precede the graph's, so a queue needs only their sums, and no entry is unlinked from the middle of one.
+- **The table omits evicted amounts.** It has the decided balance, so conservation, statements and account pages need no change. The ordinary path of `PlanRunner` is off meanwhile.
+- **A stored check has the absolute decided balance before it.** Only outcomes in earlier batches change that. A pass sums them for each account, adds the sum when it loads a batch, and
+  stores the batch with the new value. A batch that is added during a pass lists the sums that it already has.
+- **An evicted update, or a check behind one, is a barrier.** Later entries of the account stay unbound until no barrier precedes them, so the table's terms are right when a batch is loaded.
+- **Passes are needed even with one lost ledger.** Two ledgers that fill up together pause each other, and each evicts operations that only waited for the other.
 
-| Field | Use |
+The earlier open questions:
+
+| Question | Answer |
 |---|---|
-| Sum of the evicted debits; of the evicted credits; their count | The bounds. They are `PendingSums`' fields, widened to 128 bits. |
-| The decided balance before the first evicted check, and that check's position | The start of the replay |
-| Whether an evicted operation updates the account | Every later check waits, as it does behind an undecided update |
+| The relay's limit on chains | The window publishes chains as the graph does, so the root's truncation applies unchanged. Only an account without earlier evicted entries gets one. |
+| The rescan's tighter lower bound | `EvictedSums.lowerBoundGain` keeps it. Outcomes reduce it, and each pass computes it again. |
+| Balance reads and exact captures | Reads of an account with evicted entries are refused at once. Exact captures in progress are abandoned, and none starts. |
 
-A later check that the bounds settle never needs more. One that they do not settle waits, and may be evicted in its turn.
+### What failed
 
-An account has at most one summary, so they take at most a fixed number of bytes for each account, whatever the backlog. The account quota
-reserves that space for a share of the accounts. Beyond that share, summaries go to sorted runs, and a filter makes a check of such an account a
-*cold check*, like that of an old id.
-
-**The replay.** When a result arrives for an evicted position, a second graph executes the history from the oldest evicted operation on, in windows that fit
-the budget. It skips accounts without a summary, whose checks have settled. It applies the stored outcome of a decided operation, and evaluates an undecided
-one against the exact balance. It publishes reads and chains, and asks for outcomes, as the first graph does. Each decision is subtracted from the summaries, which
-narrows the first graph's bounds. A background task reads the windows, so the node thread never waits for the disk.
-
-**Settled verdicts.** A check of an evicted operation may have failed on an account that has no summary, and the replay cannot compute that again. Eviction
-therefore stores the operation's own first failure in its record's details, through the journal that takes late outcomes.
-
-**Results for evicted positions** beyond the window are dropped. The window fetches them when it gets there. An evicted operation that could be decided thus waits
-for the stalled ones before it, which would break the first promise for its dependents. So the replay makes passes: a window whose operations all still wait is
-evicted again, and the next one is loaded. A pass starts only after a result has arrived for an evicted position. It skips the windows without one, by a bit for each history block.
-
-**Checkpoints** store the summaries and the eviction position in place of entries. Replicas evict at different times, so `UndecidedHash` must not depend on the form:
-
-| Term | Treatment |
+| Attempt | What showed it |
 |---|---|
-| Verdicts and amounts of an operation | They are a sum already. Eviction adds the terms to a total, and the replay subtracts them. |
-| The interval of a waiting check | The same |
-| The decided balance before a waiting check | It changes as earlier operations are decided. The term must become linear in it, with one weight for each account, which the summary keeps. |
+| 2 s for every window, in rotation | A seed with `max_undecided_operations=6` did not recover. The ledgers' rotations were out of phase, and a chain of dependent FX transfers advanced a link in each pass. |
+| A long first window and a whole pass after each eviction | With 300 batches a pass took 60 s, during which the lost ledger returned. A pass now waits for at most 2 s, in the batches that are due. |
+| One kind of due batch | 8 of 500 seeds with a lost ledger and that limit timed out. A batch with a dropped result waited behind all that were merely new, so it now has half of the pass to itself. |
+| 1 s before every eviction | 5 of 200 seeds with a lost ledger and that limit timed out, at 6 operations a second. |
+| Settling conditions behind an evicted update | It is sound, but in 29 of 1,500 logs the evicting engine decided more than the other. Their hashes would never have matched. |
 
-Restore's recomputation and the migration execute records, and read no graph, so they need no change.
+### Tests and measurements
 
-**Admission** keeps one rule: a gateway refuses a principal's operations on a ledger while the history bytes that its undecided operations pin exceed its
-share of a disk quota. The rule may be late by any amount that the disk's reserve covers, so it needs no probe.
+`HoldExecutionTest.everyTimeOfEvictionGivesTheSerialResults` evicts at random times and compares with the serial executor. While operations are stalled it also requires the same undecided operations and
+state hash as an engine that never evicts. That does not hold for sums near 2^63, nor for a resolution that differs from its evicted hold, which waits for that hold.
+`EvictionTest` scripts crashes, a second outage and damaged files. `LostLedgerBacklogTest.burstDuringItsPauseFitsTheSmallestHeap` and
+`ForgottenOutcomesTest.burstDuringASlowSyncDoesNotFillTheHeapAfterACrash` were expected failures, and pass unchanged. Seeds with random faults evict when they draw a small `max_undecided_operations`.
 
-## What it deletes
+With `max_undecided_operations` forced to 4, 300 seeds with random faults passed, on builds before the last change to the passes.
 
-`WaitProbes`, `WaitPredictor`, `StalledAccounts`, the saturated accounts and heap allowances of the replicas' reports, the gateways' probes, deferrals and
-reservations, the early sync, and the cap on undecided operations.
+`bin/scenario stalled-ledger --rate 8000 --accounts 50000 --ledger-nodes 1 --gateways 1 --duration 30 --set heap_mebibytes=384 --set max_undecided_operations=1500` ran once on a machine with a load
+of about 60 on 32 cores, before the last change to the passes. About 6,900 operations waited on one replica. The other transfers had 26.5% of their rate in the first 10 s, with a gap of 3.1 s, and 88 to 106% afterwards. They had 98.6%
+in the 10 s from the return, and the cluster verified. With a limit of 100 it verified too, but had only 14% in those 10 s.
 
-## Order of work
+### Limits
 
-1. Make the decided balance's term of `UndecidedHash` linear.
-2. Evict operations whose own checks all passed. They need no replay of balances, only their amounts, and they are the burst that allowances exist for. Delete the allowances and the early sync.
-3. Evict waiting checks, with the replay. Delete the probes and reservations.
-4. Move summaries to runs.
+- Each time that the graph fills, the input pauses for 1 s or 200 ms. The files are read and written on the node thread, and the time for a budget of gigabytes is not measured.
+- Positions and late outcomes stay in the heap, so the input still stops at the budget divided by 20 bytes: 400,000 operations with the smallest.
+- An operation that waits for the archive, for its id check, prevents the eviction.
+- A pass rewrites every batch, even one without a change.
 
-## Open questions
+## Plan
 
-- The relay's root also holds chains, and drops them at its limit. A window must be smaller than that limit, or the replay does not advance.
-- A rescan finds tighter bounds than the tail's. Eviction must keep its gain, or transfers that commit today would wait.
-- A balance read of an account with a summary needs no queue: it can be refused at once, and repeated. A capture of exact balances would wait for the whole stall, as it does today.
+2. **Delete the strict probes**, with their deferrals, `RELEASE_DEBITS` and the second predictor, and the early sync. A wrong clearance now costs disk, not a halt. That ends the false refusals of
+   `LostLedgerBacklogTest`. The tests of `DebitReservationTest` assert a refusal, and need replacements that assert progress. During a rolling upgrade, old replicas cannot evict, so gateways must stay strict until cluster version 5.
+   *Keep* the plain probe and the allowances as back pressure: without them, nearly empty accounts would turn most traffic into waiting work, since each waiting debit stalls further ones.
+   Draw small limits in the simulator's `LEDGER_LOST` scenario too; a replica evicts only one limit's worth each 200 ms, so with a limit of 5 a burst can outlast the timeout.
+3. **Checkpoints while operations are evicted** (`EvictionTest.checkpointsContinueWhileTransfersAreEvicted`). Do this before step 2 is released, since that makes evictions more common. It is a change of format.
+   Take the checkpoint at the start of a pass, when every batch has absolute values, and link the batches' files. The account file can be rebuilt from them. The state hash already converges. `UndecidedHash`,
+   `Verdicts`, `StoredGraphCheck` and the commit terms of `StateHashes` must go through the batches; each term is already absolute, so none need become linear.
+4. **Archive and delete past an undecided record** (`UndecidedHistoryTest`). It is independent of eviction, which reads no history, and one waiting transfer triggers it, so it matters most in practice. Nothing is designed
+   beyond this: segments are sealed as a prefix with every outcome, a restart reads the records of its checkpoint's undecided operations, and the restorable position also needs the lost ledger's last records, which only the log has.
+   It would also end the [full disk that outlasts the stall](full-disk-outlasts-a-lost-ledger.md).
+5. Move the files' I/O off the node thread, and the positions to disk.
+
+Sums past 2^63 (`WideBoundsTest`) have a cause of their own: `Bounds` needs 128 bits.

@@ -46,6 +46,10 @@ public final class AccountQueue extends Bounds {
     @Nullable
     QueuedHolds holds;
 
+    /** The evicted entries, which precede all others. The bounds include them. */
+    @Nullable
+    EvictedSums evicted;
+
     AccountQueue(QueuePool pool, int id) {
         this.pool = pool;
         this.id = id;
@@ -55,6 +59,9 @@ public final class AccountQueue extends Bounds {
         account = newAccount;
         if (holds != null) {
             holds = null;
+        }
+        if (evicted != null) {
+            evicted = null;
         }
         unorderedCount = 0;
         sentinel.delta = balance;
@@ -100,20 +107,50 @@ public final class AccountQueue extends Bounds {
     }
 
     public boolean hasUndecidedUpdate() {
-        return tracker != null && tracker.updateCount > 0;
+        return (tracker != null && tracker.updateCount > 0) || hasEvictedBarrier();
+    }
+
+    /** Returns whether every check here follows an evicted update, or a check that has yet to read the terms. */
+    boolean hasEvictedBarrier() {
+        return evicted != null && evicted.barrierCount > 0;
+    }
+
+    long getEvictedGain() {
+        return evicted == null ? 0 : evicted.lowerBoundGain;
+    }
+
+    /** Sets the evicted entries to sums, after some of the previous ones have committed with these totals. */
+    public void replaceEvicted(EvictedSums sums, long committedAmount, long committedReservedChange) {
+        EvictedSums previous = evicted == null ? new EvictedSums() : evicted;
+        evicted = sums.entryCount == 0 ? null : sums;
+        replaceAmounts(previous.available, sums.available, committedAmount);
+        sentinel.next.delta += committedAmount;
+        addUnstoredAmount(committedAmount);
+        if (tracker != null) {
+            tracker.onEvictedReplaced(previous.available, sums.available, committedAmount);
+        }
+        getOrCreateHolds().replaceEvicted(previous.reserved, sums.reserved, committedReservedChange);
+        if (previous.barrierCount > 0) {
+            bindFirstEntries();
+        }
+        pool.markDirty(this);
+    }
+
+    /** Binds the entries through the first update, unless an evicted one precedes them. */
+    void bindFirstEntries() {
+        if (!hasEvictedBarrier()) {
+            bindEntriesAfter(sentinel);
+        }
     }
 
     /** Like {@link #evaluate(long, long, int)}, with the lower bound that a rescan would find. That may be outdated, so it settles no check. */
     public long estimateRead(long minimum, long maximum, int code) {
-        if (tracker == null
-                || !tracker.hasCursor()
-                || !tracker.hasLowerBoundGain
-                || hasUndecidedUpdate()
-                || pool.exactOnly) {
+        boolean hasRescanGain = tracker != null && tracker.hasCursor() && tracker.hasLowerBoundGain;
+        if ((!hasRescanGain && (getEvictedGain() == 0 || !isInterval())) || hasUndecidedUpdate() || pool.exactOnly) {
             return evaluate(minimum, maximum, code);
         }
-        return LegRead.evaluate(
-                getLow() + tracker.lowerBoundGain, isInterval() ? getHigh() : Long.MAX_VALUE, minimum, maximum, code);
+        long gain = hasRescanGain ? requireNonNull(tracker).lowerBoundGain : getEvictedGain();
+        return LegRead.evaluate(getLow() + gain, isInterval() ? getHigh() : Long.MAX_VALUE, minimum, maximum, code);
     }
 
     /** Evaluates a check as of the end of the queue. */
@@ -175,6 +212,12 @@ public final class AccountQueue extends Bounds {
         return decidedRead;
     }
 
+    /** Has the next drain settle the leg of resolution, whose hold had no entry here. */
+    public void settleResolution(HoldChange resolution, boolean isOpen) {
+        getOrCreateHolds().getWaitingResolutions().onHoldDecided(resolution.computePartHash(account), isOpen);
+        pool.markDirty(this);
+    }
+
     /** Appends a leg that {@link #evaluateResolution} has left unsettled. */
     public int appendResolution(long position, long amount, int rank, HoldChange resolution) {
         return append(
@@ -229,6 +272,20 @@ public final class AccountQueue extends Bounds {
         linkEntry(entry);
         pool.markDirty(this);
         return entry.id;
+    }
+
+    /** Tells no capture. */
+    void removeAllReads() {
+        for (Entry entry = sentinel.next, next; observerCount > 0; entry = next) {
+            next = entry.next;
+            BalanceObserver observer = entry.isBalanceRead ? entry.getDetail().observer : null;
+            if (observer != null && observer.isCapture()) {
+                removeRead(entry);
+            } else if (observer != null) {
+                pool.cancelRead(entry.id, observer);
+            }
+        }
+        pool.markDirty(this);
     }
 
     void removeRead(Entry entry) {
@@ -373,13 +430,20 @@ public final class AccountQueue extends Bounds {
         if (committed) {
             terms.applyUpdate(account, update.getDetail().overdraftLimit, update.getDetail().state);
         }
-        for (Entry entry = update.next; !entry.isSentinel(); entry = entry.next) {
+        bindEntriesAfter(update);
+    }
+
+    private void bindEntriesAfter(Entry previous) {
+        TermsStore terms = requireNonNull(pool.terms);
+        for (Entry entry = previous.next; !entry.isSentinel(); entry = entry.next) {
             if (entry.isBalanceRead) {
                 entry.getDetail().overdraftLimit = terms.getOverdraftLimit(account);
                 entry.getDetail().state = terms.getState(account);
             } else if (entry.isUpdate) {
-                terms.bindUpdate(account, entry.getDetail().state, entry);
-                entry.bindReservedAmount();
+                if (entry.getCode() == Entry.UNBOUND) {
+                    terms.bindUpdate(account, entry.getDetail().state, entry);
+                    entry.bindReservedAmount();
+                }
                 return;
             } else if (entry.getCode() == Entry.UNBOUND) {
                 terms.bindLeg(account, entry.minimum, entry.maximum != 0, entry);

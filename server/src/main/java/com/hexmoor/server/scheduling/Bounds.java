@@ -1,5 +1,8 @@
 package com.hexmoor.server.scheduling;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+
 /**
  * The lowest and highest balance that a set of undecided amounts allows.
  *
@@ -46,6 +49,23 @@ public class Bounds implements AvailableBounds {
         low += negativeSum;
         high += positiveSum;
         width += count;
+    }
+
+    /** Replaces the undecided amounts behind previous by those behind current, and adds committedAmount. */
+    void replaceAmounts(Bounds previous, Bounds current, long committedAmount) {
+        low += current.low - previous.low + committedAmount;
+        high += current.high - previous.high + committedAmount;
+        width += current.width - previous.width;
+    }
+
+    void encode(ByteWriter out) {
+        out.writeLong(low).writeLong(high).writeLong(width);
+    }
+
+    void decode(ByteReader in) {
+        low = in.readLong();
+        high = in.readLong();
+        width = in.readLong();
     }
 
     public void decide(long amount, boolean committed) {

@@ -63,6 +63,7 @@ public final class ChainPublisher {
         for (int index = 0; index < graph.pool.trackers.size(); index++) {
             QueueTracker tracker = graph.pool.trackers.get(index);
             if (tracker.unsettledCount > 0
+                    && tracker.queue.evicted == null
                     && tracker.queue.unorderedCount > 0
                     && legCount + tracker.queue.unorderedCount
                             <= maxNewEntryBytes.getAsLong() / QueuePool.ENTRY_BYTES) {
@@ -80,7 +81,7 @@ public final class ChainPublisher {
         AccountQueue queue = tracker.queue;
         if (tracker.unsettledCount > 0) {
             tracker.linksSinceUnsettled = 0;
-            if (!tracker.chained && queue.unorderedCount == 0) {
+            if (!tracker.chained && queue.unorderedCount == 0 && queue.evicted == null) {
                 tracker.chained = true;
                 tracker.firstUnpublished = queue.sentinel.next;
                 tracker.linkCorrection = 0;

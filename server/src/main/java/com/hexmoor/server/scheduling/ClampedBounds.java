@@ -13,6 +13,12 @@ final class ClampedBounds implements AvailableBounds {
         high = other.isInterval() ? other.getHigh() : Long.MAX_VALUE;
     }
 
+    /** Like {@link #copyFrom}, for bounds in queue, whose evicted entries may allow a higher lower bound. */
+    void copyWithGain(Bounds other, AccountQueue queue) {
+        copyFrom(other);
+        low += other.isInterval() ? queue.getEvictedGain() : 0;
+    }
+
     long getLow() {
         return low;
     }

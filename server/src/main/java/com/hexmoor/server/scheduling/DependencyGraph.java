@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +81,16 @@ public final class DependencyGraph {
         return decisions.getCount();
     }
 
-    /** Returns the positions of the undecided operations, in the order of their creation. */
+    /** Returns the positions of the undecided operations, the evicted ones included, in the order of their creation. */
     public long[] listUndecidedPositions() {
+        long[] resident = listResidentPositions();
+        return pool.evicted == null
+                ? resident
+                : LongStream.concat(pool.evicted.streamPositions(), Arrays.stream(resident))
+                        .toArray();
+    }
+
+    long[] listResidentPositions() {
         var positions = new long[getUndecidedCount()];
         for (int index = log.findOldest(), count = 0; index != NONE; index = log.findNewer(index)) {
             positions[count++] = log.getPosition(index);
@@ -96,6 +105,54 @@ public final class DependencyGraph {
                 + pool.estimateBytes();
     }
 
+    /** Returns the most heap that the operation at position takes in an {@link EvictionWindow}. */
+    long estimateOperationBytes(long position) {
+        long byteCount = OPERATION_BYTES;
+        for (Entry entry = requireNonNull(findDecision(position)).firstEntry;
+                entry != null;
+                entry = entry.nextInDecision) {
+            byteCount += QueuePool.WAITING_ENTRY_BYTES;
+        }
+        int index = log.findOperation(position);
+        for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
+            byteCount += log.getHandle(check) > 0 ? QueuePool.WAITING_ENTRY_BYTES : 2 * UNORDERED_LEG_BYTES;
+        }
+        return byteCount;
+    }
+
+    /** Returns false if an operation waits for its id check or for its hold. Those are reported only once, and so must find it in memory. */
+    public boolean isEvictable() {
+        for (Decision decision = getOldest(); decision != null; decision = getNewer(decision)) {
+            if (decision.pendingIdRank >= 0) {
+                return false;
+            }
+            for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
+                if (entry.awaitsHold()) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Removes every operation without an outcome or an effect, cancels the clients' reads, and drops those of captures. The graph must be drained. */
+    void removeAllOperations() {
+        legObservations.clear();
+        unpublishedReads.clear();
+        for (int tag : requireNonNull(pool.sums).streamTags(true).toArray()) {
+            requireNonNull(pool.sums.findQueue(tag)).removeAllReads();
+        }
+        for (Decision decision = getOldest(); decision != null; decision = getOldest()) {
+            decideLoggedChecks(decisions.findIndex(decision), false);
+            for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
+                pool.decideEntry(entry, false);
+            }
+            decision.firstEntry = null;
+            decisions.removeDecision(decision);
+        }
+        drain();
+    }
+
     /** Frees the records that a past backlog left, as far as they exceed about maxSpareBytes. The graph must be drained. */
     public void trimSpare(long maxSpareBytes) {
         decisions.trimSpare(maxSpareBytes / OPERATION_BYTES);
@@ -105,6 +162,11 @@ public final class DependencyGraph {
     /** Returns the position of {@link #getOldest}, or 0. Unlike that method, it gives the operation no {@link Decision}. */
     public long getOldestPosition() {
         return log.getPosition(log.findOldest());
+    }
+
+    /** Like {@link #getOldestPosition}, but includes the evicted operations. */
+    public long getOldestUndecidedPosition() {
+        return pool.evicted == null ? getOldestPosition() : pool.evicted.getOldestPosition();
     }
 
     /** Returns the {@link Decision#repairNanos} of the oldest operation, which must exist. */

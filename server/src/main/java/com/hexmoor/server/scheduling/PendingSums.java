@@ -110,6 +110,10 @@ public final class PendingSums extends Padded {
             queue.unorderedCount = (int) records[offset + STATE];
             queue.addSums(records[offset + DEBITS], records[offset + CREDITS], queue.unorderedCount);
             records[offset + STATE] |= (long) queue.id << 32;
+            EvictedSums evicted = pool.evicted == null ? null : pool.evicted.findSums(queue.account);
+            if (evicted != null) {
+                queue.replaceEvicted(evicted, 0, 0);
+            }
         }
         return queue;
     }

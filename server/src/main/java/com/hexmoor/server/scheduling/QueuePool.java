@@ -52,6 +52,9 @@ public final class QueuePool extends Padded {
     @Nullable
     TermsStore terms;
 
+    /** The operations that precede those of this pool's graph; nearly always null. */
+    public @Nullable EvictedOperations evicted;
+
     /** The waiting reads of captures, whose entries QUEUE_BYTES has reserved. */
     int captureReadCount;
 
@@ -74,7 +77,7 @@ public final class QueuePool extends Padded {
     }
 
     public boolean hasHoldChanges() {
-        return holdChangeCount > 0;
+        return holdChangeCount > 0 || evicted != null;
     }
 
     public int getReadQueueCount() {

@@ -84,6 +84,11 @@ final class QueueTracker {
         }
     }
 
+    void onEvictedReplaced(Bounds previous, Bounds current, long committedAmount) {
+        changedSinceRescan = true;
+        cursorBounds.replaceAmounts(previous, current, committedAmount);
+    }
+
     /** Called before entry is folded into its successor. */
     void onResolve(Entry entry, long appliedAmount) {
         if (entry.id == cursor.id) {
@@ -125,11 +130,11 @@ final class QueueTracker {
         cursorPositionAtRescan = cursorPosition;
         stalledRescanCount = stalled ? stalledRescanCount + 1 : 0;
         hasLowerBoundGain &= stalled;
-        if (!stalled || !changedSinceRescan || !visitsEntries) {
+        if (!stalled || !changedSinceRescan || !visitsEntries || queue.hasEvictedBarrier()) {
             return 0;
         }
         changedSinceRescan = false;
-        bounds.copyFrom(cursorBounds);
+        bounds.copyWithGain(cursorBounds, queue);
         int visitedCount = 0;
         for (Entry entry = cursor; !entry.isSentinel(); visitedCount++) {
             if (entry.getCode() != Entry.SETTLED) {
@@ -164,13 +169,32 @@ final class QueueTracker {
         return updateCount > 0 || hasStalledCredit;
     }
 
+    /** Returns {@link EvictedSums#lowerBoundGain} for the entries through lastPosition. The queue must have a cursor. */
+    long computeGainThrough(long lastPosition) {
+        var plain = new Bounds();
+        var clamped = new ClampedBounds();
+        plain.copyFrom(cursorBounds);
+        clamped.copyWithGain(cursorBounds, queue);
+        for (Entry entry = cursor;
+                !entry.isSentinel() && entry.position <= lastPosition;
+                entry = stepOver(entry, plain)) {
+            clamped.addConditional(
+                    entry.amount, entry.getCode() == Entry.UNBOUND ? Long.MIN_VALUE : entry.getMinimum());
+            clamped.addCommitted(entry.next.delta);
+        }
+        return plain.isInterval() && clamped.getLow() > plain.getLow()
+                ? Math.max(0, clamped.getLow() - plain.getLow())
+                : 0;
+    }
+
     void endChain() {
         chained = false;
         firstUnpublished = queue.sentinel;
     }
 
     private boolean settleCheck(Entry entry, Bounds bounds, DependencyGraph graph) {
-        return entry.getCode() == Entry.SETTLED || applyRead(entry, entry.evaluateCheck(bounds), graph);
+        return entry.getCode() == Entry.SETTLED
+                || (!queue.hasEvictedBarrier() && applyRead(entry, entry.evaluateCheck(bounds), graph));
     }
 
     /** Returns whether read settles the check of entry. */

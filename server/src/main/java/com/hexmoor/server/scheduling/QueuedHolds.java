@@ -40,6 +40,17 @@ final class QueuedHolds {
         queue.pool.holdChangeCount++;
     }
 
+    /** The reserved amount's part of {@link AccountQueue#replaceEvicted}. */
+    void replaceEvicted(Bounds previous, Bounds current, long committedChange) {
+        undecidedChanges.replaceAmounts(previous, current, 0);
+        for (Entry entry = queue.sentinel.next; !entry.isSentinel() && dependentCheckCount > 0; entry = entry.next) {
+            if (entry.reservedBounds != null) {
+                entry.reservedBounds.replaceAmounts(previous, current, committedChange);
+                entry.bindReservedAmount();
+            }
+        }
+    }
+
     /** Stores or drops the change of entry, which is still linked. */
     void decideChange(Entry entry, boolean committed) {
         HoldChange change = Objects.requireNonNull(entry.holdChange);

@@ -11,7 +11,6 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -40,7 +39,6 @@ class ForgottenOutcomesTest {
     }
 
     @Test
-    @ExpectedFailure(INDEPENDENCE_PROMISE)
     void burstDuringASlowSyncDoesNotFillTheHeapAfterACrash() {
         // The number of unsynced outcomes depends on when the last sync ends.
         for (long delaySeconds = 1; delaySeconds <= 3; delaySeconds++) {

@@ -306,7 +306,6 @@ class LostLedgerBacklogTest {
     }
 
     @Test
-    @ExpectedFailure(INPUT_PROMISE)
     void burstDuringItsPauseFitsTheSmallestHeap() {
         SimulatedMachine smallest = cluster.getMachine("ledger-usd-2");
         enlargeHeaps(List.of("ledger-usd-0", "ledger-usd-1"));

@@ -64,6 +64,7 @@ final class BackupUploader {
                 CommonCheckpoints.getIntervalPositions(runtime.getCluster().settings());
         calls = new ArchiveCalls(new StorageQueue(runtime, uploadQueue));
         engine.addBoundaryListener(intervalPositions, this::onCommonPosition);
+        engine.addEvictionListener(this::abandonCaptures);
     }
 
     /** A replica takes part only while isCurrent, so that it does not repeat the positions that it catches up on. */
@@ -80,7 +81,7 @@ final class BackupUploader {
     }
 
     private void onCommonPosition(long position) {
-        if (!isCurrent) {
+        if (!isCurrent || engine.hasEvicted()) {
             return;
         }
         List<NodeConfig> replicas = runtime.getCluster().findReplicas(context.ledger);
@@ -93,6 +94,14 @@ final class BackupUploader {
             hashAccounts(position);
         } else if (upload == null || upload.isWaiting()) {
             upload = new Upload(position, number % CHECKPOINTS_PER_SNAPSHOT == 0);
+        }
+    }
+
+    private void abandonCaptures() {
+        isHashing = false;
+        if (upload != null && !upload.isCaptured) {
+            upload.store.close();
+            upload = null;
         }
     }
 
@@ -125,6 +134,7 @@ final class BackupUploader {
         private final CheckpointStore.Writer writer;
         private final AccountVisitor encoder;
         private Step step = Step.CAPTURING;
+        private boolean isCaptured;
         private long accountHash;
         private boolean isCallingArchive;
         private long nextAttemptNanos;
@@ -137,8 +147,10 @@ final class BackupUploader {
             store = new CheckpointStore(runtime, directory);
             writer = store.startCheckpoint(true);
             encoder = writer.createVisitor();
-            engine.getReads()
-                    .captureAccounts(this, _ -> writer.commit(new byte[0], () -> step = Step.UPLOADING_CHECKPOINT));
+            engine.getReads().captureAccounts(this, _ -> {
+                isCaptured = true;
+                writer.commit(new byte[0], () -> step = Step.UPLOADING_CHECKPOINT);
+            });
         }
 
         @Override

@@ -50,7 +50,7 @@ public final class EngineHashes {
     public List<ReplicaReport.Hash> collectHashes() {
         var hashes = new ArrayList<ReplicaReport.Hash>();
         hashes.add(recorder.outcomeHash.closeRanges(inputs.getDecidedPosition()));
-        if (graph.getUndecidedCount() == 0) {
+        if (graph.getOldestUndecidedPosition() == 0) {
             hashes.add(new ReplicaReport.Hash(
                     inputs.getCursor().position(), ReplicaReport.Scope.OUTCOMES_AND_ACCOUNTS, getStateHash()));
         }
@@ -83,6 +83,9 @@ public final class EngineHashes {
     public void announceRecord(long position, long timeMillis) {
         if (commonPositions.advanceTo(timeMillis, graph)) {
             inputs.boundaries.addSingleListener(position - 1, () -> {
+                if (accounts.queues.evicted != null) {
+                    return;
+                }
                 var decided = new DecidedAccounts(position - 1, accounts, graph);
                 recorder.stateHashes.captureHash(computeHash(decided), decided, graph);
             });
@@ -120,13 +123,18 @@ public final class EngineHashes {
         return new Verdicts(graph, lastPosition);
     }
 
+    /** An eviction drops the reads of the account hash in progress. */
+    void abandonAccountHash() {
+        isHashingAccounts = false;
+    }
+
     private long getInputTerm() {
         return idIndex.getStateHash() + inputs.unhashed.getSum();
     }
 
     /** Skips the range that ends at lastPosition if the previous hash is still incomplete. */
     private void hashAccounts(long lastPosition) {
-        if (!isHashingAccounts) {
+        if (!isHashingAccounts && accounts.queues.evicted == null) {
             isHashingAccounts = true;
             long idHash = idIndex.getStateHash();
             AccountHash.capture(accounts, graph, value -> {

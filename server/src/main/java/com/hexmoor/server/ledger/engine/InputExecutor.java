@@ -66,7 +66,8 @@ final class InputExecutor {
     }
 
     long getDecidedPosition() {
-        return graph.getUndecidedCount() == 0 ? cursor.position() : graph.getOldestPosition() - 1;
+        long oldestPosition = graph.getOldestUndecidedPosition();
+        return oldestPosition == 0 ? cursor.position() : oldestPosition - 1;
     }
 
     long getLastOperationPosition() {

@@ -24,11 +24,14 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.ChainPublisher;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.EvictedOperations;
 import com.hexmoor.server.scheduling.QueuePool;
 import com.hexmoor.server.scheduling.Scheduling;
 import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +71,7 @@ public final class LedgerEngine {
 
     private final NodeRuntime runtime;
 
+    private final List<Runnable> evictionListeners = new ArrayList<>();
     private long nextTrimNanos;
 
     public LedgerEngine(NodeRuntime runtime, int ledger, Accounts accounts, History history, IdIndex idIndex) {
@@ -82,7 +86,7 @@ public final class LedgerEngine {
         graph = new DependencyGraph(accounts.queues, recorder);
         captures = new AccountCaptures(accounts, graph);
         probes = new WaitProbes(ledger, accounts, graph);
-        applier = new ResultApplier(graph, recorder);
+        applier = new ResultApplier(graph, accounts.queues, recorder);
 
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
@@ -131,7 +135,12 @@ public final class LedgerEngine {
 
     /** Returns the time from which the oldest undecided operation, which must exist, is overdue. */
     public long getOldestRepairNanos() {
-        return graph.getOldestRepairNanos();
+        return getOldestGraph().getOldestRepairNanos();
+    }
+
+    /** Returns the position of {@link #getOldestUndecided}, or 0. */
+    public long getOldestResidentPosition() {
+        return getOldestGraph().getOldestPosition();
     }
 
     /** Returns a position after which this ledger has no executed operation. */
@@ -150,7 +159,65 @@ public final class LedgerEngine {
     }
 
     public int getUndecidedCount() {
+        EvictedOperations evicted = accounts.queues.evicted;
+        return Math.toIntExact(graph.getUndecidedCount() + (evicted == null ? 0 : evicted.getCount()));
+    }
+
+    /** Returns the number of undecided operations that {@link #findUndecided} finds. The others are on disk. */
+    public int getResidentCount() {
+        EvictedOperations evicted = accounts.queues.evicted;
+        return graph.getUndecidedCount()
+                + (evicted == null ? 0 : evicted.getWindow().getUndecidedCount());
+    }
+
+    /** Returns the number of undecided operations that have not been evicted. */
+    public int getEvictableCount() {
         return graph.getUndecidedCount();
+    }
+
+    /** While this is true, the state must not be encoded, hashed for a sibling, or captured exactly. */
+    public boolean hasEvicted() {
+        return accounts.queues.evicted != null;
+    }
+
+    /**
+     * Moves all undecided operations to files in directory, if the graph {@link DependencyGraph#isEvictable}, and returns whether it did. Exact captures in progress
+     * end without their callbacks. It must be called between inputs, and blocks.
+     */
+    public boolean tryEvictUndecided(String directory, EvictedOperations.BatchLimits limits) {
+        drainGraphs();
+        if (graph.getUndecidedCount() == 0 || !graph.isEvictable()) {
+            return false;
+        }
+        EvictedOperations evicted = accounts.queues.evicted == null
+                ? new EvictedOperations(runtime, directory, accounts, recorder)
+                : accounts.queues.evicted;
+        accounts.queues.evicted = evicted;
+        evicted.evictGraph(graph, limits);
+        captures.abandonExactCaptures();
+        hashes.abandonAccountHash();
+        evictionListeners.forEach(Runnable::run);
+        return true;
+    }
+
+    public void addEvictionListener(Runnable onEvicted) {
+        evictionListeners.add(onEvicted);
+    }
+
+    /** Advances {@link EvictedOperations#doWork}, and returns a deadline. */
+    public long advanceEvicted(long nowNanos, boolean mayWrite) {
+        long deadline = accounts.queues.evicted == null
+                ? Long.MAX_VALUE
+                : accounts.queues.evicted.doWork(nowNanos, graph.getUndecidedCount(), mayWrite);
+        drainGraphs();
+        return deadline;
+    }
+
+    /** Deletes the files of the evicted operations. The engine must not be used afterwards. */
+    public void close() {
+        if (accounts.queues.evicted != null) {
+            accounts.queues.evicted.close();
+        }
     }
 
     public int getUndecidedAccountCount() {
@@ -159,7 +226,8 @@ public final class LedgerEngine {
 
     /** Returns the heap that the undecided operations take. */
     public long estimateUndecidedBytes() {
-        return graph.estimateBytes();
+        return graph.estimateBytes()
+                + (accounts.queues.evicted == null ? 0 : accounts.queues.evicted.estimateHeapBytes());
     }
 
     public long getAccountCount() {
@@ -176,17 +244,38 @@ public final class LedgerEngine {
         return publisher.getLinkCount();
     }
 
-    /** Returns the oldest undecided operation, or null. The caller must not change it. It takes the operation off the fast path. */
+    /** Returns the oldest undecided operation that is in memory, or null. The caller must not change it. It takes the operation off the fast path. */
     public @Nullable Decision getOldestUndecided() {
-        return graph.getOldest();
+        return getOldestGraph().getOldest();
     }
 
     public @Nullable Decision getNextUndecided(Decision decision) {
-        return graph.getNewer(decision);
+        DependencyGraph oldest = getOldestGraph();
+        if (oldest.equals(graph) || oldest.findDecision(decision.position) == null) {
+            return graph.getNewer(decision);
+        }
+        Decision next = oldest.getNewer(decision);
+        return next == null ? graph.getOldest() : next;
     }
 
+    /** Finds only an operation that is in memory. */
     public @Nullable Decision findUndecided(long position) {
-        return graph.findDecision(position);
+        Decision decision = graph.findDecision(position);
+        return decision != null || accounts.queues.evicted == null
+                ? decision
+                : accounts.queues.evicted.getWindow().findDecision(position);
+    }
+
+    public boolean isUndecided(long position) {
+        return graph.findDecision(position) != null
+                || (accounts.queues.evicted != null && accounts.queues.evicted.isUndecided(position));
+    }
+
+    /** See {@link EvictedOperations#visitStoredDecisions}. */
+    public void visitStoredDecisions(long[] ascendingPositions, Consumer<Decision> visitor) {
+        if (accounts.queues.evicted != null) {
+            accounts.queues.evicted.visitStoredDecisions(ascendingPositions, visitor);
+        }
     }
 
     /** Returns the sum of all opening balances. */
@@ -256,11 +345,17 @@ public final class LedgerEngine {
     /** Applies other replicas' reads and outcomes. */
     public void applyResults(ByteReader results) {
         inputs.applyResults(results);
+        if (hasEvicted()) {
+            drainGraphs();
+        }
     }
 
     /** Makes the next publication repeat the reads and chains of all undecided operations. */
     public void restartPublication() {
         publisher.restart();
+        if (accounts.queues.evicted != null) {
+            accounts.queues.evicted.getWindowPublisher().restart();
+        }
     }
 
     /** See {@link ChainPublisher#setMaxNewEntryBytes}. */
@@ -270,11 +365,18 @@ public final class LedgerEngine {
 
     /** Returns the outcomes, reads and chain links that are new. The caller clears the stream once it has sent them. */
     public ResultStream collectPublication(boolean hasSubscribers) {
-        publisher.publishReads(ledger, recorder.results);
-        if (hasSubscribers && accounts.scheduling == Scheduling.DEFERRED) {
-            publisher.publishChains(recorder.results);
+        if (accounts.queues.evicted != null) {
+            publishGraph(accounts.queues.evicted.getWindowPublisher(), hasSubscribers);
         }
+        publishGraph(publisher, hasSubscribers);
         return recorder.results;
+    }
+
+    private void publishGraph(ChainPublisher source, boolean hasSubscribers) {
+        source.publishReads(ledger, recorder.results);
+        if (hasSubscribers && accounts.scheduling == Scheduling.DEFERRED) {
+            source.publishChains(recorder.results);
+        }
     }
 
     /**
@@ -305,5 +407,23 @@ public final class LedgerEngine {
     /** Records the cursor in the history, where input without operations has advanced it. */
     public void markCursor() {
         inputs.markCursor();
+    }
+
+    /** Returns the graph that has the oldest operation in memory. */
+    private DependencyGraph getOldestGraph() {
+        EvictedOperations evicted = accounts.queues.evicted;
+        return evicted == null || evicted.getWindow().getUndecidedCount() == 0 ? graph : evicted.getWindow();
+    }
+
+    private void drainGraphs() {
+        EvictedOperations evicted = accounts.queues.evicted;
+        if (evicted != null) {
+            evicted.drainWindow();
+            if (evicted.getCount() == 0) {
+                evicted.close();
+                accounts.queues.evicted = null;
+            }
+        }
+        graph.drain();
     }
 }

@@ -234,6 +234,11 @@ public final class HeapBudget {
             return Math.max(256 << 10, getOwnBytes(HOLD_PERCENT));
         }
 
+        /** Returns the heap for loaded evicted operations. It is half of what {@link #checkGraphFull} always allows. */
+        long getMaxWindowBytes() {
+            return (long) (maxGraphBytes * fraction / 8);
+        }
+
         long getMaxUnwrittenBytes() {
 
             return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 128 << 10, 256 << 20);

@@ -50,6 +50,7 @@ public final class InputRunner {
     private final IdIndex idIndex;
     private final SliceIdSearch idSearch;
     private final BalanceReader balances;
+    private final Evictor evictor;
     private final HistoryPrefetcher prefetcher;
     /** What a byte of history counts in a turn. It is larger for quieter ledgers, so that all advance at one rate. */
     private final double historyByteCost;
@@ -86,7 +87,9 @@ public final class InputRunner {
             IdIndex idIndex,
             HeapBudget.Share memory,
             OutcomeCheck storedOutcomeCheck,
-            long repairDelayNanos) {
+            long repairDelayNanos,
+            String evictionDirectory) {
+        evictor = new Evictor(runtime, ledger, engine, memory, evictionDirectory);
         this.engine = engine;
         this.inbox = inbox;
         this.history = history;
@@ -133,7 +136,8 @@ public final class InputRunner {
             // The engine drains its results first, because their outcomes narrow the bounds that the next input sees.
             engine.doWork(nowNanos);
         }
-        long deadline = Math.min(executeInput(nowNanos, diskFull), engine.doWork(nowNanos));
+        long deadline = Math.min(executeInput(nowNanos, diskFull), evictor.doWork(nowNanos, isAboveCap(), diskFull));
+        deadline = Math.min(deadline, engine.doWork(nowNanos));
         balances.doWork();
         memory.setGraphBytes(estimateOperationBytes());
         if (engine.getUndecidedCount() == 0 || engine.getDecidedPosition() != decidedPosition) {
@@ -172,6 +176,7 @@ public final class InputRunner {
         var saturatedAccounts = new ArrayList<Long>();
         int stalledCheckCount = engine.getWaitProbes().findSaturatedAccounts(maxUnsettledPerAccount, saturatedAccounts);
         boolean saturated = memory.isSaturated()
+                || engine.hasEvicted()
                 || stalledCheckCount >= MAX_STALLED_CHECKS
                 || (memory.isStalled() && getCountRatio() >= 0.5);
         memory.setAccountCount(engine.getAccountCount());
@@ -319,7 +324,7 @@ public final class InputRunner {
     /** Returns the undecided operations or their accounts, whichever are nearer to their limit, as a share of that limit. */
     private double getCountRatio() {
         return Math.max(
-                (double) engine.getUndecidedCount() / maxUndecidedCount,
+                (double) engine.getEvictableCount() / maxUndecidedCount,
                 (double) engine.getUndecidedAccountCount() / maxUndecidedAccountCount);
     }
 

@@ -141,6 +141,9 @@ public final class Checkpointer {
 
     /** Must be called between inputs, and not while the replica replays its own history. */
     long doWork(long nowNanos) {
+        if (attempt == null && engine.hasEvicted()) {
+            return Long.MAX_VALUE;
+        }
         boolean isBusy = engine.getDecidedCount() - checkpointedDecidedCount >= BUSY_OPERATION_COUNT;
         boolean needsCertification = !isCheckpointCertified && isCertifying;
         if (attempt == null && (store.isDamaged() || needsCertification)) {

@@ -172,7 +172,8 @@ public final class Replica implements ReplicaView {
                 idIndex,
                 memory,
                 directory.hasUnverifiedOutcomes() ? outcomeCheck : OutcomeCheck.ACCEPT_ALL,
-                OutcomeRepair.DELAY_NANOS);
+                OutcomeRepair.DELAY_NANOS,
+                directory.getDirectory(ReplicaPart.EVICTED));
         branchCheck = new BranchCheck(
                 runtime,
                 ledger,
@@ -329,6 +330,7 @@ public final class Replica implements ReplicaView {
             archiver.close();
         }
         snapshotServer.close();
+        engine.close();
         history.close();
         idIndex.close();
         checkpoints.close();
@@ -356,7 +358,7 @@ public final class Replica implements ReplicaView {
 
     @Override
     public boolean isUndecided(long position) {
-        return engine.findUndecided(position) != null;
+        return engine.isUndecided(position);
     }
 
     @Override

@@ -64,6 +64,10 @@ record ReplicaProblems(
         } else if (replica.maintenance.getDamagedSegmentCount() > 0) {
             problems.add(code + " serves, and is fetching intact copies of "
                     + replica.maintenance.getDamagedSegmentCount() + " damaged segments");
+        } else if (replica.engine.hasEvicted()) {
+            problems.add(
+                    "%s has %d undecided operations, more than fit its heap, and takes no checkpoint until those on disk are decided; the oldest is at position %d"
+                            .formatted(code, replica.engine.getUndecidedCount(), replica.getDecidedPosition() + 1));
         } else if (oldest != null && nowNanos > oldest.repairNanos + OutcomeRepair.DELAY_NANOS) {
             List<String> ledgers = IntStream.range(0, oldest.getParticipantCount())
                     .map(oldest::getParticipant)

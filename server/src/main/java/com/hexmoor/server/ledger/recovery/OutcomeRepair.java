@@ -127,13 +127,13 @@ public final class OutcomeRepair {
     }
 
     public long doWork(long nowNanos) {
-        if (engine.getUndecidedCount() == 0) {
+        if (engine.getResidentCount() == 0) {
             stage = Stage.AWAITING_RELAY;
             verdicts.clearVotes();
             return Long.MAX_VALUE;
         }
         long repairNanos = engine.getOldestRepairNanos();
-        if (engine.getDecidedPosition() + 1 != oldestPosition) {
+        if (engine.getOldestResidentPosition() != oldestPosition) {
             awaitRelay(repairNanos, nowNanos);
         }
         repairedOldest = false;
@@ -159,8 +159,7 @@ public final class OutcomeRepair {
             }
         }
         repairedOldest |= engine.getDecidedPosition() > decidedBefore;
-        long maxBackoffNanos =
-                Math.min(MAX_BACKOFF_NANOS, engine.getUndecidedCount() * MAX_BACKOFF_NANOS_PER_OPERATION);
+        long maxBackoffNanos = Math.min(MAX_BACKOFF_NANOS, engine.getResidentCount() * MAX_BACKOFF_NANOS_PER_OPERATION);
         backoffEndNanos =
                 Math.max(backoffEndNanos, nowNanos + Math.min(BACKOFF_LATENCY_FACTOR * latencyNanos, maxBackoffNanos));
     }
@@ -180,7 +179,7 @@ public final class OutcomeRepair {
 
     private void awaitRelay(long repairNanos, long nowNanos) {
         stage = Stage.AWAITING_RELAY;
-        oldestPosition = engine.getDecidedPosition() + 1;
+        oldestPosition = engine.getOldestResidentPosition();
         oldestSinceNanos = nowNanos;
         intervalNanos = 0;
         followUpIntervalNanos = MAX_INTERVAL_NANOS;
@@ -191,7 +190,7 @@ public final class OutcomeRepair {
     }
 
     private void startRound(long nowNanos) {
-        boolean isOutage = oldestSinceNanos + RECENT_NANOS < nowNanos && engine.getUndecidedCount() > OLDEST_COUNT;
+        boolean isOutage = oldestSinceNanos + RECENT_NANOS < nowNanos && engine.getResidentCount() > OLDEST_COUNT;
         stage = switch (stage) {
             case AWAITING_RELAY -> Stage.ASKING_SIBLINGS;
             case ASKING_SIBLINGS ->
@@ -225,7 +224,7 @@ public final class OutcomeRepair {
 
     /** A round costs time in proportion to its size, here and on every replica asked; this keeps that share small. */
     private long getMinInterval() {
-        return Math.max(MIN_INTERVAL_NANOS, engine.getUndecidedCount() * 20_000L);
+        return Math.max(MIN_INTERVAL_NANOS, engine.getResidentCount() * 20_000L);
     }
 
     private void requestOutcomes(long nowNanos) {

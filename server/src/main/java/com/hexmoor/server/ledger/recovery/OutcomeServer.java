@@ -33,6 +33,7 @@ public final class OutcomeServer {
     private final LedgerEngine engine;
     private final History history;
     private final long maxQueuedBytes;
+    private final ByteWriter ownReads = new ByteWriter();
     private int lookupCount;
     private int archivedLookupCount;
     private int archivedRepeatCount;
@@ -56,7 +57,7 @@ public final class OutcomeServer {
         }
         FetchOutcomes request = SchemaMessages.parseBody(FetchOutcomes.parser(), message);
         var reply = new PendingReply(link, request.getReplyLedger(), request.getSendNanos());
-        var ownReads = new ByteWriter();
+        var storedPositions = new LongArrayList();
         var decidedPositions = new LongArrayList();
         var archivedPositions = new LongArrayList();
         long localPosition = history.getLocalPosition();
@@ -66,16 +67,15 @@ public final class OutcomeServer {
             }
             Decision decision = engine.findUndecided(position);
             if (decision != null) {
-                decision.writeOwnReads(ownReads.clear());
-                reply.results.addReads(position, ledger, ownReads.getArray(), 0, ownReads.getLength());
-                if (reply.results.getByteCount() >= reply.splitBytes) {
-                    reply.sendResults();
-                }
+                reply.addOwnReads(decision);
+            } else if (engine.isUndecided(position)) {
+                storedPositions.addLong(position);
             } else if (position <= engine.getCursor().position()
                     && !(position <= localPosition && reply.tryAddRetainedOutcome(position))) {
                 (position <= localPosition ? archivedPositions : decidedPositions).addLong(position);
             }
         }
+        engine.visitStoredDecisions(storedPositions.toLongArray(), reply::addOwnReads);
         if (!archivedPositions.isEmpty() && archivedLookupCount < MAX_LOOKUP_COUNT) {
             archivedLookupCount++;
             new PendingReply(link, reply.replyLedger, reply.sendNanos)
@@ -101,6 +101,14 @@ public final class OutcomeServer {
             this.replyLedger = replyLedger;
             this.sendNanos = sendNanos;
             splitBytes = OutcomeRequests.getSplitBytes(link.getMaxMessageBytes());
+        }
+
+        void addOwnReads(Decision decision) {
+            decision.writeOwnReads(ownReads.clear());
+            results.addReads(decision.position, ledger, ownReads.getArray(), 0, ownReads.getLength());
+            if (results.getByteCount() >= splitBytes) {
+                sendResults();
+            }
         }
 
         void sendOutcomes(long[] positions, int startIndex, Runnable onDone) {

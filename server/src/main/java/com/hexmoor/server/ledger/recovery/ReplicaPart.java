@@ -11,7 +11,9 @@ public enum ReplicaPart {
     IDS,
     CHECKPOINTS,
     /** A common checkpoint on its way to the archive. */
-    UPLOADS;
+    UPLOADS,
+    /** Undecided operations that do not fit the heap. Each start deletes them. */
+    EVICTED;
 
     /** Reads the whole copy of a file of this store, and throws CorruptDataException if it is damaged. */
     public void verifyFile(DiskFile file, String path, boolean isCanonical) {

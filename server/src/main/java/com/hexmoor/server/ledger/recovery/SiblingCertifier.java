@@ -98,7 +98,7 @@ public final class SiblingCertifier implements Certifier {
         if (failure != null) {
             throw failure;
         }
-        if (state == null) {
+        if (state == null || engine.hasEvicted()) {
             return Long.MAX_VALUE;
         }
         if (nowNanos >= nextPollNanos) {
@@ -145,6 +145,7 @@ public final class SiblingCertifier implements Certifier {
                         .filter(hash ->
                                 hasSameInput && hash == engine.getHashes().computeDecidedHash()));
         if (matchedHash.isPresent()
+                && !engine.hasEvicted()
                 && request.getVerdictHash() == engine.getHashes().hashUndecided(request.getPosition())) {
             link.send(SchemaMessages.encodeMessage(
                     ledger,

@@ -16,6 +16,8 @@ import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.Decision;
+import com.hexmoor.server.scheduling.EvictedOperations;
 import com.hexmoor.server.scheduling.HoldChange;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.Rank;
@@ -66,8 +68,8 @@ class HoldExecutionTest {
         for (long position = 2 * ACCOUNT_COUNT; seed % 2 == 0 && position < log.steps.size(); position += 37) {
             stalledPositions.add(position);
         }
-        var first = new Replica(log, new SplittableRandom(seed), stalledPositions, true);
-        var second = new Replica(log, new SplittableRandom(~seed), stalledPositions, false);
+        var first = new Replica(log, new SplittableRandom(seed), stalledPositions, Mode.RESTARTS);
+        var second = new Replica(log, new SplittableRandom(~seed), stalledPositions, Mode.READS);
 
         // Both have got the same results, at other times. Bounds that wrap around 2^63 can settle a check on only one.
         if (log.unit == 1) {
@@ -87,6 +89,34 @@ class HoldExecutionTest {
                 .isEqualTo(second.engine.getHashes().getStateHash());
         first.checkFinalState();
         second.checkFinalState();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyTimeOfEvictionGivesTheSerialResults(int seed) {
+        var log = new Log(seed);
+        Set<Long> stalledPositions = new HashSet<>();
+        for (long position = 2 * ACCOUNT_COUNT; position < log.steps.size(); position += 5 + seed % 40) {
+            stalledPositions.add(position);
+        }
+        var evicting = new Replica(log, new SplittableRandom(seed), stalledPositions, Mode.EVICTIONS);
+        var resident = new Replica(log, new SplittableRandom(~seed), stalledPositions, Mode.READS);
+
+        evicting.finishPasses();
+        // Bounds that wrap around 2^63 can settle a check on only one. A resolution that differs from its evicted hold
+        // waits for it.
+        if (log.unit == 1 && seed < FIRST_UNOPENED_SEED) {
+            assertThat(evicting.engine.getReads().listUndecidedPositions())
+                    .isEqualTo(resident.engine.getReads().listUndecidedPositions());
+            assertThat(evicting.engine.getHashes().computeDecidedHash())
+                    .isEqualTo(resident.engine.getHashes().computeDecidedHash());
+        }
+
+        evicting.decideAll();
+        resident.decideAll();
+        evicting.checkFinalState();
+        assertThat(evicting.engine.getHashes().getStateHash())
+                .isEqualTo(resident.engine.getHashes().getStateHash());
     }
 
     @Test
@@ -133,7 +163,7 @@ class HoldExecutionTest {
     @Test
     void resolutionFromBeforeClusterVersion5ReplaysUnchecked() {
         var log = new Log(1);
-        var replica = new Replica(log, new SplittableRandom(1), Set.of(), false);
+        var replica = new Replica(log, new SplittableRandom(1), Set.of(), Mode.READS);
         var payload = new ByteWriter();
         Operation transfer =
                 new Operation().resetTransfer(1, 1).addLeg(0, 0, -1).addLeg(0, 1, 1);
@@ -308,6 +338,13 @@ class HoldExecutionTest {
         }
     }
 
+    /** What a replica does between slices. A restart or an eviction would drop balance reads. */
+    private enum Mode {
+        READS,
+        RESTARTS,
+        EVICTIONS
+    }
+
     /** Executes a log, and delivers ledger 1's results except those of stalledPositions. */
     private static final class Replica {
         LedgerEngine engine;
@@ -324,8 +361,7 @@ class HoldExecutionTest {
         private int waitingReadCount;
         private long nowNanos;
 
-        /** A replica that restarts takes no balance reads, which a restart would drop. */
-        Replica(Log log, SplittableRandom random, Set<Long> stalled, boolean restarts) {
+        Replica(Log log, SplittableRandom random, Set<Long> stalled, Mode mode) {
             this.log = log;
             this.random = random;
             engine = harness.engine;
@@ -341,8 +377,17 @@ class HoldExecutionTest {
                         undeliveredPositions,
                         random.nextInt(4) == 0 ? undeliveredPositions.size() : random.nextInt(3),
                         false);
-                if (!restarts) {
+                if (mode == Mode.READS) {
                     readAccounts(end);
+                } else if (mode == Mode.EVICTIONS) {
+                    if (random.nextInt(4) == 0) {
+                        engine.tryEvictUndecided(
+                                "evicted", new EvictedOperations.BatchLimits(1 << 20, random.nextInt(1, 20)));
+                    }
+
+                    for (int round = random.nextInt(-2, 3); round > 0; round--) {
+                        advancePass();
+                    }
                 } else if (random.nextInt(4) == 0) {
                     restartFromCheckpoint();
                 }
@@ -353,9 +398,18 @@ class HoldExecutionTest {
             }
         }
 
+        void finishPasses() {
+            for (int round = 0; round < 300; round++) {
+                advancePass();
+            }
+        }
+
         void decideAll() {
             executeSlice(log.steps.size(), log.steps.size());
             deliverResults(stalledPositions, stalledPositions.size(), true);
+            for (int round = 0; round < 2000 && engine.getUndecidedCount() > 0; round++) {
+                advancePass();
+            }
             for (int round = 0; round < 10; round++) {
                 advanceTime();
             }
@@ -436,6 +490,21 @@ class HoldExecutionTest {
             engine.applyResults(new ByteReader(bytes.toByteArray()));
             advanceTime();
             assertThat(accounts.getImbalance()).isZero();
+        }
+
+        /** Lets the window time out, and delivers the results of its operations that are not stalled again. */
+        private void advancePass() {
+            nowNanos += random.nextBoolean() ? 60_000_000_000L : 0;
+            engine.advanceEvicted(nowNanos, true);
+            var positions = new ArrayList<Long>();
+            for (Decision decision = engine.getOldestUndecided();
+                    decision != null;
+                    decision = engine.getNextUndecided(decision)) {
+                if (decision.getParticipantCount() > 0 && !stalledPositions.contains(decision.position)) {
+                    positions.add(decision.position);
+                }
+            }
+            deliverResults(positions, positions.size(), stalledPositions.isEmpty() && random.nextBoolean());
         }
 
         private static ByteWriter encodeRemoteReads(Operation operation) {

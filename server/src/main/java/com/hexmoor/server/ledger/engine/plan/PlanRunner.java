@@ -75,7 +75,8 @@ public final class PlanRunner extends Padded {
                             plan.checks, plan.getCheckStart(operation), plan.getCheckStart(ordinaryLimit));
                 }
             }
-            if (operation < ordinaryLimit) {
+            // The ordinary path does not see evicted entries.
+            if (operation < ordinaryLimit && accounts.queues.evicted == null) {
                 operation = runOrdinaryOperations(plan, operation, ordinaryLimit);
             }
             if (operation < plan.operationCount) {

@@ -8,6 +8,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.LegRead;
+import com.hexmoor.server.scheduling.QueuePool;
 
 /** Adds what was found elsewhere to the undecided operations: other replicas' reads and outcomes, and id checks. */
 public final class ResultApplier implements ResultStream.Handler, IdCheckListener {
@@ -19,6 +20,7 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
     private static final byte[] NO_BYTES = {};
 
     private final DependencyGraph graph;
+    private final QueuePool queues;
     private final OutcomeRecorder recorder;
 
     // The positions whose records addResults applies, and whether it has met a later one.
@@ -34,8 +36,9 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
     private int bufferedCount;
     private byte[] recordBytes = NO_BYTES;
 
-    public ResultApplier(DependencyGraph graph, OutcomeRecorder recorder) {
+    public ResultApplier(DependencyGraph graph, QueuePool queues, OutcomeRecorder recorder) {
         this.graph = graph;
+        this.queues = queues;
         this.recorder = recorder;
     }
 
@@ -157,16 +160,21 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
         if (outcome != READS && tightestRead >= 0 && graph.decidePassedOperation(position, passedOutcome)) {
             return;
         }
+        DependencyGraph target = graph;
         Decision decision = graph.findDecision(position);
+        if (decision == null && queues.evicted != null) {
+            target = queues.evicted.getWindow();
+            decision = queues.evicted.findForResult(position);
+        }
         if (decision == null) {
             return;
         }
         if (outcome == READS) {
-            graph.addRemoteReads(decision, recordBytes, (int) (tightestRead >>> Integer.SIZE), (int) tightestRead);
+            target.addRemoteReads(decision, recordBytes, (int) (tightestRead >>> Integer.SIZE), (int) tightestRead);
         } else if (outcome == Outcome.UNDECIDED) {
-            graph.addRemainingReads(decision, tightestRead);
+            target.addRemainingReads(decision, tightestRead);
         } else {
-            graph.addOutcome(decision, outcome);
+            target.addOutcome(decision, outcome);
         }
     }
 }

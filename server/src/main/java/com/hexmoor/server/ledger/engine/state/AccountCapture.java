@@ -23,6 +23,7 @@ public final class AccountCapture extends UndecidedAccounts {
 
     private boolean scanned;
     private boolean isDecided;
+    private boolean isAbandoned;
 
     AccountCapture(Accounts accounts, DependencyGraph graph, AccountVisitor visitor, Runnable onCaptured) {
         super(accounts, graph);
@@ -49,12 +50,20 @@ public final class AccountCapture extends UndecidedAccounts {
         isDecided = true;
     }
 
+    /** The scan continues without the visitor, because the table must finish it. */
+    void abandon() {
+        isAbandoned = true;
+    }
+
     boolean isScanning() {
         return !scanned;
     }
 
     /** Returns whether the capture has completed. */
     boolean advance() {
+        if (isAbandoned) {
+            return scanned || scan.advance(STEP_SLOTS);
+        }
         if (!scanned && !visitor.isBacklogged() && scan.advance(STEP_SLOTS)) {
             scanned = true;
         }
@@ -74,7 +83,7 @@ public final class AccountCapture extends UndecidedAccounts {
     private void onScannedAccount(AccountRecord account) {
         if (Arrays.binarySearch(numbers, account.number()) >= 0) {
             account.encode(scannedAccounts);
-        } else if (!isQueued(account.number())) {
+        } else if (!isAbandoned && !isQueued(account.number())) {
             visitor.visitAccount(account);
         }
     }

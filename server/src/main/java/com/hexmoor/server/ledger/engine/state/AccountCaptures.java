@@ -42,6 +42,11 @@ public final class AccountCaptures {
         AccountHash.capture(accounts, graph, hash -> completedHashCallbacks.add(() -> onCaptured.accept(hash)));
     }
 
+    /** An eviction drops the reads that exact captures wait for, so those end without a callback. */
+    public void abandonExactCaptures() {
+        captures.forEach(AccountCapture::abandon);
+    }
+
     /** Returns a deadline. */
     public long doWork(long nowNanos) {
         while (!completedHashCallbacks.isEmpty()) {

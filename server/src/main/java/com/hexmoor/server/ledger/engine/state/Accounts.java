@@ -5,11 +5,14 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.files.SipHash;
 import com.hexmoor.server.ledger.accounts.AccountTable;
+import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.scheduling.AccountQueue;
 import com.hexmoor.server.scheduling.BalanceObserver;
 import com.hexmoor.server.scheduling.Entry;
+import com.hexmoor.server.scheduling.EvictedOperations;
+import com.hexmoor.server.scheduling.EvictedSums;
 import com.hexmoor.server.scheduling.HoldChange;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.PendingSums;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An account's tag in the table names its {@link PendingSums}, which says what its balance in the table means. Its limit
  * and state stay in the table, as {@link TermsStore} describes.
  */
-public final class Accounts extends Padded implements QueuePool.Owner, PendingSums.Store, TermsStore {
+public final class Accounts extends Padded implements QueuePool.Owner, PendingSums.Store, EvictedOperations.Store {
     public final AccountTable table;
     public final QueuePool queues;
     public final OpenHolds openHolds = new OpenHolds();
@@ -186,6 +189,8 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         long slot = table.find(account);
         if (slot < 0) {
             observer.onBalance(itemId, AccountRecord.createNotFound(account));
+        } else if (hasEvictedEntries(account)) {
+            observer.onBalance(itemId, new AccountRecord(account, 0, 0, ResultStream.STATE_RETRY));
         } else if (getTag(account, slot) == 0) {
             observer.onBalance(itemId, table.readAccount(slot));
         } else {
@@ -221,6 +226,17 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     @Override
     public void addToBalance(long slot, long amount) {
         table.addToBalance(slot, amount);
+    }
+
+    @Override
+    public void updateEvicted(long account, EvictedSums evicted, long committedAmount, long committedReservedChange) {
+        long slot = table.find(account);
+        AccountQueue queue = sums.findQueue(getTag(account, slot));
+        if (queue == null) {
+            table.addToBalance(slot, committedAmount);
+        } else {
+            queue.replaceEvicted(evicted, committedAmount, committedReservedChange);
+        }
     }
 
     @Override
@@ -298,13 +314,27 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         if (stored != null && !checks.isIdPending(check)) {
             return decidedRead;
         }
+        if (stored == null && queues.evicted != null && queues.evicted.isUndecided(resolution.holdPosition())) {
+            decidedRead = LegRead.UNSETTLED;
+            queues.evicted.awaitOutcome(resolution.holdPosition(), () -> settleResolution(account, resolution));
+        }
         AccountQueue queue = sums.findQueue(getTag(account, checks.slots[check]));
         return queue == null ? decidedRead : queue.evaluateResolution(resolution, decidedRead);
     }
 
+    /** Settles the leg of resolution, if it still waits, once its evicted hold is decided. */
+    private void settleResolution(long account, HoldChange resolution) {
+        AccountQueue queue = sums.findQueue(getTag(account, table.find(account)));
+        HoldChange stored = openHolds.findChange(account, resolution.holdPosition());
+        if (queue != null) {
+            queue.settleResolution(
+                    resolution, stored != null && stored.computeHash(account) == -resolution.computeHash(account));
+        }
+    }
+
     private long evaluateRule(PlanChecks checks, int check) {
         long slot = checks.slots[check];
-        int tag = getTag(checks.accounts[check], slot);
+        int tag = loadTag(checks.accounts[check], slot);
         ReservedBounds reserved = findReservedBounds(checks, check, sums.findQueue(tag));
         if (reserved == null) {
             return sums.evaluate(tag, table.getBalance(slot), rule.minimum, rule.maximum, rule.code);
@@ -386,6 +416,18 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
 
     int getTag(long account, long slot) {
         return sums.resolveTag(table.getTag(slot), account);
+    }
+
+    /** Like {@link #getTag}, for a check. An account with evicted entries gets a queue for their bounds, which the next drain releases if it is empty. */
+    int loadTag(long account, long slot) {
+        if (queues.evicted != null && sums.findQueue(getTag(account, slot)) == null && hasEvictedEntries(account)) {
+            getOrCreateQueue(account, slot);
+        }
+        return getTag(account, slot);
+    }
+
+    boolean hasEvictedEntries(long account) {
+        return queues.evicted != null && queues.evicted.findSums(account) != null;
     }
 
     /** The caller stores the tag. */

@@ -191,13 +191,16 @@ public final class WaitPredictor {
     /** Returns the slot of account if it is on this ledger and may have stalled operations, or else -1. */
     private long findUndecidedSlot(int accountLedger, long account) {
         long slot = accountLedger == ledger ? accounts.table.find(account) : -1;
-        return slot >= 0 && (stalledAccounts == null || stalledAccounts.mayBeStalled(accounts.getTag(account, slot)))
+        return slot >= 0
+                        && (stalledAccounts == null
+                                || stalledAccounts.mayBeStalled(accounts.getTag(account, slot))
+                                || accounts.hasEvictedEntries(account))
                 ? slot
                 : -1;
     }
 
     private boolean mayWait(long account, long slot, BalanceCheck check) {
-        int tag = accounts.getTag(account, slot);
+        int tag = accounts.loadTag(account, slot);
         AccountQueue queue = accounts.sums.findQueue(tag);
         if (check.minimum > check.maximum) {
             // The account's state fails the check, unless an undecided update changes it.

@@ -1,0 +1,179 @@
+package com.hexmoor.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** EUR has no running copy, and more transfers wait on USD than its replicas may keep in memory. Each funds the next. */
+class EvictionTest {
+
+    private static final int EUR = 1;
+    private static final int GBP = 2;
+    private static final int MAX_UNDECIDED_COUNT = 40;
+    private static final int CHAIN_LENGTH = 100;
+    private static final long MAKER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+    private static final long FIRST_CUSTOMER = 5_000_000;
+    private static final String CHECKPOINT_PROMISE = "waiting work stops no checkpoint";
+
+    private final DamageCluster cluster = new DamageCluster(
+            new Topology(List.of("USD", "EUR", "GBP"), 3, 1, 0, 0),
+            Map.of("max_undecided_operations", "" + MAX_UNDECIDED_COUNT, "log_lagging_bytes", "10000000"));
+    private long nextId = 1L << 40;
+
+    @BeforeEach
+    void openCustomers() {
+        submitOperations(LongStream.rangeClosed(0, CHAIN_LENGTH)
+                .<LedgerOperation>mapToObj(index -> new AccountOpening("USD", FIRST_CUSTOMER + index, 0, 0))
+                .toList());
+        cluster.runFor(2);
+        listCopies(EUR).forEach(SimulatedMachine::pause);
+    }
+
+    @Test
+    void independentTransfersCommitAndTheEvictedOnesCompleteLater() {
+        List<SimulatedClient.Call> waitingCalls = submitChain();
+        requireEviction();
+
+        cluster.commitIndependentTransfers("USD", 200);
+
+        assertThat(waitingCalls).noneMatch(SimulatedClient.Call::isFinished);
+        requireRecovery(waitingCalls);
+    }
+
+    @Test
+    void replicasThatCrashEvictAgain() {
+        List<SimulatedClient.Call> waitingCalls = submitChain();
+        requireEviction();
+
+        cluster.replicas.forEach(replica -> cluster.restartMachine(replica, _ -> {}));
+        cluster.runFor(10);
+        cluster.commitIndependentTransfers("USD", 200);
+
+        requireRecovery(waitingCalls);
+    }
+
+    @Test
+    void transfersThatAreEvictedInAnotherOutageDoNotWaitForTheLostLedger() {
+        List<SimulatedClient.Call> waitingCalls = submitChain();
+
+        listCopies(GBP).forEach(SimulatedMachine::pause);
+        List<SimulatedClient.Call> laterCalls = submitOperations(LongStream.range(0, MAX_UNDECIDED_COUNT)
+                .mapToObj(_ -> createExchange("GBP", MAKER + 1))
+                .toList());
+        cluster.runFor(5);
+        assertThat(cluster.replicas)
+                .allMatch(replica -> countWaiting(replica) == 1 + CHAIN_LENGTH + MAX_UNDECIDED_COUNT
+                        && !listFiles(replica, "/evicted-").isEmpty());
+
+        listCopies(GBP).forEach(SimulatedMachine::resume);
+        cluster.waitUntil(
+                "only the chain waits",
+                () -> cluster.replicas.stream().allMatch(replica -> countWaiting(replica) == 1 + CHAIN_LENGTH));
+
+        waitingCalls.addAll(laterCalls);
+        requireRecovery(waitingCalls);
+    }
+
+    @Test
+    void damagedFileOfEvictedOperationsRebuildsItsReplica() {
+        List<SimulatedClient.Call> waitingCalls = submitChain();
+        requireEviction();
+        SimulatedMachine damaged = cluster.replicas.getFirst();
+
+        listFiles(damaged, "/evicted-").forEach(path -> {
+            try (var file = damaged.getDisk().open(path)) {
+                file.write(0, new byte[(int) file.getSize()], 0, (int) file.getSize());
+            }
+        });
+
+        requireRecovery(waitingCalls);
+        assertThat(cluster.findEvents(damaged, "replica_rebuilding")).isNotEmpty();
+    }
+
+    @Test
+    void checkpointsContinueWhileWaitingTransfersFitTheHeap() {
+        submitOperations(List.of(createExchange("EUR", FIRST_CUSTOMER)));
+        requireNewCheckpoint();
+    }
+
+    @Test
+    @ExpectedFailure(CHECKPOINT_PROMISE)
+    void checkpointsContinueWhileTransfersAreEvicted() {
+        submitChain();
+        requireEviction();
+        requireNewCheckpoint();
+    }
+
+    private List<SimulatedClient.Call> submitChain() {
+        var transfers = new ArrayList<>(List.of(createExchange("EUR", FIRST_CUSTOMER)));
+        LongStream.range(FIRST_CUSTOMER, FIRST_CUSTOMER + CHAIN_LENGTH)
+                .forEach(payer -> transfers.add(Transfer.of(TransferId.of(nextId++), "USD", payer, payer + 1, 1)));
+        return new ArrayList<>(submitOperations(transfers));
+    }
+
+    private LedgerOperation createExchange(String sourceLedger, long usdPayee) {
+        return Transfer.of(
+                TransferId.of(nextId++),
+                new Leg(sourceLedger, MAKER + 1, -1),
+                new Leg(sourceLedger, MAKER, 1),
+                new Leg("USD", MAKER, -1),
+                new Leg("USD", usdPayee, 1));
+    }
+
+    private List<SimulatedClient.Call> submitOperations(List<LedgerOperation> operations) {
+        return cluster.started.workload.submitOperations(cluster.started.workload.getAdmin(), operations);
+    }
+
+    private void requireEviction() {
+        cluster.runFor(5);
+        assertThat(cluster.replicas)
+                .allMatch(replica -> countWaiting(replica) == 1 + CHAIN_LENGTH
+                        && !listFiles(replica, "/evicted-").isEmpty());
+    }
+
+    private void requireNewCheckpoint() {
+        cluster.runFor(5);
+        List<String> earlierFiles = listFiles(cluster.replicas.getFirst(), "/checkpoints-");
+        cluster.commitIndependentTransfers("USD", 100);
+        assertThat(listFiles(cluster.replicas.getFirst(), "/checkpoints-"))
+                .as(CHECKPOINT_PROMISE)
+                .isNotEqualTo(earlierFiles);
+    }
+
+    private void requireRecovery(List<SimulatedClient.Call> calls) {
+        listCopies(EUR).forEach(SimulatedMachine::resume);
+        cluster.waitUntil("every transfer finishes", () -> calls.stream().allMatch(SimulatedClient.Call::isFinished));
+        assertThat(calls).allMatch(call -> call.getLastResult().isCommitted());
+        requireNewCheckpoint();
+        assertThat(cluster.replicas)
+                .allMatch(replica -> listFiles(replica, "/evicted-").isEmpty());
+        cluster.auditCluster();
+    }
+
+    private static long countWaiting(SimulatedMachine replica) {
+        return replica.getStatus().replicas().getFirst().waitingCount();
+    }
+
+    private static List<String> listFiles(SimulatedMachine replica, String pathPart) {
+        return replica.getDisk().listPaths().stream()
+                .filter(path -> path.contains(pathPart))
+                .toList();
+    }
+
+    private List<SimulatedMachine> listCopies(int ledger) {
+        return cluster.context.findMachines(node -> node.ledgers().contains(ledger));
+    }
+}
