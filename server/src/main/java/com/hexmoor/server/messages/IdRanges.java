@@ -10,6 +10,11 @@ public final class IdRanges {
     /** The fields of a range: its domain, the high and low halves of its first and last id, and its count of ids. */
     public static final int FIELD_COUNT = 6;
 
+    /** A range of this domain is the only one of its set, and contains every id of every domain. It counts as a random domain. */
+    public static final long EVERY_DOMAIN = Long.MAX_VALUE - 2;
+
+    public static final IdRanges ALL = new IdRanges(new long[] {EVERY_DOMAIN, 0, 0, -1, -1, 0});
+
     private static final int RANDOM_UUID = 1;
     private static final int ORDERED_UUID = 2;
 
@@ -87,6 +92,10 @@ public final class IdRanges {
         return fields.clone();
     }
 
+    public boolean containsEveryId() {
+        return lastDomain == EVERY_DOMAIN;
+    }
+
     public boolean contains(long domain, long high, long low) {
         return findRange(domain, high, low) >= 0;
     }
@@ -95,6 +104,9 @@ public final class IdRanges {
     public int findRange(long domain, long high, long low) {
         if (domain > lastDomain) {
             return -1;
+        }
+        if (containsEveryId()) {
+            return 0;
         }
         // Finds the first range that does not end before the id.
         int index = 0;

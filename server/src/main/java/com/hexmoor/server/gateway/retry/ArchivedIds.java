@@ -12,6 +12,9 @@ final class ArchivedIds {
     /** Every replica can be asked between the announcement of a deletion and its start. */
     private static final long FETCH_INTERVAL_NANOS = 250_000_000;
 
+    /** The part of the gateway's heap for the ranges of all ledgers. */
+    private static final int HEAP_DIVISOR = 8;
+
     private IdStatus status = IdStatus.NONE;
 
     /** Contains every id that the ledger claimed through coverPosition. */
@@ -81,8 +84,8 @@ final class ArchivedIds {
         return unansweredFetchCount > 1;
     }
 
-    /** The reported position is the highest of the live replicas, so it can also fall. */
-    void onIntervals(ByteReader message) {
+    /** The reported position is the highest of the live replicas, so it can also fall. heapShareBytes is the heap for each ledger. */
+    void onIntervals(ByteReader message, long heapShareBytes) {
         ArchivedIdIntervals reply = SchemaMessages.parseBody(ArchivedIdIntervals.parser(), message);
         IdRanges received = IdRanges.decode(SchemaMessages.readField(reply.getIntervals()));
         long receivedPosition = reply.getPosition();
@@ -90,10 +93,17 @@ final class ArchivedIds {
         hasReceivedCover = true;
         boolean isReported = receivedPosition > 0 && receivedPosition == status.coverPosition();
         if (isReported || receivedPosition > coverPosition) {
-            cover = received;
-            orderedCover = IdRanges.decode(SchemaMessages.readField(reply.getOrderedIntervals()));
+            cover = limitRanges(received, heapShareBytes);
+            orderedCover =
+                    limitRanges(IdRanges.decode(SchemaMessages.readField(reply.getOrderedIntervals())), heapShareBytes);
             coverPosition = receivedPosition;
             isCoverKnown = true;
         }
+    }
+
+    /** A cover that is too wide only costs lookups. Each of the two has half of the ledger's part. */
+    private static IdRanges limitRanges(IdRanges ranges, long heapShareBytes) {
+        long rangeBytes = (long) ranges.getCount() * IdRanges.FIELD_COUNT * Long.BYTES;
+        return rangeBytes > heapShareBytes / HEAP_DIVISOR / 2 ? IdRanges.ALL : ranges;
     }
 }

@@ -179,7 +179,12 @@ public final class RetryLookups {
 
     /** Handles an ID_INTERVALS message after its type byte. */
     public void onIntervals(ByteReader message) {
-        ledgers.get(message.readVarintAsInt()).archivedIds.onIntervals(message);
+        ledgers.get(message.readVarintAsInt())
+                .archivedIds
+                .onIntervals(
+                        message,
+                        runtime.getMemoryBytes()
+                                / runtime.getCluster().ledgers().size());
         hasArchivedIds = true;
     }
 

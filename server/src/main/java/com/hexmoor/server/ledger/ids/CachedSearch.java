@@ -26,8 +26,8 @@ final class CachedSearch {
     boolean provesAbsence(IdKey key, boolean mayBeFiltered) {
         long domain = IdKey.getDomain(key.space(), key.high(), key.low());
         // A view can lack runs whose ids have left the buffers.
-        boolean mayBeCold = tiers.hotDomains.coldTags.get(IdKey.getTag(domain))
-                && partitions.getLocalIntervals().contains(domain, key.high(), key.low());
+        boolean mayBeCold =
+                partitions.getLocalIntervals().mayBeCold(tiers.hotDomains.coldTags, domain, key.high(), key.low());
         return !partitions.getCatalog().intervals().contains(domain, key.high(), key.low())
                 && (!mayBeFiltered || lacksKey(tiers.getFilteredRuns(), key))
                 && (!mayBeCold || lacksKey(tiers.getColdRuns(), key));

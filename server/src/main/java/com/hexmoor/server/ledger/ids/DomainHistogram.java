@@ -98,6 +98,16 @@ final class DomainHistogram {
         setShift(IdRanges.isRandomDomain(domain) ? ID_BITS : initialShift);
     }
 
+    /** Returns a histogram of {@link IdRanges#EVERY_DOMAIN} that counts idCount ids. */
+    static DomainHistogram createForEveryDomain(long idCount, SipHash hasher) {
+        var bucket = new Bucket(0, 0, 0);
+        bucket.addId(-1, -1, 0);
+        bucket.idCount = idCount;
+        var histogram = new DomainHistogram(IdRanges.EVERY_DOMAIN, ID_BITS, hasher);
+        histogram.fillTable(List.of(bucket));
+        return histogram;
+    }
+
     static DomainHistogram decode(ByteReader in, SipHash hasher) {
         var histogram = new DomainHistogram(in.readSignedVarint(), in.readVarintAsInt(), hasher);
         List<Bucket> buckets = new ArrayList<>();

@@ -44,6 +44,9 @@ final class HotDomains {
 
     /** Returns the tags of the smallest domains that were never evicted, as far as their ids fit maxIdCount. */
     BitSet selectRetainedTags(IdIntervals intervals, long maxIdCount) {
+        if (intervals.containsEveryId()) {
+            return new BitSet();
+        }
         Map<Integer, Long> idCounts = new TreeMap<>();
         intervals.asList().forEach(part -> idCounts.merge(IdKey.getTag(part.domain()), part.idCount(), Long::sum));
         idCounts.keySet().removeIf(coldTags::get);

@@ -86,6 +86,14 @@ public final class IdIndex {
     private final ClaimDigests digests;
     private final DigestBuilder digestBuilder;
     private final IdFileScrubber scrubber;
+    /** The budget at opening, which sets the limit on domains. A later, temporary decrease must not merge them for good. */
+    private final long initialMemoryBytes;
+
+    private long memoryBytes;
+    /** The part of memoryBytes that the domains have taken from the filter and the buffers. */
+    private long domainBytes;
+
+    private int clusterVersion;
     private IdView view;
     /** The state hash without the claims since opening. */
     private long baseStateHash;
@@ -125,6 +133,9 @@ public final class IdIndex {
             @Nullable LedgerObjects objects) {
         this.runtime = runtime;
         this.records = records;
+        this.memoryBytes = memoryBytes;
+        initialMemoryBytes = memoryBytes;
+        clusterVersion = runtime.getCluster().layout().clusterVersion();
         limits = IdLimits.create(runtime, memoryBytes);
         maintenanceClaimCount =
                 Math.clamp(Math.min(limits.bufferEntryCount() / 8, limits.partitionPositions() / 64), 1, 4096);
@@ -469,8 +480,9 @@ public final class IdIndex {
     }
 
     /** Changes the budget of the filter and the buffers, which adapt in the background. */
-    public void setMemoryBytes(long memoryBytes) {
-        IdLimits newLimits = IdLimits.create(runtime, memoryBytes);
+    public void setMemoryBytes(long newMemoryBytes) {
+        memoryBytes = newMemoryBytes;
+        IdLimits newLimits = IdLimits.create(runtime, Math.max(memoryBytes / 4, memoryBytes - domainBytes));
         filter.setMemoryBytes(newLimits.filterBytes());
         tiers.setFilterBitCount(filter.getMaxBitCount());
         buffers.setCapacity(newLimits.bufferEntryCount());
@@ -554,6 +566,7 @@ public final class IdIndex {
         directory.queue.throwIfCorrupt();
         tiers.hotDomains.queue.throwIfCorrupt();
         newClaimCount = 0;
+        updateDomainBudget();
         updateView();
         sealIfDue();
         buffers.startFlushIfDue();
@@ -577,6 +590,20 @@ public final class IdIndex {
                 || sealedFiles.isRoundRunning()
                 || scrubber.isExpedited();
         return Math.min(deadlineNanos, sealedFiles.getNextRoundNanos());
+    }
+
+    /** Charges the domains in steps of an eighth of the budget, because each change can rebuild the filter. */
+    private void updateDomainBudget() {
+        int newClusterVersion = runtime.getCluster().layout().clusterVersion();
+        if (newClusterVersion != clusterVersion) {
+            clusterVersion = newClusterVersion;
+            partitions.setDomainLimit(
+                    IdLimits.create(runtime, initialMemoryBytes).domainCount());
+        }
+        if (partitions.estimateDomainBytes() > domainBytes + memoryBytes / 8) {
+            domainBytes = partitions.estimateDomainBytes();
+            setMemoryBytes(memoryBytes);
+        }
     }
 
     private void updateView() {

@@ -5,9 +5,12 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.messages.IdRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** An immutable, bounded set of disjoint intervals that covers a set of ids. An id outside it is certainly not among them. */
 public final class IdIntervals {
@@ -85,6 +88,26 @@ public final class IdIntervals {
         return parts.isEmpty() ? this : cover(all, limit);
     }
 
+    /** Returns these intervals, or one that contains every id if they have more than maxDomainCount domains. */
+    IdIntervals limitDomains(int maxDomainCount) {
+        return getCount() > maxDomainCount && collectDomains().size() > maxDomainCount
+                ? join(List.of(coverEveryId(idCount)))
+                : this;
+    }
+
+    Set<Long> collectDomains() {
+        return asList().stream().map(IdInterval::domain).collect(Collectors.toSet());
+    }
+
+    boolean containsEveryId() {
+        return ranges.containsEveryId();
+    }
+
+    /** Returns false if the id was certainly not evicted. coldTags is incomplete once the intervals no longer name the domains. */
+    boolean mayBeCold(BitSet coldTags, long domain, long high, long low) {
+        return containsEveryId() || (contains(domain, high, low) && coldTags.get(IdKey.getTag(domain)));
+    }
+
     List<IdInterval> asList() {
         List<IdInterval> intervals = new ArrayList<>();
         long[] fields = ranges.copyFields();
@@ -118,7 +141,14 @@ public final class IdIntervals {
         return index >= 0 && index == ranges.findRange(part.domain(), part.lastHigh(), part.lastLow());
     }
 
+    private static IdInterval coverEveryId(long idCount) {
+        return new IdInterval(IdRanges.EVERY_DOMAIN, 0, 0, -1, -1, idCount);
+    }
+
     private static List<IdInterval> joinOverlapping(List<IdInterval> parts) {
+        if (parts.stream().anyMatch(part -> part.domain() == IdRanges.EVERY_DOMAIN)) {
+            return List.of(coverEveryId(PartitionHistogram.countIds(parts)));
+        }
         List<IdInterval> disjoint = new ArrayList<>();
         for (IdInterval part : parts.stream().sorted().toList()) {
             boolean overlaps = !disjoint.isEmpty()

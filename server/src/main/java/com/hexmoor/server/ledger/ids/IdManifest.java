@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class IdManifest {
     static final int VERSION = 4;
 
+    /** The version of a manifest with intervals that contain every id, in which an earlier release would find no id. */
+    static final int EVERY_DOMAIN_VERSION = 5;
+
     record Run(String name, IdLayout layout) {}
 
     final SipHash hasher;
@@ -60,9 +63,9 @@ final class IdManifest {
     IdManifest(byte[] bytes) {
         var in = new ByteReader(bytes);
         long version = in.readVarint();
-        if (version != VERSION) {
-            throw new IllegalStateException(
-                    "id manifest has format version=%d, expected=%d".formatted(version, VERSION));
+        if (version != VERSION && version != EVERY_DOMAIN_VERSION) {
+            throw new IllegalStateException("id manifest has format version=%d, expected=%d or %d"
+                    .formatted(version, VERSION, EVERY_DOMAIN_VERSION));
         }
         int length = bytes.length - Integer.BYTES;
         if (length < 0 || Bytes.getInt(bytes, length) != computeChecksum(bytes, length)) {

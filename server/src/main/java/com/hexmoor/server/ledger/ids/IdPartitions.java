@@ -21,6 +21,8 @@ final class IdPartitions {
     private static final long LATE = -1;
     /** Looking for order in random ids costs more than indexing them, so it is repeated only this rarely. */
     private static final int RANDOM_DOMAIN_PARTITIONS = 256;
+    /** A domain of the catalog also takes heap for each child of the open summaries. */
+    private static final int SEALED_DOMAIN_WEIGHT = 2;
 
     private final IdDirectory directory;
     private final IdRunJobs jobs;
@@ -41,6 +43,11 @@ final class IdPartitions {
     private IdCatalog catalog = IdCatalog.EMPTY;
     /** Covers the hot and cold runs. Tasks extend it before their runs are added. */
     private volatile IdIntervals localIntervals = IdIntervals.EMPTY;
+
+    /** See {@link IdLimits#domainCount}. */
+    private volatile int domainLimit;
+    /** The most domains that a histogram or a set of intervals has had since opening. */
+    private volatile int peakDomainCount;
 
     private @Nullable Seal seal;
 
@@ -67,6 +74,7 @@ final class IdPartitions {
         partitionFileId = (int) directory.hasher.hashLong(ledger);
         keyHasher = IdHasher.createBatched(directory.hasher);
         intervalLimit = limits.intervalCount();
+        domainLimit = limits.domainCount();
         partitionPositions = limits.partitionPositions();
     }
 
@@ -82,12 +90,23 @@ final class IdPartitions {
         catalog = new IdCatalog(
                 manifest.sealedIntervals,
                 manifest.openSummaryNames.stream().map(directory::openLiveFile).toList());
-        localIntervals = manifest.localIntervals;
+        localIntervals = manifest.localIntervals.limitDomains(domainLimit);
         flushedEntryHash = manifest.flushedEntryHash;
         orderedEntryHash = manifest.orderedEntryHash;
         histograms.putAll(manifest.decodeHistograms(intervalLimit));
+        histograms.values().forEach(histogram -> histogram.limitDomains(domainLimit));
         randomDomains.putAll(manifest.randomDomains);
         tiers.hotDomains.coldTags.or(manifest.coldTags);
+        recordDomainCounts();
+        recordSealedDomains(catalog);
+    }
+
+    void setDomainLimit(int newDomainLimit) {
+        domainLimit = newDomainLimit;
+    }
+
+    long estimateDomainBytes() {
+        return Math.max(0L, peakDomainCount - IdLimits.MIN_DOMAIN_COUNT) * IdLimits.DOMAIN_BYTES;
     }
 
     /** Completes the manifest in out with the current state, and verifies it, in the background. No flush may be in progress. */
@@ -108,6 +127,10 @@ final class IdPartitions {
                     Arrays.stream(coldTags).forEach(out::writeVarint);
                     out.writeVarint(histograms.size());
                     histograms.forEach((number, histogram) -> histogram.encode(out.writeVarint(number)));
+                    if (localIntervals.containsEveryId()
+                            || histograms.values().stream().anyMatch(PartitionHistogram::containsEveryId)) {
+                        out.getArray()[0] = IdManifest.EVERY_DOMAIN_VERSION;
+                    }
                     IdManifest.appendChecksum(out);
                     var manifest = new IdManifest(out.toByteArray());
                     manifest.verifyEntryHashes();
@@ -137,7 +160,7 @@ final class IdPartitions {
     /** Classifies the ids of the open partitions through position, as sealing would now. Only tasks may call it. */
     List<PartitionHistogram.Classification> classifyOpenIds(long position, IdIntervals sealedIntervals) {
         return histograms.headMap(getNumber(position), true).values().stream()
-                .map(histogram -> histogram.classifyIds(sealedIntervals, _ -> {}))
+                .map(histogram -> histogram.classifyIds(sealedIntervals, getSealedDomainLimit(), _ -> {}))
                 .toList();
     }
 
@@ -201,8 +224,27 @@ final class IdPartitions {
     }
 
     private void extendLocalIntervals(List<IdInterval> parts) {
-        IdIntervals extended = localIntervals.addAll(parts, intervalLimit);
+        IdIntervals extended = localIntervals.addAll(parts, intervalLimit).limitDomains(domainLimit);
         localIntervals = extended;
+        recordDomainCounts();
+    }
+
+    private int getSealedDomainLimit() {
+        return domainLimit / SEALED_DOMAIN_WEIGHT;
+    }
+
+    private void recordDomainCounts() {
+        recordDomainCount(localIntervals.collectDomains().size());
+        histograms.values().forEach(histogram -> recordDomainCount(histogram.getDomainCount()));
+    }
+
+    private void recordSealedDomains(IdCatalog sealed) {
+        recordDomainCount(
+                SEALED_DOMAIN_WEIGHT * sealed.intervals().collectDomains().size());
+    }
+
+    private void recordDomainCount(int domainCount) {
+        peakDomainCount = Math.max(peakDomainCount, domainCount);
     }
 
     /** A buffer's claims in one partition. */
@@ -241,6 +283,7 @@ final class IdPartitions {
             parts.values().forEach(part -> part.intervals = IdIntervals.join(part.histogram.listIntervals()));
             buffer.visitClaims(this::verifyCoverage);
             parts.forEach((number, part) -> {
+                recordDomainCount(part.histogram.getDomainCount());
                 if (number == LATE) {
                     verifier.addLocalIds(part.intervals);
                     extendLocalIntervals(part.histogram.listIntervals());
@@ -255,6 +298,7 @@ final class IdPartitions {
             Part part = selectPart(position);
             part.entryCount++;
             part.histogram.addId(domain, high, low, position);
+            part.histogram.limitDomains(domainLimit);
         }
 
         private void verifyCoverage(long domain, long high, long low, long position) {
@@ -327,8 +371,10 @@ final class IdPartitions {
 
         void classifyIds() {
             randomDomains.values().removeIf(lastNumber -> lastNumber <= number);
-            var classification =
-                    histograms.firstEntry().getValue().classifyIds(newCatalog.intervals(), this::skipDomain);
+            var classification = histograms
+                    .firstEntry()
+                    .getValue()
+                    .classifyIds(newCatalog.intervals(), getSealedDomainLimit(), this::skipDomain);
             orderedIntervals = IdIntervals.cover(classification.ordered(), intervalLimit);
             unorderedTags = classification.unorderedTags();
             unorderedCount = PartitionHistogram.countIds(classification.unordered());
@@ -341,7 +387,9 @@ final class IdPartitions {
         }
 
         private void skipDomain(long domain) {
-            randomDomains.put(domain, number + RANDOM_DOMAIN_PARTITIONS);
+            if (randomDomains.size() < domainLimit) {
+                randomDomains.put(domain, number + RANDOM_DOMAIN_PARTITIONS);
+            }
             histograms.tailMap(number, false).values().forEach(histogram -> histogram.collapseDomain(domain));
         }
 
@@ -380,6 +428,7 @@ final class IdPartitions {
             createdFiles.add(directory.openFile(name.text()));
             var child = new IdSummary.Child(name, orderedIntervals, run.layout());
             newCatalog = newCatalog.addPartition(child, intervalLimit, directory, summaryName, createdFiles);
+            recordSealedDomains(newCatalog);
         }
 
         private void finish(List<IdRun> unorderedRuns) {

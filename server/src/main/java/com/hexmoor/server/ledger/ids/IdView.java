@@ -38,7 +38,7 @@ final class IdView {
 
     /** Returns false if the cold runs certainly lack the id. */
     boolean mayBeCold(long domain, long high, long low) {
-        return coldIntervals.contains(domain, high, low) && coldTags.get(IdKey.getTag(domain));
+        return coldIntervals.mayBeCold(coldTags, domain, high, low);
     }
 
     void retain() {

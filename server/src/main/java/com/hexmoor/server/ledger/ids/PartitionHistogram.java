@@ -3,9 +3,11 @@ package com.hexmoor.server.ledger.ids;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.files.SipHash;
+import com.hexmoor.server.messages.IdRanges;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -23,8 +25,8 @@ final class PartitionHistogram {
      */
     record Classification(List<IdInterval> ordered, List<IdInterval> unordered, BitSet unorderedTags) {}
 
-    private final Long2ObjectHashMap<DomainHistogram> byDomain = new Long2ObjectHashMap<>();
-    private final List<DomainHistogram> domains = new ArrayList<>();
+    private Long2ObjectHashMap<DomainHistogram> byDomain = new Long2ObjectHashMap<>();
+    private List<DomainHistogram> domains = new ArrayList<>();
     private final Long2LongHashMap initialShifts = new Long2LongHashMap(-1);
     private final int maxBucketCount;
     private final SipHash hasher;
@@ -63,7 +65,7 @@ final class PartitionHistogram {
 
         DomainHistogram histogram = lastDomain;
         if (histogram == null || histogram.domain != domain) {
-            histogram = byDomain.get(domain);
+            histogram = containsEveryId() ? domains.getFirst() : byDomain.get(domain);
             if (histogram == null) {
                 histogram = new DomainHistogram(domain, (int) Math.max(0, initialShifts.get(domain)), hasher);
                 addDomain(histogram);
@@ -74,6 +76,26 @@ final class PartitionHistogram {
         if (addedCount != 0) {
             bucketCount += addedCount;
             limitBuckets();
+        }
+    }
+
+    int getDomainCount() {
+        return domains.size();
+    }
+
+    boolean containsEveryId() {
+        return domains.size() == 1 && domains.getFirst().domain == IdRanges.EVERY_DOMAIN;
+    }
+
+    /** Above maxDomainCount domains, it keeps only the number of ids from now on. They all count as unordered. */
+    void limitDomains(int maxDomainCount) {
+        if (domains.size() > maxDomainCount) {
+            long idCount = countIds(listIntervals());
+            byDomain = new Long2ObjectHashMap<>();
+            domains = new ArrayList<>();
+            bucketCount = 0;
+            lastDomain = null;
+            addDomain(DomainHistogram.createForEveryDomain(idCount, hasher));
         }
     }
 
@@ -96,10 +118,12 @@ final class PartitionHistogram {
 
     /**
      * A domain is unordered if its ids do not ascend, or if half of them lie in sealedIntervals, as with more prefixes
-     * than intervals. Fresh ids would otherwise have to be looked up in ever more partitions.
+     * than intervals. Fresh ids would otherwise have to be looked up in ever more partitions. So is a domain that would raise
+     * those of sealedIntervals above maxSealedDomainCount.
      */
-    Classification classifyIds(IdIntervals sealedIntervals, LongConsumer onRandomDomain) {
-
+    Classification classifyIds(IdIntervals sealedIntervals, int maxSealedDomainCount, LongConsumer onRandomDomain) {
+        Set<Long> sealedDomains = sealedIntervals.collectDomains();
+        int freeDomainCount = maxSealedDomainCount - sealedDomains.size();
         var unorderedTags = new BitSet();
         for (DomainHistogram domain : domains) {
             List<IdInterval> intervals = domain.listIntervals();
@@ -111,6 +135,8 @@ final class PartitionHistogram {
                 if (domain.looksRandom()) {
                     onRandomDomain.accept(domain.domain);
                 }
+            } else if (!sealedDomains.contains(domain.domain) && --freeDomainCount < 0) {
+                unorderedTags.set(IdKey.getTag(domain.domain));
             }
         }
         List<IdInterval> ordered = new ArrayList<>();
