@@ -20,6 +20,12 @@ public final class ClusterVersion {
     /** The first version in which a new log starts with its layout. */
     public static final int LOGGED_FIRST_LAYOUT = 5;
 
+    /** The first version in which an id index limits its domains by its budget. */
+    public static final int ID_DOMAIN_LIMIT = 5;
+
+    /** The first version in which a token names the member_admin tokens that created it. */
+    public static final int TOKEN_ANCESTORS = 5;
+
     private ClusterVersion() {}
 
     /** Returns why this release cannot run with clusterVersion, or null. */

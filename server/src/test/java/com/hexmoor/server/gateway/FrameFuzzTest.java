@@ -20,6 +20,7 @@ import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
+import com.hexmoor.server.cluster.tokens.Ancestors;
 import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.read.RequestValidator;
@@ -86,7 +87,7 @@ class FrameFuzzTest {
         if (new RequestValidator(Operations.LEDGERS.size()).findDefect(request) == null) {
             var scope = new Scope(List.of(new ScopeRange(Operations.USD, 1, 2)));
             new AccessPolicy(Operations.LEDGERS)
-                    .checkRequest(new Token(1, "", "bank", 2, TokenRole.ADMIN, scope, false, Token.NO_EXPIRY), request);
+                    .checkRequest(new Token(1, "", "bank", 2, TokenRole.ADMIN, scope, false, Token.NO_EXPIRY, Ancestors.NONE), request);
         }
         assertThat(Request.decode(new ByteReader(SampleFrames.encodeFrame(request::encode))))
                 .isEqualTo(request);

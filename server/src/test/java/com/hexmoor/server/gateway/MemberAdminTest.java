@@ -12,11 +12,15 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.cluster.tokens.TokenTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemberAdminTest {
     private static final long EXPIRY_MILLIS = Long.MAX_VALUE / 2;
@@ -146,6 +150,87 @@ class MemberAdminTest {
         assertThat(((Reply.Failure) reply).message()).contains("its share");
         fixture.connectWithNewToken("other", TokenRole.MEMBER_ADMIN)
                 .callGateway(createRequest("other", TokenRole.READ, EXPIRY_MILLIS, scope), Reply.CreatedToken.class);
+    }
+
+    @Test
+    void revocationEndsTheTokensThatWereCreatedThroughIt() {
+        Reply.CreatedToken child = createToken(member, TokenRole.MEMBER_ADMIN);
+        FrameClient grandchild = connectClient(createToken(connectClient(child), TokenRole.TRANSFER));
+        Reply.TokenInfo unrelated = createAsAdmin(createRequest("bank", TokenRole.READ, EXPIRY_MILLIS, OWN_RANGE));
+
+        revokeToken(fixture.admin, token);
+
+        assertThat(listTokens(fixture.admin, "bank", 0, 9)).containsExactly(unrelated);
+        assertThat(grandchild.waitForGoodbye().code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
+    void memberEndsALeakedTokenWithItsDescendants() {
+        Reply.CreatedToken leaked = createToken(member, TokenRole.MEMBER_ADMIN);
+        createToken(connectClient(leaked), TokenRole.TRANSFER);
+        Reply.CreatedToken sibling = createToken(member, TokenRole.TRANSFER);
+
+        revokeToken(member, leaked);
+
+        assertThat(listTokens(member, "", 0, 9)).containsExactly(token.token(), sibling.token());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 11})
+    void rotationsKeepAccessUntilAnAdminRevokesAnEarlierToken(int leakedIndex) {
+        Reply.CreatedToken application = createToken(member, TokenRole.TRANSFER);
+        var chain = new ArrayList<>(List.of(token));
+        FrameClient current = member;
+        for (int rotation = 0; rotation < 12; rotation++) {
+            Reply.CreatedToken next = createToken(current, TokenRole.MEMBER_ADMIN);
+            FrameClient previous = current;
+            current = connectClient(next);
+            // A token's revocation of itself can end its connection before the reply.
+            (rotation % 2 == 0 ? current : previous).sendRequest(1000, new Request.RevokeToken(chain.getLast().token().id()));
+            fixture.runForMillis(200);
+            chain.add(next);
+        }
+        assertThat(listTokens(current, "", 0, 9)).containsExactly(application.token(), chain.getLast().token());
+
+        revokeToken(fixture.admin, chain.get(leakedIndex));
+
+        assertThat(listTokens(fixture.admin, "bank", 0, 9))
+                .isEqualTo(leakedIndex == 0 ? List.of() : List.of(application.token()));
+    }
+
+    @Test
+    void evictionOfARotatedTokenDoesNotHideItsDescendants() {
+        revokeToken(connectClient(createToken(member, TokenRole.MEMBER_ADMIN)), token);
+        for (int count = 0; count < TokenTable.RETAINED_REVOCATION_COUNT; count++) {
+            revokeToken(fixture.admin, fixture.createToken("other", TokenRole.READ));
+        }
+
+        revokeToken(fixture.admin, token);
+
+        assertThat(listTokens(fixture.admin, "bank", 0, 9)).isEmpty();
+        assertThat(fixture.admin.getFailureCode(new Request.RevokeToken(token.token().id()))).isEqualTo(ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void narrowTokenCannotEndTheDescendantsOfARotatedOne() {
+        Reply.CreatedToken successor = createToken(member, TokenRole.MEMBER_ADMIN);
+        revokeToken(connectClient(successor), token);
+
+        revokeToken(fixture.connectWithNewToken("bank", TokenRole.MEMBER_ADMIN, new ScopeRange(USD, 100, 100)), token);
+
+        assertThat(listTokens(fixture.admin, "bank", 0, 9)).contains(successor.token());
+    }
+
+    private FrameClient connectClient(Reply.CreatedToken created) {
+        return fixture.connectClient(0, created.secret());
+    }
+
+    private static Reply.CreatedToken createToken(FrameClient creator, TokenRole role) {
+        return creator.callGateway(createRequest("bank", role, EXPIRY_MILLIS, OWN_RANGE), Reply.CreatedToken.class);
+    }
+
+    private static void revokeToken(FrameClient caller, Reply.CreatedToken created) {
+        caller.callGateway(new Request.RevokeToken(created.token().id()), Reply.Tokens.class);
     }
 
     private void assertExcess(String expectedField, Request request) {

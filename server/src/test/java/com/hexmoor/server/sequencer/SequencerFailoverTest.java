@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.cluster.tokens.Ancestors;
 import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
@@ -246,7 +247,7 @@ class SequencerFailoverTest {
         TokenTable table =
                 Objects.requireNonNull(group.gateways.getLast().client.getTokenTable());
         assertThat(table.findById(2))
-                .isEqualTo(new Token(2, "01", "desk", 2, TokenRole.TRANSFER, scope, false, Token.NO_EXPIRY));
+                .isEqualTo(new Token(2, "01", "desk", 2, TokenRole.TRANSFER, scope, false, Token.NO_EXPIRY, Ancestors.NONE));
         assertThat(table.getTokens()).hasSize(3);
         assertThat(table.findById(3).principalNumber()).isEqualTo(2);
         assertThat(table.findPrincipalName(2)).isEqualTo("desk");

@@ -25,6 +25,7 @@ record StoredTokens(
     private static final int HAS_EXPIRY = 2;
     private static final int LACKS_PRINCIPAL_NUMBER = 4;
     private static final int HAS_BINARY_HASH = 8;
+    private static final int HAS_ANCESTORS = 16;
     private static final int HASH_BYTES = 32;
 
     static ByteString encode(
@@ -88,7 +89,8 @@ record StoredTokens(
         out.writeByte((token.revoked() ? REVOKED : 0)
                 | (hasExpiry ? HAS_EXPIRY : 0)
                 | (lacksNumber ? LACKS_PRINCIPAL_NUMBER : 0)
-                | (binaryHash != null ? HAS_BINARY_HASH : 0));
+                | (binaryHash != null ? HAS_BINARY_HASH : 0)
+ | (token.ancestors().isEmpty() ? 0 : HAS_ANCESTORS));
         out.writeVarint(token.id()).writeVarint(nameNumber);
         if (binaryHash != null) {
             out.writeBytes(binaryHash, 0, HASH_BYTES);
@@ -98,6 +100,9 @@ record StoredTokens(
         token.scope().encodeRuns(out.writeByte(token.role().getWireValue()));
         if (hasExpiry) {
             out.writeSignedVarint(token.expiresAtMillis());
+        }
+        if (!token.ancestors().isEmpty()) {
+            token.ancestors().encode(out);
         }
     }
 
@@ -116,7 +121,8 @@ record StoredTokens(
                 TokenRole.decode(in),
                 Scope.decodeRuns(in),
                 (flags & REVOKED) != 0,
-                (flags & HAS_EXPIRY) != 0 ? in.readSignedVarint() : Token.NO_EXPIRY);
+                (flags & HAS_EXPIRY) != 0 ? in.readSignedVarint() : Token.NO_EXPIRY,
+(flags & HAS_ANCESTORS) != 0 ? Ancestors.decode(in) : Ancestors.NONE);
     }
 
     /** Returns null unless hash is 64 lowercase hexadecimal digits. */

@@ -21,7 +21,8 @@ public record Token(
         TokenRole role,
         Scope scope,
         boolean revoked,
-        long expiresAtMillis) {
+        long expiresAtMillis,
+        Ancestors ancestors) {
     public static final long NO_EXPIRY = Reply.TokenInfo.NO_EXPIRY;
     private static final int REVOKED = 1;
     private static final int HAS_EXPIRY = 2;
@@ -38,11 +39,11 @@ public record Token(
 
     /** Returns what this token counts toward the table's limit. It bounds both its memory and its encoding. */
     public long countBytes() {
-        return FIXED_BYTES + scope.countBytes();
+        return FIXED_BYTES + scope.countBytes() + ancestors.countBytes();
     }
 
     Token toRevoked(long newPrincipalNumber) {
-        return new Token(id, hash, principal, newPrincipalNumber, role, Scope.UNRESTRICTED, true, NO_EXPIRY);
+        return new Token(id, hash, principal, newPrincipalNumber, role, Scope.UNRESTRICTED, true, NO_EXPIRY, ancestors);
     }
 
     /** Reads the encoding of formats 1 to 3. */
@@ -62,6 +63,7 @@ public record Token(
                 role,
                 scope,
                 (flags & REVOKED) != 0,
-                (flags & HAS_EXPIRY) == 0 ? NO_EXPIRY : in.readSignedVarint());
+                (flags & HAS_EXPIRY) == 0 ? NO_EXPIRY : in.readSignedVarint(),
+ Ancestors.NONE);
     }
 }

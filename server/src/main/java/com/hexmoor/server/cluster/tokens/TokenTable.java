@@ -108,6 +108,20 @@ public final class TokenTable {
         return token != null && !token.revoked();
     }
 
+    /** Returns the valid tokens that were created through the member_admin token with id, which the table may have evicted. */
+    public List<Token> findDescendants(long id) {
+        Token ancestor = findById(id);
+        if (ancestor == null) {
+            return streamValidTokens(id)
+                    .filter(token -> token.ancestors().ids().contains(id))
+                    .toList();
+        }
+        return getValidTokens(findPrincipalNumber(ancestor.principal())).stream()
+                .filter(token -> token.ancestors().mayContain(ancestor)
+                        && (ancestor.revoked() || AccessPolicy.mayManage(ancestor, token)))
+                .toList();
+    }
+
     /** Returns the valid approval keys, oldest first. There are several only if gateways created them concurrently. */
     public List<Token> getApprovalKeys() {
         return approvalKeys;
@@ -187,7 +201,8 @@ public final class TokenTable {
                 creation.role(),
                 creation.scope(),
                 false,
-                creation.expiresAtMillis());
+                creation.expiresAtMillis(),
+creation.ancestors());
         return createSuccessor(creation, index.addToken(token), names, creationCount + 1, revocationCount);
     }
 
@@ -209,6 +224,20 @@ public final class TokenTable {
         return isValid || configuredId != 0
                 ? createSuccessor(revocation, changed, principals, creationCount, revocationCount + (isValid ? 1 : 0))
                 : this;
+    }
+
+    /** Returns the table after revocation, or this table if it changes nothing. */
+    TokenTable revokeWithDescendants(TokenCommand.RevokeWithDescendants revocation) {
+        List<Token> tokens = Stream.concat(findDescendants(revocation.id()).stream(), Stream.ofNullable(findById(revocation.id())))
+                .filter(token -> !token.revoked())
+                .toList();
+        TokenIndex changed = index;
+        for (Token token : tokens) {
+            changed = changed.revokeToken(token, token.toRevoked(token.principalNumber()));
+        }
+        return tokens.isEmpty()
+                ? this
+                : createSuccessor(revocation, changed, principals, creationCount, revocationCount + tokens.size());
     }
 
     /** Returns the command with which a leader whose admin_token_hash is configuredHash starts its term, if it needs one. */
@@ -240,7 +269,8 @@ public final class TokenTable {
                             token.role(),
                             scope,
                             token.revoked(),
-                            token.expiresAtMillis());
+                            token.expiresAtMillis(),
+token.ancestors());
         });
     }
 

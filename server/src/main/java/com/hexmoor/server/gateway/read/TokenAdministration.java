@@ -6,8 +6,10 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
+import com.hexmoor.server.cluster.tokens.Ancestors;
 import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
@@ -22,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the tokens and the layout for an authorized caller. */
 public final class TokenAdministration {
@@ -62,8 +65,11 @@ public final class TokenAdministration {
         }
         String secret = TokenSecrets.createSecret(runtime.getRandom());
         String hash = TokenSecrets.hashSecret(secret);
+        Ancestors ancestors = call.getToken().role() == TokenRole.MEMBER_ADMIN && hasTokenAncestors()
+                ? Ancestors.createForChild(call.getToken())
+                : Ancestors.NONE;
         var command = new TokenCommand.Create(
-                hash, request.principal(), request.role(), new Scope(request.scope()), request.expiresAtMillis());
+                hash, request.principal(), request.role(), new Scope(request.scope()), request.expiresAtMillis(), ancestors);
         runWithCurrentTable(
                 call,
                 _ -> runCommand(call, command, () -> {
@@ -104,13 +110,41 @@ public final class TokenAdministration {
 
     void revokeToken(PendingCall call, String tokenId) {
         runWithCurrentTable(call, table -> {
-            Token token = TOKEN_ID.matcher(tokenId).matches() ? table.findById(Long.parseLong(tokenId)) : null;
+            Token token = TOKEN_ID.matcher(tokenId).matches() ? findRevocableToken(call.getToken(), table, Long.parseLong(tokenId)) : null;
             if (token == null || !AccessPolicy.mayManage(call.getToken(), token)) {
                 call.sendFailure(ErrorCode.NOT_FOUND, "no token has that id");
             } else {
-                runCommand(call, new TokenCommand.Revoke(token.id()), () -> describeTokens(List.of(token)));
+                runCommand(call, createRevocation(call.getToken(), token), () -> describeTokens(List.of(token)));
             }
         });
+    }
+
+    /** For an admin, an evicted token exists while it has descendants, or they could hide it behind many revocations. */
+    private static @Nullable Token findRevocableToken(Token caller, TokenTable table, long id) {
+        Token token = table.findById(id);
+        if (token != null || caller.role() != TokenRole.ADMIN) {
+            return token;
+        }
+        return table.findDescendants(id).stream()
+                .findFirst()
+                .map(descendant -> new Token(id, "", descendant.principal(), descendant.principalNumber(), TokenRole.MEMBER_ADMIN, Scope.UNRESTRICTED, true, Token.NO_EXPIRY, Ancestors.NONE))
+                .orElse(null);
+    }
+
+    /**
+     * No access that came from a member_admin token outlasts its revocation by someone else. A revocation by the token itself or by a descendant is a
+     * rotation. A revoked token has no scope left to compare with a member's, so only an admin reaches its descendants.
+     */
+    private TokenCommand createRevocation(Token caller, Token token) {
+        boolean isRotation = caller.id() == token.id() || caller.ancestors().mayContain(token);
+        boolean includesDescendants = token.role() == TokenRole.MEMBER_ADMIN
+                && hasTokenAncestors()
+                && (caller.role() == TokenRole.ADMIN || !(isRotation || token.revoked()));
+        return includesDescendants ? new TokenCommand.RevokeWithDescendants(token.id()) : new TokenCommand.Revoke(token.id());
+    }
+
+    private boolean hasTokenAncestors() {
+        return runtime.getCluster().layout().clusterVersion() >= ClusterVersion.TOKEN_ANCESTORS;
     }
 
     void changeLayout(PendingCall call, byte[] proposal) {

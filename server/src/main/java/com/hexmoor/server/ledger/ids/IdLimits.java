@@ -44,7 +44,7 @@ record IdLimits(
         int intervalCount = settings.getInt(SettingKeys.ID_INTERVAL_LIMIT, Math.clamp(memoryBytes / 4096, 256, 32_768));
         // The previous release cannot open an index that has exceeded domainCount. While a node may return to it, the
         // limit is therefore near the count at which that release exhausts its heap.
-        boolean mayDowngrade = runtime.getCluster().layout().clusterVersion() == ClusterVersion.INITIAL;
+        boolean mayDowngrade = runtime.getCluster().layout().clusterVersion() < ClusterVersion.ID_DOMAIN_LIMIT;
         long domainBytes = (mayDowngrade ? Math.max(memoryBytes, heapShareBytes) : memoryBytes) * 3 / 4;
         long summaryCacheBytes = Math.min(memoryBytes / 32, 32 << 20);
         // Two interval sets, two histograms, and the scratch space of background jobs.

@@ -2,10 +2,12 @@ package com.hexmoor.server.cluster.tokens;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.simulation.RetainedHeap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +49,20 @@ class TokenHeapTest {
         });
 
         assertThat(retainedBytes).isLessThan(3 << 20);
+    }
+
+    @Test
+    void ancestorsAreStoredAndTakeAtMostSixTimesTheirCount() {
+        var ancestors = new Ancestors(LongStream.range(1000, 1008).boxed().toList());
+        TokenTable table = TokenTable.EMPTY;
+        for (int index = 0; index < 20_000; index++) {
+            table = table.addToken(new TokenCommand.Create("%064x".formatted(index), "member-" + index, TokenRole.READ, Scope.UNRESTRICTED, Token.NO_EXPIRY, ancestors));
+        }
+        byte[] encoding = table.toBytes().toByteArray();
+
+        assertThat(TokenTable.decode(new ByteReader(encoding)).getTokens()).isEqualTo(table.getTokens());
+        assertThat(RetainedHeap.measureBytes(() -> TokenTable.decode(new ByteReader(encoding))))
+                .isLessThan(6 * table.getTokenBytes());
     }
 
     private static TokenCommand.Create createCommand(int index, int rangeCount, long accountStep) {
