@@ -186,11 +186,15 @@ class MemberAdminTest {
             FrameClient previous = current;
             current = connectClient(next);
             // A token's revocation of itself can end its connection before the reply.
-            (rotation % 2 == 0 ? current : previous).sendRequest(1000, new Request.RevokeToken(chain.getLast().token().id()));
+            (rotation % 2 == 0 ? current : previous)
+                    .sendRequest(
+                            1000,
+                            new Request.RevokeToken(chain.getLast().token().id()));
             fixture.runForMillis(200);
             chain.add(next);
         }
-        assertThat(listTokens(current, "", 0, 9)).containsExactly(application.token(), chain.getLast().token());
+        assertThat(listTokens(current, "", 0, 9))
+                .containsExactly(application.token(), chain.getLast().token());
 
         revokeToken(fixture.admin, chain.get(leakedIndex));
 
@@ -208,7 +212,9 @@ class MemberAdminTest {
         revokeToken(fixture.admin, token);
 
         assertThat(listTokens(fixture.admin, "bank", 0, 9)).isEmpty();
-        assertThat(fixture.admin.getFailureCode(new Request.RevokeToken(token.token().id()))).isEqualTo(ErrorCode.NOT_FOUND);
+        assertThat(fixture.admin.getFailureCode(
+                        new Request.RevokeToken(token.token().id())))
+                .isEqualTo(ErrorCode.NOT_FOUND);
     }
 
     @Test

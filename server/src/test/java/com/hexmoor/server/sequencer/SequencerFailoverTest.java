@@ -247,7 +247,8 @@ class SequencerFailoverTest {
         TokenTable table =
                 Objects.requireNonNull(group.gateways.getLast().client.getTokenTable());
         assertThat(table.findById(2))
-                .isEqualTo(new Token(2, "01", "desk", 2, TokenRole.TRANSFER, scope, false, Token.NO_EXPIRY, Ancestors.NONE));
+                .isEqualTo(new Token(
+                        2, "01", "desk", 2, TokenRole.TRANSFER, scope, false, Token.NO_EXPIRY, Ancestors.NONE));
         assertThat(table.getTokens()).hasSize(3);
         assertThat(table.findById(3).principalNumber()).isEqualTo(2);
         assertThat(table.findPrincipalName(2)).isEqualTo("desk");

@@ -51,6 +51,7 @@ public record Ancestors(List<Long> ids) {
     }
 
     static Ancestors decode(ByteReader in) {
-        return new Ancestors(Stream.generate(in::readVarint).limit(in.readCount()).toList());
+        return new Ancestors(
+                Stream.generate(in::readVarint).limit(in.readCount()).toList());
     }
 }

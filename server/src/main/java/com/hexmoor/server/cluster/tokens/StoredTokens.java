@@ -90,7 +90,7 @@ record StoredTokens(
                 | (hasExpiry ? HAS_EXPIRY : 0)
                 | (lacksNumber ? LACKS_PRINCIPAL_NUMBER : 0)
                 | (binaryHash != null ? HAS_BINARY_HASH : 0)
- | (token.ancestors().isEmpty() ? 0 : HAS_ANCESTORS));
+                | (token.ancestors().isEmpty() ? 0 : HAS_ANCESTORS));
         out.writeVarint(token.id()).writeVarint(nameNumber);
         if (binaryHash != null) {
             out.writeBytes(binaryHash, 0, HASH_BYTES);
@@ -122,7 +122,7 @@ record StoredTokens(
                 Scope.decodeRuns(in),
                 (flags & REVOKED) != 0,
                 (flags & HAS_EXPIRY) != 0 ? in.readSignedVarint() : Token.NO_EXPIRY,
-(flags & HAS_ANCESTORS) != 0 ? Ancestors.decode(in) : Ancestors.NONE);
+                (flags & HAS_ANCESTORS) != 0 ? Ancestors.decode(in) : Ancestors.NONE);
     }
 
     /** Returns null unless hash is 64 lowercase hexadecimal digits. */

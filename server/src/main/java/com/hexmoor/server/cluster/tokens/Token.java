@@ -64,6 +64,6 @@ public record Token(
                 scope,
                 (flags & REVOKED) != 0,
                 (flags & HAS_EXPIRY) == 0 ? NO_EXPIRY : in.readSignedVarint(),
- Ancestors.NONE);
+                Ancestors.NONE);
     }
 }

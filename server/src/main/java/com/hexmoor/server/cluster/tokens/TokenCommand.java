@@ -14,14 +14,16 @@ public sealed interface TokenCommand {
     static TokenCommand decode(ByteReader in) {
         int type = in.readByte();
         return switch (type) {
-            case Create.TYPE -> new Create(
+            case Create.TYPE ->
+                new Create(
                         in.readString(),
                         in.readString(),
                         TokenRole.decode(in),
                         Scope.decode(in),
                         in.hasRemaining() ? in.readSignedVarint() : Token.NO_EXPIRY,
                         in.hasRemaining() ? Ancestors.decode(in) : Ancestors.NONE);
-            case Revoke.TYPE -> new Revoke(
+            case Revoke.TYPE ->
+                new Revoke(
                         in.readVarint(),
                         in.hasRemaining() && in.readBoolean(),
                         in.hasRemaining() ? in.readVarint() : 0);

@@ -202,7 +202,7 @@ public final class TokenTable {
                 creation.scope(),
                 false,
                 creation.expiresAtMillis(),
-creation.ancestors());
+                creation.ancestors());
         return createSuccessor(creation, index.addToken(token), names, creationCount + 1, revocationCount);
     }
 
@@ -228,7 +228,8 @@ creation.ancestors());
 
     /** Returns the table after revocation, or this table if it changes nothing. */
     TokenTable revokeWithDescendants(TokenCommand.RevokeWithDescendants revocation) {
-        List<Token> tokens = Stream.concat(findDescendants(revocation.id()).stream(), Stream.ofNullable(findById(revocation.id())))
+        List<Token> tokens = Stream.concat(
+                        findDescendants(revocation.id()).stream(), Stream.ofNullable(findById(revocation.id())))
                 .filter(token -> !token.revoked())
                 .toList();
         TokenIndex changed = index;
@@ -270,7 +271,7 @@ creation.ancestors());
                             scope,
                             token.revoked(),
                             token.expiresAtMillis(),
-token.ancestors());
+                            token.ancestors());
         });
     }
 

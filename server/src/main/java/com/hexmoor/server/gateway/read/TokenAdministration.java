@@ -69,7 +69,12 @@ public final class TokenAdministration {
                 ? Ancestors.createForChild(call.getToken())
                 : Ancestors.NONE;
         var command = new TokenCommand.Create(
-                hash, request.principal(), request.role(), new Scope(request.scope()), request.expiresAtMillis(), ancestors);
+                hash,
+                request.principal(),
+                request.role(),
+                new Scope(request.scope()),
+                request.expiresAtMillis(),
+                ancestors);
         runWithCurrentTable(
                 call,
                 _ -> runCommand(call, command, () -> {
@@ -110,7 +115,9 @@ public final class TokenAdministration {
 
     void revokeToken(PendingCall call, String tokenId) {
         runWithCurrentTable(call, table -> {
-            Token token = TOKEN_ID.matcher(tokenId).matches() ? findRevocableToken(call.getToken(), table, Long.parseLong(tokenId)) : null;
+            Token token = TOKEN_ID.matcher(tokenId).matches()
+                    ? findRevocableToken(call.getToken(), table, Long.parseLong(tokenId))
+                    : null;
             if (token == null || !AccessPolicy.mayManage(call.getToken(), token)) {
                 call.sendFailure(ErrorCode.NOT_FOUND, "no token has that id");
             } else {
@@ -127,7 +134,16 @@ public final class TokenAdministration {
         }
         return table.findDescendants(id).stream()
                 .findFirst()
-                .map(descendant -> new Token(id, "", descendant.principal(), descendant.principalNumber(), TokenRole.MEMBER_ADMIN, Scope.UNRESTRICTED, true, Token.NO_EXPIRY, Ancestors.NONE))
+                .map(descendant -> new Token(
+                        id,
+                        "",
+                        descendant.principal(),
+                        descendant.principalNumber(),
+                        TokenRole.MEMBER_ADMIN,
+                        Scope.UNRESTRICTED,
+                        true,
+                        Token.NO_EXPIRY,
+                        Ancestors.NONE))
                 .orElse(null);
     }
 
@@ -140,7 +156,9 @@ public final class TokenAdministration {
         boolean includesDescendants = token.role() == TokenRole.MEMBER_ADMIN
                 && hasTokenAncestors()
                 && (caller.role() == TokenRole.ADMIN || !(isRotation || token.revoked()));
-        return includesDescendants ? new TokenCommand.RevokeWithDescendants(token.id()) : new TokenCommand.Revoke(token.id());
+        return includesDescendants
+                ? new TokenCommand.RevokeWithDescendants(token.id())
+                : new TokenCommand.Revoke(token.id());
     }
 
     private boolean hasTokenAncestors() {

@@ -58,6 +58,8 @@ public final class TokenExpiry {
             for (TokenCommand command : commands) {
                 switch (command) {
                     case TokenCommand.Create creation -> addIfExpiring(changed.findByHash(creation.hash()));
+                    case TokenCommand.RevokeWithDescendants _ ->
+                        expiringTokens.removeIf(token -> !changed.isValid(token.id()));
                     case TokenCommand.Revoke revocation -> {
                         Token revoked = table.findById(revocation.id());
                         if (revoked != null) {

@@ -56,7 +56,13 @@ class TokenHeapTest {
         var ancestors = new Ancestors(LongStream.range(1000, 1008).boxed().toList());
         TokenTable table = TokenTable.EMPTY;
         for (int index = 0; index < 20_000; index++) {
-            table = table.addToken(new TokenCommand.Create("%064x".formatted(index), "member-" + index, TokenRole.READ, Scope.UNRESTRICTED, Token.NO_EXPIRY, ancestors));
+            table = table.addToken(new TokenCommand.Create(
+                    "%064x".formatted(index),
+                    "member-" + index,
+                    TokenRole.READ,
+                    Scope.UNRESTRICTED,
+                    Token.NO_EXPIRY,
+                    ancestors));
         }
         byte[] encoding = table.toBytes().toByteArray();
 

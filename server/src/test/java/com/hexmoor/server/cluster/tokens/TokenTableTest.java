@@ -35,7 +35,8 @@ class TokenTableTest {
         assertThat(decoded.findByHash("hash2")).isNull();
         assertThat(decoded.findByHash("first").revoked()).isTrue();
         assertThat(decoded.findValidToken("next"))
-                .isEqualTo(new Token(1501, "next", "early", 2, TokenRole.READ, SCOPE, false, Token.NO_EXPIRY, Ancestors.NONE));
+                .isEqualTo(new Token(
+                        1501, "next", "early", 2, TokenRole.READ, SCOPE, false, Token.NO_EXPIRY, Ancestors.NONE));
         assertThat(decoded.getVersion()).isEqualTo(3001);
     }
 
