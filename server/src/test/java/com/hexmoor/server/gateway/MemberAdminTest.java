@@ -231,8 +231,9 @@ class MemberAdminTest {
         return fixture.connectClient(0, created.secret());
     }
 
-    private static Reply.CreatedToken createToken(FrameClient creator, TokenRole role) {
-        return creator.callGateway(createRequest("bank", role, EXPIRY_MILLIS, OWN_RANGE), Reply.CreatedToken.class);
+    private Reply.CreatedToken createToken(FrameClient creator, TokenRole role) {
+        return creator.callGateway(
+                new Request.CreateToken("bank", role, token.token().scope(), EXPIRY_MILLIS), Reply.CreatedToken.class);
     }
 
     private static void revokeToken(FrameClient caller, Reply.CreatedToken created) {
