@@ -35,6 +35,9 @@ public final class Outcome {
     /** No open hold has the position, the deadline and the amount that a resolution names for the leg's account. */
     public static final int HOLD_NOT_OPEN = 13;
 
+    /** What a gateway shows in place of a rejection that would reveal the balance of a quote's approver. No history has it. */
+    public static final int REASON_WITHHELD = 14;
+
     public static final int CODE_BITS = 8;
     public static final int CODE_MASK = (1 << CODE_BITS) - 1;
     /** The scheduler reserves the value above this one. */

@@ -13,6 +13,7 @@ import java.util.BitSet;
  * Principals are named by their numbers. The approvers are last, so that a record without any has no bytes for them, and a
  * reader that needs only the operation can ignore them. Only the operation is the content of an id. The approved checks are a little-endian
  * bit set of the debits and conditions that the approvers authorized: a leg's bit is its index, and the conditions follow the legs.
+ * The next bit is set if an approval was a standing quote.
  *
  * <p>A resolution has no approvers. From cluster version 5 on it has the count 0 and an empty bit set, which makes execution check that its hold is open. Earlier
  * records have no count, and replay as they were first executed.
@@ -60,6 +61,11 @@ public final class RecordPayload {
             long submitter, long[] approvers, BitSet approvedChecks, Operation operation, ByteWriter out) {
         encode(submitter, approvers, operation, out);
         out.writeSizedBytes(approvedChecks.toByteArray());
+    }
+
+    /** Returns the index of the bit, in the approved checks of operation, that marks the use of a standing quote. */
+    public static int getQuoteBit(Operation operation) {
+        return operation.legCount + operation.conditionCount;
     }
 
     /** Must follow the operation of a resolution whose hold execution is to check. */

@@ -23,6 +23,8 @@ public enum ResultCode {
     HOLD_RESOLVED(Status.REJECTED),
     /** Only in the log and in events: a resolution named a hold that the log lacks. */
     HOLD_NOT_OPEN(Status.REJECTED),
+    /** A transfer under a standing quote failed at or after the check of an account that the token may not read. */
+    REASON_WITHHELD(Status.REJECTED),
     /** A rejection whose code is newer than this library. */
     UNRECOGNIZED(Status.REJECTED),
     INVALID_TRANSFER(Status.REFUSED),
@@ -65,6 +67,7 @@ public enum ResultCode {
             case Outcome.ACCOUNT_EXISTS -> ACCOUNT_EXISTS;
             case Outcome.BALANCE_NOT_ZERO -> BALANCE_NOT_ZERO;
             case Outcome.HOLD_NOT_OPEN -> HOLD_NOT_OPEN;
+            case Outcome.REASON_WITHHELD -> REASON_WITHHELD;
             default -> UNRECOGNIZED;
         };
     }

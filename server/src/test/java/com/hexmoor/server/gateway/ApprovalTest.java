@@ -90,7 +90,13 @@ class ApprovalTest {
         assertCommitted(createExchange(1, 92, 100, quote).addCondition(EUR, 2, 950, Long.MAX_VALUE));
         assertThat(payer.submitOperation(createExchange(2, 92, 100, quote).addCondition(EUR, 2, 950, Long.MAX_VALUE))
                         .outcome())
-                .isEqualTo(Outcome.encodeConditionFailure(Outcome.CONDITION_FAILED, 0));
+                .isEqualTo(Outcome.REASON_WITHHELD);
+        RecordPage.Cursor record = fixture.admin
+                .callGateway(new Request.LookupTransfer(Request.LATEST, EUR, 0, 2, "payer"), Reply.Records.class)
+                .page()
+                .openCursor();
+        record.readNext();
+        assertThat(record.getOutcome()).isEqualTo(Outcome.encodeConditionFailure(Outcome.CONDITION_FAILED, 0));
     }
 
     @Test

@@ -115,7 +115,9 @@ final class ApprovalLoad implements MemberLoad {
         var logged = new HashMap<TransferId, Result>();
         for (LogEntry entry : log) {
             if (entry.principal().equals(PAYER)) {
-                logged.putIfAbsent(entry.operation().id(), entry.result());
+                logged.putIfAbsent(
+                        entry.operation().id(),
+                        authorizations.createSubmittersView(entry).result());
                 authorizations.checkEntry(entry);
             }
         }

@@ -113,7 +113,7 @@ final class HttpGateways implements AutoCloseable {
         ResultCode named = parseResultCode(result);
         // A resolution's conflict is stored as that of an id.
         ResultCode code = named == ResultCode.HOLD_RESOLVED ? ResultCode.ID_CONFLICT : named;
-        int outcome = IntStream.rangeClosed(Outcome.COMMITTED, Outcome.HOLD_NOT_OPEN)
+        int outcome = IntStream.rangeClosed(Outcome.COMMITTED, Outcome.REASON_WITHHELD)
                 .filter(candidate -> ResultCode.fromOutcome(candidate) == code)
                 .findFirst()
                 .orElseThrow();

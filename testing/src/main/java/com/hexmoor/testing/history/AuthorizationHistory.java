@@ -7,8 +7,11 @@ import com.hexmoor.protocol.model.ApprovalTerms;
 import com.hexmoor.protocol.model.Condition;
 import com.hexmoor.protocol.model.Hold;
 import com.hexmoor.protocol.model.HoldTerms;
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import java.math.BigInteger;
@@ -103,6 +106,25 @@ public final class AuthorizationHistory {
                     PROMISE,
                     describeEntry);
         }
+    }
+
+    /** Returns entry as its submitter must see it. Under a quote, no failure is named from the first account on that another member's debit has. */
+    public synchronized LogEntry createSubmittersView(LogEntry entry) {
+        Result result = entry.result();
+        LedgerOperation operation = entry.operation() instanceof Hold hold ? hold.transfer() : entry.operation();
+        if (entry.approvedBy().isEmpty()
+                || !(operation instanceof Transfer transfer)
+                || approvalsByTransfer.getOrDefault(transfer.id(), List.of()).stream()
+                        .noneMatch(approval -> approval.terms.reusable())) {
+            return entry;
+        }
+        boolean isWithheld = transfer.legs().stream()
+                .limit(result.condition() >= 0 ? Long.MAX_VALUE : result.leg() + 1)
+                .anyMatch(leg -> !isInScope(entry.principal(), new AccountKey(leg.ledger(), leg.account()))
+                        && transfer.legs().stream().anyMatch(debit -> debit.amount() < 0 && isSameAccount(debit, leg)));
+        var withheld = new Result(
+                result.id(), ResultCode.REASON_WITHHELD, result.position(), result.time(), -1, -1, false, null);
+        return isWithheld ? new LogEntry(entry.principal(), entry.operation(), withheld, 0, entry.approvedBy()) : entry;
     }
 
     private boolean isInScope(String principal, AccountKey account) {

@@ -19,6 +19,13 @@ public final class HistoryChecker {
         new SubmissionChecker(serial, history).checkSubmissions();
         log.forEach(history.getAuthorizations()::checkEntry);
         history.getReads().forEach(new ReadChecker(serial)::checkRead);
-        history.getEventStreams().forEach(stream -> stream.checkEvents(log.iterator()));
+        history.getEventStreams()
+                .forEach(stream -> stream.checkEvents(log.stream()
+                        .map(entry ->
+                                entry.principal().equals(stream.getReader().principal())
+                                                && !stream.getReader().scope().isEmpty()
+                                        ? history.getAuthorizations().createSubmittersView(entry)
+                                        : entry)
+                        .iterator()));
     }
 }

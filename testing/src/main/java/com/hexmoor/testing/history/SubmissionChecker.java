@@ -59,7 +59,7 @@ final class SubmissionChecker {
                 result.duplicate() || entry.principal().equals(submission.getPrincipal()),
                 "the log records the principal",
                 () -> entry + " comes from " + submission);
-        Result logged = entry.result();
+        Result logged = history.getAuthorizations().createSubmittersView(entry).result();
         var expected = new Result(
                 logged.id(),
                 logged.code(),

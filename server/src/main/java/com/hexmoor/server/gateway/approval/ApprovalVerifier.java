@@ -93,6 +93,9 @@ public final class ApprovalVerifier {
                     && !ApprovalRules.collectAccounts(approval.terms()).stream().allMatch(accounts::add)) {
                 return createDenial(index, "names an account that an earlier approval names", false);
             }
+            if (approval.terms().isReusable()) {
+                approved.approvedChecks.set(RecordPayload.getQuoteBit(operation));
+            }
             approved.tokens.add(approver);
             approved.keys.add(key);
         }

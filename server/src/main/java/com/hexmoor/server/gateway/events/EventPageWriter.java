@@ -13,6 +13,7 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.gateway.approval.QuoteRejections;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -122,6 +123,10 @@ final class EventPageWriter {
         if (!maySeeWholeEntry(source)) {
             redactRecord();
             redactedIndexes.set(page.getRecordCount());
+        } else if (approvers.length > 0) {
+            BitSet approvedChecks = RecordPayload.decodeApprovedChecks(wrapPayload(source), operation);
+            outcome = QuoteRejections.redactOutcome(
+                    outcome, QuoteRejections.findFirstHiddenCheck(token.scope(), operation, approvedChecks));
         }
         long[] pageApprovers = approvers.length == 0
                 ? NO_APPROVERS

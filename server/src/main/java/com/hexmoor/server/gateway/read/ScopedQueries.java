@@ -1,5 +1,6 @@
 package com.hexmoor.server.gateway.read;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
@@ -10,6 +11,7 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.cluster.tokens.AccessPolicy;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.gateway.approval.QuoteRejections;
 import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -77,7 +79,7 @@ public final class ScopedQueries {
                     reply -> call.sendReply(
                             isHidden(call.getToken(), reply)
                                     ? selectLookupFailure(call.getToken(), request, reply)
-                                    : addPrincipalNames(reply)));
+                                    : addPrincipalNames(redactRejection(call.getToken(), reply))));
         });
     }
 
@@ -165,6 +167,27 @@ public final class ScopedQueries {
             return true;
         }
         return !new AccessPolicy(runtime.getCluster().ledgers()).mayLookUp(token, cursor, operation);
+    }
+
+    private Reply redactRejection(Token token, Reply reply) {
+        if (!(reply instanceof Reply.Records records)) {
+            return reply;
+        }
+        var page = new RecordPage.Builder();
+        for (RecordPage.Cursor record = records.page().openCursor(); record.readNext(); ) {
+            int firstHiddenCheck = QuoteRejections.findFirstHiddenCheck(
+                    token.scope(), operation, record.decodeApprovedChecks(operation));
+            ByteReader payload = record.wrapPayload();
+            page.addRecord(
+                    record.getPosition(),
+                    record.getTimeMillis(),
+                    QuoteRejections.redactOutcome(record.getOutcome(), firstHiddenCheck),
+                    record.getOriginalPosition(),
+                    payload.getArray(),
+                    payload.getOffset(),
+                    payload.getRemaining());
+        }
+        return new Reply.Records(records.position(), records.principals(), page.buildPage());
     }
 
     /** Adds the names of only those principals that the records use. */

@@ -9,6 +9,7 @@ import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.admission.AdmissionControl;
 import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.gateway.admission.UnreportedUsage;
+import com.hexmoor.server.gateway.approval.QuoteRejections;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.connection.ClientOutput;
@@ -220,7 +221,7 @@ public final class OutcomeTracker {
         output.addOutcome(
                 submission.connection(),
                 submission.firstOperationNumber() + chunk.getItemIndex(index),
-                outcome,
+                QuoteRejections.redactOutcome(outcome, submission.firstHiddenCheck()),
                 isDuplicate ? originalPosition : position,
                 isDuplicate ? originalTimeMillis : chunk.timeMillis);
     }

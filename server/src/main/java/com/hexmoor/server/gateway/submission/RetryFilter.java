@@ -8,6 +8,7 @@ import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.admission.AdmissionControl;
 import com.hexmoor.server.gateway.admission.WaitProbes;
+import com.hexmoor.server.gateway.approval.QuoteRejections;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.TokenLease;
@@ -34,7 +35,11 @@ public final class RetryFilter {
     private static final long SWEEP_INTERVAL_NANOS = 10_000_000;
 
     private record OvertakenItem(
-            ClientConnection connection, long operationNumber, RetryLookup lookup, long deadlineNanos) {}
+            ClientConnection connection,
+            long operationNumber,
+            RetryLookup lookup,
+            int firstHiddenCheck,
+            long deadlineNanos) {}
 
     enum Verdict {
         ADMIT,
@@ -76,7 +81,12 @@ public final class RetryFilter {
 
     /** Decides about operation, the next item of frame. {@link #startLookups} must follow the verdict WAIT. */
     Verdict checkItem(
-            ClientConnection connection, QueuedFrame frame, Operation operation, boolean mayWait, long nowNanos) {
+            ClientConnection connection,
+            QueuedFrame frame,
+            Operation operation,
+            int firstHiddenCheck,
+            boolean mayWait,
+            long nowNanos) {
         // Its refusal must not wait, because the client resends nothing until the queue is empty.
         if (connection.fences != null && connection.fences.findCause(operation) != null) {
             return Verdict.ADMIT;
@@ -85,7 +95,7 @@ public final class RetryFilter {
             RetryLookup lookup = frame.lookups.getLookup(frame.nextItemIndex);
             return lookup == null
                     ? Verdict.ADMIT
-                    : applyLookup(connection, frame, operation, lookup, mayWait, nowNanos);
+                    : applyLookup(connection, frame, operation, lookup, firstHiddenCheck, mayWait, nowNanos);
         }
         if (!needsLookup(connection, frame, operation)) {
             return Verdict.ADMIT;
@@ -100,10 +110,16 @@ public final class RetryFilter {
      * operation, so only a lookup can recognize it. ADMIT leaves the refusal to the caller, and {@link #startUnclearedLookups} must
      * follow WAIT.
      */
-    Verdict checkUnclearedItem(ClientConnection connection, QueuedFrame frame, Operation operation, boolean mayWait) {
+    Verdict checkUnclearedItem(
+            ClientConnection connection,
+            QueuedFrame frame,
+            Operation operation,
+            int firstHiddenCheck,
+            boolean mayWait) {
         RetryLookup lookup = frame.getUnclearedLookup(frame.nextItemIndex);
         if (lookup != null
-                && tryAnswerDuplicate(connection, frame.firstOperationNumber + frame.nextItemIndex, lookup)) {
+                && tryAnswerDuplicate(
+                        connection, frame.firstOperationNumber + frame.nextItemIndex, lookup, firstHiddenCheck)) {
             return Verdict.ANSWERED;
         }
         // checkItem has already applied a mandatory lookup.
@@ -183,11 +199,12 @@ public final class RetryFilter {
             QueuedFrame frame,
             Operation operation,
             RetryLookup lookup,
+            int firstHiddenCheck,
             boolean mayWait,
             long nowNanos) {
         long number = frame.firstOperationNumber + frame.nextItemIndex;
         if (lookup.isIdInUse() && !lookup.isFinished()) {
-            return awaitRecord(connection, frame, lookup, mayWait, nowNanos);
+            return awaitRecord(connection, frame, lookup, firstHiddenCheck, mayWait, nowNanos);
         }
         return switch (lookup.getState()) {
             case ADMIT -> {
@@ -197,7 +214,8 @@ public final class RetryFilter {
                 lookups.recordPaymentDelay(connection.getUsage().retries, frame.arrivalNanos, nowNanos);
                 yield Verdict.ADMIT;
             }
-            case DUPLICATE -> tryAnswerDuplicate(connection, number, lookup) ? Verdict.ANSWERED : Verdict.ADMIT;
+            case DUPLICATE ->
+                tryAnswerDuplicate(connection, number, lookup, firstHiddenCheck) ? Verdict.ANSWERED : Verdict.ADMIT;
             case SEARCHING -> mayWait ? Verdict.WAIT : skipLookup(connection, frame, operation);
             case UNREADABLE -> refuseUnchecked(connection, frame, operation, lookup);
             case ARCHIVED -> {
@@ -213,7 +231,12 @@ public final class RetryFilter {
 
     /** Lets later operations pass one whose id is in use, once its result takes long. */
     private Verdict awaitRecord(
-            ClientConnection connection, QueuedFrame frame, RetryLookup lookup, boolean mayWait, long nowNanos) {
+            ClientConnection connection,
+            QueuedFrame frame,
+            RetryLookup lookup,
+            int firstHiddenCheck,
+            boolean mayWait,
+            long nowNanos) {
         boolean isArchived = lookup.getState() == State.ARCHIVED;
         boolean waitsBriefly = !isArchived
                 || connection.retryScore.isResending(minRetryCount)
@@ -231,6 +254,7 @@ public final class RetryFilter {
                 connection,
                 frame.firstOperationNumber + frame.nextItemIndex,
                 lookup,
+                firstHiddenCheck,
                 frame.arrivalNanos + timeoutNanos / 2));
         return Verdict.ANSWERED;
     }
@@ -240,7 +264,7 @@ public final class RetryFilter {
             return false;
         }
         admission.changeOperationsInFlight(item.connection, -1);
-        if (!tryAnswerDuplicate(item.connection, item.operationNumber, item.lookup)) {
+        if (!tryAnswerDuplicate(item.connection, item.operationNumber, item.lookup, item.firstHiddenCheck)) {
             output.addRefusal(item.connection, item.operationNumber, admission.getIdRefusal(item.lookup.getLedger()));
         }
         output.flushLargeResults(item.connection);
@@ -248,13 +272,18 @@ public final class RetryFilter {
     }
 
     /** Without a lease, only the sequencer can tell whether the token is still valid, and the branch of a new position. */
-    private boolean tryAnswerDuplicate(ClientConnection connection, long operationNumber, RetryLookup lookup) {
+    private boolean tryAnswerDuplicate(
+            ClientConnection connection, long operationNumber, RetryLookup lookup, int firstHiddenCheck) {
         if (lookup.getState() != State.DUPLICATE || !lease.isValid() || !output.canMarkPosition(lookup.getPosition())) {
             return false;
         }
         connection.retryScore.addOldRetry();
         output.addOutcome(
-                connection, operationNumber, lookup.getOutcome(), lookup.getPosition(), lookup.getTimeMillis());
+                connection,
+                operationNumber,
+                QuoteRejections.redactOutcome(lookup.getOutcome(), firstHiddenCheck),
+                lookup.getPosition(),
+                lookup.getTimeMillis());
         return true;
     }
 

@@ -20,6 +20,7 @@ import com.hexmoor.server.gateway.admission.TickIntervals;
 import com.hexmoor.server.gateway.admission.WaitProbes;
 import com.hexmoor.server.gateway.approval.ApprovalFilter;
 import com.hexmoor.server.gateway.approval.ApprovalVerifier;
+import com.hexmoor.server.gateway.approval.QuoteRejections;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.Tick;
@@ -127,7 +128,8 @@ public final class SubmissionHandler {
                 frame.timeoutMillis,
                 window.openCharge(connection.getUsage(), nowNanos),
                 null,
-                false);
+                false,
+                QuoteRejections.NO_HIDDEN_CHECK);
         Token token = connection.getToken();
         ByteReader items = frame.items;
         int firstIndex = frame.nextItemIndex;
@@ -155,9 +157,13 @@ public final class SubmissionHandler {
                 items.wrap(items.getArray(), offset, remainingBytes);
                 break;
             }
+            int firstHiddenCheck = approval instanceof ApprovalVerifier.Approved approved
+                    ? QuoteRejections.findFirstHiddenCheck(token.scope(), operation, approved.approvedChecks())
+                    : QuoteRejections.NO_HIDDEN_CHECK;
             // The caller decides about a wait for a lookup when that item is the first of a turn.
             boolean mayAwaitLookup = mayWait || (frame.nextItemIndex > firstIndex && frame.awaitsLookup());
-            RetryFilter.Verdict verdict = retries.checkItem(connection, frame, operation, mayAwaitLookup, nowNanos);
+            RetryFilter.Verdict verdict =
+                    retries.checkItem(connection, frame, operation, firstHiddenCheck, mayAwaitLookup, nowNanos);
             if (verdict == RetryFilter.Verdict.ANSWERED) {
                 continue;
             }
@@ -172,8 +178,9 @@ public final class SubmissionHandler {
                 cause = delayCause == null ? cause : delayCause;
             }
             if (cause == null) {
-                Submission admitted =
-                        OpeningShares.isCounted(token, operation) ? submission.copyForCountedOpenings() : submission;
+                Submission admitted = OpeningShares.isCounted(token, operation)
+                        ? submission.copyForCountedOpenings()
+                        : submission.withFirstHiddenCheck(firstHiddenCheck);
                 admission.admitOperation(admitted, operation, length);
                 addRecord(admitted, frame.nextItemIndex, token, (ApprovalVerifier.Approved) approval);
                 admittedCount++;
@@ -193,7 +200,7 @@ public final class SubmissionHandler {
                 break;
             }
             if (needsProbe && !isFenced && WaitProbes.predictsWait(frame, frame.nextItemIndex)) {
-                verdict = retries.checkUnclearedItem(connection, frame, operation, mayWait);
+                verdict = retries.checkUnclearedItem(connection, frame, operation, firstHiddenCheck, mayWait);
                 if (verdict == RetryFilter.Verdict.ANSWERED) {
                     continue;
                 }
@@ -241,7 +248,8 @@ public final class SubmissionHandler {
                     timeoutMillis,
                     window.openCharge(connection.getUsage(), nowNanos),
                     listener,
-                    false);
+                    false,
+                    QuoteRejections.NO_HIDDEN_CHECK);
             admission.admitOperation(submission, operation, resolution.length);
             chunkTokens.addOperation(connection.getToken().id());
             chunkTokens.addApprover(branchId);
