@@ -472,7 +472,7 @@ public final class SettingKeys {
             SettingType.ofInt(1, 1 << 20),
             "One for each 4 KiB of the budget, from 256 to 32,768",
             DEVELOPER,
-            "Intervals in one set; every domain has at least one."));
+            "Intervals in one set; each domain within the budget has one."));
 
     public static final Setting.WithDefault<Long> ID_PARTITION_POSITIONS = register(new Setting.WithDefault<>(
             "id_partition_positions",
