@@ -60,7 +60,7 @@ state hash as an engine that never evicts. That does not hold for sums near 2^63
 `EvictionTest` scripts crashes, a second outage and damaged files. `LostLedgerBacklogTest.burstDuringItsPauseFitsTheSmallestHeap` and
 `ForgottenOutcomesTest.burstDuringASlowSyncDoesNotFillTheHeapAfterACrash` were expected failures, and pass unchanged. Seeds with random faults evict when they draw a small `max_undecided_operations`.
 
-With `max_undecided_operations` forced to 4, 300 seeds with random faults passed, on builds before the last change to the passes.
+With `max_undecided_operations` forced to 6, 400 seeds of `LEDGER_LOST` passed. With 4, 300 seeds with random faults passed, on builds before the last change to the passes.
 
 `bin/scenario stalled-ledger --rate 8000 --accounts 50000 --ledger-nodes 1 --gateways 1 --duration 30 --set heap_mebibytes=384 --set max_undecided_operations=1500` ran once on a machine with a load
 of about 60 on 32 cores, before the last change to the passes. About 6,900 operations waited on one replica. The other transfers had 26.5% of their rate in the first 10 s, with a gap of 3.1 s, and 88 to 106% afterwards. They had 98.6%

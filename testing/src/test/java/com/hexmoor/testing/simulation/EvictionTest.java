@@ -30,7 +30,13 @@ class EvictionTest {
 
     private final DamageCluster cluster = new DamageCluster(
             new Topology(List.of("USD", "EUR", "GBP"), 3, 1, 0, 0),
-            Map.of("max_undecided_operations", "" + MAX_UNDECIDED_COUNT, "log_lagging_bytes", "10000000"));
+            Map.of(
+                    "max_undecided_operations",
+                    "" + MAX_UNDECIDED_COUNT,
+                    "replica_disk_reserve_bytes",
+                    "16384",
+                    "log_lagging_bytes",
+                    "10000000"));
     private long nextId = 1L << 40;
 
     @BeforeEach
@@ -101,6 +107,20 @@ class EvictionTest {
 
         requireRecovery(waitingCalls);
         assertThat(cluster.findEvents(damaged, "replica_rebuilding")).isNotEmpty();
+    }
+
+    @Test
+    void replicaWaitsForDiskSpaceBeforeItEvicts() {
+        SimulatedMachine small = cluster.replicas.getFirst();
+        small.getDisk().setCapacityBytes(small.getDisk().getUsedBytes() + 40_000);
+        List<SimulatedClient.Call> waitingCalls = submitChain();
+        cluster.runFor(5);
+        assertThat(cluster.findEvents(small, "replica_opened")).hasSize(1);
+        assertThat(listFiles(small, "/evicted-")).isEmpty();
+
+        small.getDisk().setCapacityBytes(1L << 40);
+        requireEviction();
+        requireRecovery(waitingCalls);
     }
 
     @Test

@@ -14,6 +14,9 @@ final class Evictor {
     /** Applies while operations are evicted already, so that the stall is known. */
     private static final long REPEATED_TIMEOUT_NANOS = 200_000_000;
 
+    /** An account's record, in a file whose slots are at least a quarter in use. */
+    private static final long DISK_BYTES_PER_ACCOUNT = 1024;
+
     private final NodeRuntime runtime;
     private final int ledger;
     private final LedgerEngine engine;
@@ -49,8 +52,10 @@ final class Evictor {
         }
         if (count > 0 && nowNanos >= evictionNanos) {
             evictionNanos = nowNanos + BLOCKED_TIMEOUT_NANOS;
-            if (engine.tryEvictUndecided(
-                    directory, new EvictedOperations.BatchLimits(memory.getMaxWindowBytes(), maxBatchOperationCount))) {
+            if (hasDiskSpace()
+                    && engine.tryEvictUndecided(
+                            directory,
+                            new EvictedOperations.BatchLimits(memory.getMaxWindowBytes(), maxBatchOperationCount))) {
                 runtime.log(
                         Level.WARNING,
                         "operations_evicted",
@@ -65,5 +70,11 @@ final class Evictor {
         }
         long deadline = count > 0 ? evictionNanos : Long.MAX_VALUE;
         return engine.hasEvicted() ? Math.min(deadline, engine.advanceEvicted(nowNanos, !diskFull)) : deadline;
+    }
+
+    /** A write to a full disk would stop the node, and again in its replay. */
+    private boolean hasDiskSpace() {
+        return runtime.getDisk().getFreeBytes()
+                > engine.estimateUndecidedBytes() + DISK_BYTES_PER_ACCOUNT * engine.getUndecidedAccountCount();
     }
 }
