@@ -536,7 +536,7 @@ public final class SettingKeys {
                     SettingType.ofInt(1, MAX_INT),
                     1_000_000,
                     DEVELOPER,
-                    "Above this, a replica takes no more slices, even if they [fit its "
+                    "Above this, a replica takes no slices until it evicts, even if they [fit its "
                             + "heap](internals/architecture.md#memory-of-a-ledger-node). At half of it, a stalled replica is saturated."));
 
     /** An account's tag has 24 bits, the tags in use span 1.5 times their number, and one slice can exceed this limit. */
