@@ -64,7 +64,8 @@ With `max_undecided_operations` forced to 6, 400 seeds of `LEDGER_LOST` passed. 
 
 `bin/scenario stalled-ledger --rate 8000 --accounts 50000 --ledger-nodes 1 --gateways 1 --duration 30 --set heap_mebibytes=384 --set max_undecided_operations=1500` ran once on a machine with a load
 of about 60 on 32 cores, before the last change to the passes. About 6,900 operations waited on one replica. The other transfers had 26.5% of their rate in the first 10 s, with a gap of 3.1 s, and 88 to 106% afterwards. They had 98.6%
-in the 10 s from the return, and the cluster verified. With a limit of 100 it verified too, but had only 14% in those 10 s.
+in the 10 s from the return, and the cluster verified. With a limit of 100 it verified too, but had only 14% in those 10 s. One run of the final code, at a load of 70, verified and was slower at the
+return: 39.5% in the first 10 s, a gap of 3.3 s, and 30.4% in the 10 s from the return. Whether the load or the passes cause that is not known; measure it on an idle machine before step 2.
 
 ### Limits
 
