@@ -6,12 +6,14 @@ import com.hexmoor.server.backup.ItemMapper;
 import com.hexmoor.server.backup.Restore;
 import com.hexmoor.server.cluster.ArchiveUrl;
 import com.hexmoor.server.cluster.ClusterConfig;
+import com.hexmoor.server.objects.manifest.FenceObjects;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.manifest.RestoreOrigins;
 import com.hexmoor.server.objects.tree.UploadedPositions;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.schema.FenceAcknowledgement;
 import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.schema.RestoreOrigin;
 import java.nio.file.Files;
@@ -90,13 +92,22 @@ record ArchivedCluster(String url, UUID id, Archive store) {
         }
         RestoreOrigin origin = manifest.getOrigin();
         return ids.contains(UUID.fromString(origin.getClusterId()))
-                && manifest.getPosition() == origin.getPosition()
                 // The first leader adds the token of client.toml.
                 && Manifests.decodeTokens(manifest).getVersion() <= origin.getTokenVersion() + 1
-                && Manifests.decodeLayout(manifest).ledgers().stream()
-                        .allMatch(code -> UploadedPositions.findHighestPosition(store, code) <= origin.getPosition()
-                                || isUnfinished(manifest))
+                && !hasNewOperations(manifest)
                 && !hasDroppedOperations(manifest);
+    }
+
+    /** Returns whether this restored cluster's manifest, uploads or acknowledged fence show an operation after its restore. */
+    boolean hasNewOperations(Manifest manifest) {
+        long restoredPosition = manifest.getOrigin().getPosition();
+        FenceAcknowledgement acknowledgement = FenceObjects.readAcknowledgement(store);
+        return !isUnfinished(manifest)
+                && (manifest.getPosition() > restoredPosition
+                        || (acknowledgement != null && acknowledgement.getPosition() > restoredPosition)
+                        || Manifests.decodeLayout(manifest).ledgers().stream()
+                                .anyMatch(
+                                        code -> UploadedPositions.findHighestPosition(store, code) > restoredPosition));
     }
 
     /** See {@link #fenceUnfinishedRestore}. */

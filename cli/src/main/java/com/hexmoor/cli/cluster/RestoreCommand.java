@@ -251,7 +251,7 @@ public final class RestoreCommand implements Callable<Integer> {
             String tokenHash,
             RestoreScratch scratch)
             throws IOException {
-        var fence = new SourceFence(source, old, this::printProgress);
+        var fence = new SourceFence(source, sourceId != null, old, this::printProgress);
         List<NodeConfig> draftNodes = hostsFile == null ? old.findActiveNodes() : planNodes(hostsFile, old.ledgers());
         Destination destination = selectDestination(fence, isOnOneMachine(draftNodes));
         if (keepsAuthority && destination.isRehearsal) {

@@ -32,7 +32,12 @@ final class SourceFence {
     private final ClusterActivity activity;
     private final Consumer<String> onProgress;
 
-    SourceFence(ArchivedCluster source, ClusterConfig configuration, Consumer<String> onProgress) {
+    /** Whether the operator chose the source, and so accepts the loss of its successors' operations. */
+    private final boolean isSourceNamed;
+
+    SourceFence(
+            ArchivedCluster source, boolean isSourceNamed, ClusterConfig configuration, Consumer<String> onProgress) {
+        this.isSourceNamed = isSourceNamed;
         this.source = source;
         this.onProgress = onProgress;
         activity = new ClusterActivity(source, configuration);
@@ -127,6 +132,11 @@ final class SourceFence {
                 boolean hadStopped = successorActivity.hasStopped();
                 fence = writeFence(cluster, successorId);
                 confirmFence(successorActivity, hadStopped);
+                if (!isSourceNamed && cluster.hasNewOperations(fence)) {
+                    throw new IllegalArgumentException("cluster " + fencingId
+                            + " looked unused, but has operations that cluster " + source.id()
+                            + " lacks; it is now fenced, so restore it with --cluster " + fencingId + " --take-over");
+                }
             } else {
                 fence = writeFence(cluster, successorId);
             }

@@ -279,6 +279,21 @@ class SequencerClockTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"150000, true", "-150000, true", "150000, false"})
+    void restartedSequencersIgnoreTheDriftOfTheRunningOne(long partsPerMillion, boolean isLeaderRunning) {
+        int running = isLeaderRunning ? leader : firstFollower;
+        startDrift(running, partsPerMillion);
+
+        IntStream.range(0, 3)
+                .filter(index -> index != running)
+                .forEach(index -> group.getMachine(index).crash());
+        IntStream.range(0, 3).filter(index -> index != running).forEach(group::start);
+        group.waitUntilReady();
+
+        checkBatchTimesForTwoSeconds();
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {3000, -3000, 20_000})
     void ignoresDriftOfLeaderAlsoAfterAFollowerHasDied(long partsPerMillion) {
         startDrift(leader, partsPerMillion);

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.cli.Main;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.cluster.ClusterToml;
+import com.hexmoor.server.objects.manifest.FenceObjects;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.TreeEntry;
 import com.hexmoor.server.process.archive.Archives;
+import com.hexmoor.server.schema.FenceAcknowledgement;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -73,6 +75,21 @@ class RepeatedRestoreTest {
         // The fences lead from the source through the unfinished restore to the second one.
         runRestore("third", 0, "--take-over");
         assertThat(isFenced("second")).isTrue();
+    }
+
+    @Test
+    void takeOverFailsIfASkippedRestoreAcknowledgesNewOperations() throws IOException {
+        writeStore();
+        runRestore("first", 0);
+        UUID firstId = ClusterToml.read(directory.resolve("first/cluster.toml")).clusterId();
+        Runnable acknowledgeFence = () -> FenceObjects.writeAcknowledgement(
+                Archives.openCluster(getStoreUrl(), firstId),
+                FenceAcknowledgement.newBuilder().setPosition(1_000_000).build());
+
+        String output = runRestore("second", 1, "copying the latest state", acknowledgeFence, "--take-over");
+
+        assertThat(output).contains("looked unused", "--cluster " + firstId);
+        assertThat(directory.resolve("second/cluster.toml")).doesNotExist();
     }
 
     private void writeStore() throws IOException {

@@ -46,6 +46,9 @@ public final class GroupClock {
         long replyMillis;
         boolean isAnchored;
 
+        /** The peer's group time, less its own clock. */
+        long groupLeadMillis;
+
         /** What the gaps since the sample have taken from lowerOffset, unless they have turned out to be jumps. */
         long discountMillis;
 
@@ -119,10 +122,11 @@ public final class GroupClock {
     }
 
     /** Notes what a reply of peer says about its {@link SteadyClock}. */
-    public void setPeerAnchored(int peer, boolean isAnchored) {
+    public void setPeerAnchored(int peer, boolean isAnchored, long groupLeadMillis) {
         int slot = peers.indexOf(peer);
         if (slot >= 0) {
             peerClocks[slot].isAnchored = isAnchored;
+            peerClocks[slot].groupLeadMillis = groupLeadMillis;
         }
     }
 
@@ -161,11 +165,12 @@ public final class GroupClock {
         clock.replyMillis = getMonotonicMillis();
         discountGap(clock.replyMillis);
         hasReplySinceGap |= requestNanos / 1_000_000 >= gapEndMillis;
+        long peerGroupOffset = clock.lowerOffset + clock.groupLeadMillis;
         if (!ownClock.isAnchored()
                 && clock.isAnchored
                 && (clock.upperOffset - clock.lowerOffset <= MIN_DISPUTE_MILLIS
-                        || SteadyClock.isWithinStep(ownClock.getWallOffset(), clock.lowerOffset))) {
-            anchorAt(clock.lowerOffset);
+                        || SteadyClock.isWithinStep(ownClock.getWallOffset(), peerGroupOffset))) {
+            anchorAt(peerGroupOffset);
         }
     }
 
@@ -173,6 +178,11 @@ public final class GroupClock {
     public long getOwnEpochMillis() {
         long nowMillis = getMonotonicMillis();
         return nowMillis + readOwnOffset(nowMillis);
+    }
+
+    /** Returns how far the group's time was ahead of this node's {@link SteadyClock} at the last update. */
+    public long getGroupLeadMillis() {
+        return groupOffset == UNKNOWN_OFFSET ? 0 : groupOffset - ownClock.getOffset();
     }
 
     public boolean isAnchored() {

@@ -3,7 +3,7 @@ package com.hexmoor.server.sequencer.clock;
 /**
  * The clock that a sequencer shows to its group, as an offset from its monotonic clock in milliseconds. It is the wall clock,
  * except that once it is anchored it follows no step of over MAX_STEP_MILLIS away from the group's time. A sequencer that starts
- * beside an anchored one takes that one's time, so a large step enters the log only after all sequencers have stopped.
+ * beside an anchored one takes that one's group time, so a large step enters the log only after all sequencers have stopped.
  */
 final class SteadyClock {
     /** A smaller step, such as a leap second, is a correction, which the group follows if most clocks make it. */

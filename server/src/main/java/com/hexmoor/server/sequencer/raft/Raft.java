@@ -413,7 +413,7 @@ public final class Raft {
         boolean isSenderAnchored = false;
         if (message instanceof TermReply reply) {
             isSenderAnchored = reply.isClockAnchored();
-            state.clock.setPeerAnchored(link.getPeer(), isSenderAnchored);
+            state.clock.setPeerAnchored(link.getPeer(), isSenderAnchored, reply.groupLeadMillis());
         }
         boolean isCounted = state.clock.addSample(link.getPeer(), epochMillis, isSenderAnchored);
         peerClocks.forEach(reader -> reader.onTimestamp(link, epochMillis, isCounted));
@@ -454,7 +454,13 @@ public final class Raft {
     }
 
     private void sendTerm(Link link) {
-        state.send(link, new TermReply(getTerm(), restartRule.isTermConfirmed(), state.clock.isAnchored()));
+        state.send(
+                link,
+                new TermReply(
+                        getTerm(),
+                        restartRule.isTermConfirmed(),
+                        state.clock.isAnchored(),
+                        state.clock.getGroupLeadMillis()));
     }
 
     private void onAppend(Link link, Append append) {

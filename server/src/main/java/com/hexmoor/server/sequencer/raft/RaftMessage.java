@@ -29,7 +29,12 @@ public sealed interface RaftMessage {
         long term = in.readVarint();
         return switch (type) {
             case TERM_QUERY -> new TermQuery(term);
-            case TERM_REPLY -> new TermReply(term, in.readBoolean(), in.getRemaining() == 0 || in.readBoolean());
+            case TERM_REPLY ->
+                new TermReply(
+                        term,
+                        in.readBoolean(),
+                        in.getRemaining() == 0 || in.readBoolean(),
+                        in.hasRemaining() ? in.readSignedVarint() : 0);
             case VOTE_REQUEST -> new VoteRequest(term, in.readBoolean(), in.readVarint(), in.readVarint());
             case VOTE_REPLY ->
                 new VoteReply(term, in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readBoolean());
@@ -82,14 +87,17 @@ public sealed interface RaftMessage {
      * Answers a TermQuery, or an Append of an earlier term. For isConfirmed, see {@link RestartRule}.
      *
      * @param isClockAnchored whether the sender's time is that of a running group. Release 3.0.0 neither sends nor reads it.
+     * @param groupLeadMillis how far that group's time is ahead of the sender's own clock, which may have drifted
      */
-    record TermReply(long term, boolean isConfirmed, boolean isClockAnchored) implements RaftMessage {
+    record TermReply(long term, boolean isConfirmed, boolean isClockAnchored, long groupLeadMillis)
+            implements RaftMessage {
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(TERM_REPLY)
                     .writeVarint(term)
                     .writeBoolean(isConfirmed)
-                    .writeBoolean(isClockAnchored);
+                    .writeBoolean(isClockAnchored)
+                    .writeSignedVarint(groupLeadMillis);
         }
     }
 
