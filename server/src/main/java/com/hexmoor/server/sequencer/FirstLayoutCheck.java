@@ -24,12 +24,16 @@ final class FirstLayoutCheck {
         this.committedState = committedState;
     }
 
-    /** Throws SettingConflictException unless the layout can have the ledgers that the log has created. */
-    void requireLedgerCount() {
+    /**
+     * Throws SettingConflictException unless the layout can have the ledgers that the log has created. Unless isAtLogEnd, a later entry may
+     * create more, since release 1.0.0 added a ledger without a new layout.
+     */
+    void requireLedgerCount(boolean isAtLogEnd) {
         Layout layout = runtime.getCluster().layout();
         int loggedCount = committedState.getSummary().getLedgerCount();
         int listedCount = layout.ledgers().size();
-        if (loggedCount > listedCount || (layout.version() == 0 && loggedCount > 0 && loggedCount < listedCount)) {
+        if (loggedCount > listedCount
+                || (isAtLogEnd && layout.version() == 0 && loggedCount > 0 && loggedCount < listedCount)) {
             throw new SettingConflictException("the log has " + loggedCount + " ledgers, but cluster.toml lists "
                     + listedCount + "; undo the edit, and use hexmoor ledger add");
         }
@@ -43,7 +47,9 @@ final class FirstLayoutCheck {
         report.getReplicasList().stream()
                 .filter(replica -> replica.getPosition() > 0)
                 .forEach(replica -> ledgersWithData.set(replica.getLedger()));
-        if (ledgersWithData.cardinality() == layout.ledgers().size() && committedState.getPosition() > 0) {
+        if (ledgersWithData.cardinality() == layout.ledgers().size()
+                && committedState.getSummary().getLedgerCount()
+                        == layout.ledgers().size()) {
             runtime.adoptLayout(layout);
         }
     }

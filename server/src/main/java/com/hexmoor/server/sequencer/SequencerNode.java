@@ -362,7 +362,7 @@ public final class SequencerNode implements Node {
         if (layout != null) {
             runtime.adoptLayout(layout);
         }
-        firstLayoutCheck.requireLedgerCount();
+        firstLayoutCheck.requireLedgerCount(proposer != null && entry.getTerm() == proposer.getTerm());
     }
 
     private void checkFixedSettings() {

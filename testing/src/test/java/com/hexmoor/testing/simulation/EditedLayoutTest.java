@@ -58,6 +58,23 @@ class EditedLayoutTest {
         cluster.requireCorrectService();
     }
 
+    /** A log of release 1.0.0 can create a ledger of its first layout in any later entry. */
+    @Test
+    void replayDoesNotTakeAnEarlierLedgerCountForAnEdit() {
+        var cluster = new Cluster(ClusterVersion.INITIAL);
+        cluster.machines.forEach(SimulatedMachine::crash);
+        SimulatedMachine sequencer = cluster.machines.getFirst();
+        sequencer.getDisk().listPaths().stream()
+                .filter(path -> path.startsWith("layout/"))
+                .forEach(sequencer.getDisk()::loseFile);
+
+        sequencer.setFileConfig(replaceLedgers(cluster.config, "USD EUR CHF"));
+        sequencer.start(NodeFactory::createNode);
+        cluster.context.getScheduler().runFor(5 * SECOND);
+
+        assertThat(failures).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {ClusterVersion.INITIAL, ClusterVersion.NEWEST})
     void fileAddsNoSequencers(int clusterVersion) {

@@ -551,7 +551,7 @@ public final class Proposer {
     }
 
     private void createMissingLedgers(boolean isTimeConfirmed) {
-        // One batch has created all ledgers of version 0, so any further one comes from an edited file.
+        // The log has created all ledgers of version 0, so any further one comes from an edited file.
         boolean hasAllLedgers = getLayout().version() == 0 && state.getSummary().getLedgerCount() > 0;
         List<String> codes = hasAllLedgers ? List.of() : getLayout().ledgers();
         var records = new ByteWriter();

@@ -53,6 +53,10 @@ final class FitnessMonitor {
     private final Map<Integer, Peer> peers = new TreeMap<>();
 
     private final Map<Link, NodeProbe> gateways = new LinkedHashMap<>();
+
+    /** By node index. They outlast a link, whose first sample alone would make a slow gateway look fast. */
+    private final Map<Integer, RoundTripSamples> gatewaySamples = new TreeMap<>();
+
     private @Nullable LeaderFitness offeredFitness;
     private long nextGatewayProbeNanos;
 
@@ -98,7 +102,11 @@ final class FitnessMonitor {
             nextGatewayProbeNanos = nowNanos + GATEWAY_INTERVAL_NANOS;
             gateways.keySet().retainAll(gatewayLinks);
             gatewayLinks.forEach(link -> gateways.computeIfAbsent(
-                            link, _ -> new NodeProbe(link, new RoundTripSamples(GATEWAY_SAMPLE_COUNT)))
+                            link,
+                            _ -> new NodeProbe(
+                                    link,
+                                    gatewaySamples.computeIfAbsent(
+                                            link.getPeer(), _ -> new RoundTripSamples(GATEWAY_SAMPLE_COUNT))))
                     .sendRequest(nowNanos));
         }
     }
