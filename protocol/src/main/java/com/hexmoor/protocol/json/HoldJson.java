@@ -111,7 +111,7 @@ public final class HoldJson {
             switch (name) {
                 case "until" -> until = in.readTime();
                 case "resolver" -> resolver = in.readString();
-                case "ledger" -> ledger = in.readString();
+                case "ledger" -> ledger = in.readLedgerCode();
                 case "hold" -> hold = in.readNonNegativeLong();
                 case "transfer_id" -> transferId = in.readId();
                 case "action" -> action = in.readParsedString(HoldJson::parseAction);

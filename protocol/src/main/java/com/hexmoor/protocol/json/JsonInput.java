@@ -30,6 +30,14 @@ final class JsonInput {
 
     private static final int MAX_STRING_LENGTH = 1 << 20;
 
+    /**
+     * A String can take twice its bytes in the body, so the strings that a request retains must fit the fixed part of its
+     * reservation. Both limits exceed every valid value, so that the usual mistakes get their specific errors later.
+     */
+    private static final int MAX_TEXT_LENGTH = 16 << 10;
+
+    private static final int MAX_LEDGER_CODE_LENGTH = 64;
+
     /** The factory keeps up to 6,000 field names from earlier documents, known or not, outside every budget. */
     private static final int MAX_NAME_LENGTH = 64;
 
@@ -196,7 +204,18 @@ final class JsonInput {
     }
 
     String readString() throws IOException {
+        return readBoundedString(MAX_TEXT_LENGTH);
+    }
+
+    String readLedgerCode() throws IOException {
+        return readBoundedString(MAX_LEDGER_CODE_LENGTH);
+    }
+
+    private String readBoundedString(int maxLength) throws IOException {
         expectToken(JsonToken.VALUE_STRING, "a string");
+        if (parser.getTextLength() > maxLength) {
+            throw new FieldException("has more than " + maxLength + " characters");
+        }
         return parser.getText();
     }
 

@@ -215,7 +215,7 @@ public final class OperationJson {
                 case "override" -> override = in.readBoolean();
                 case "hold" -> hold = HoldJson.readTerms(in);
                 case "at_us" -> atMicros = in.readNonNegativeLong();
-                case "ledger" -> ledger = in.readString();
+                case "ledger" -> ledger = in.readLedgerCode();
                 case "account" -> account = in.readNonNegativeLong();
                 case "amount", "opening_balance" -> amount = in.readLong();
                 case "min_balance" -> minBalance = in.readLong();

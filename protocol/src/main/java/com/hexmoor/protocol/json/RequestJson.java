@@ -99,7 +99,7 @@ public final class RequestJson {
                 case "role" -> role = in.readParsedString(RequestJson::parseRole);
                 case "scope" -> scope = readScope(in);
                 case "expires_at" -> expiresAt = in.readTime();
-                case "ledger" -> ledger = in.readString();
+                case "ledger" -> ledger = in.readLedgerCode();
                 case "account", "first_account" -> account = in.readNonNegativeLong();
                 case "last_account" -> lastAccount = in.readNonNegativeLong();
                 default -> throw new IllegalStateException("no reader for field name=" + name);

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.json.HoldJson;
 import com.hexmoor.protocol.json.OperationJson;
+import com.hexmoor.protocol.json.ParsedOperation;
+import com.hexmoor.protocol.json.RequestJson;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.http.HttpConnection;
@@ -66,6 +69,34 @@ class RequestMemoryTest {
         assertThat(budget.createReservation("other").tryResize(BUDGET_BYTES)).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"64", "1000"})
+    void longLedgerCodesAreNotRetained(int codeLength) {
+        String account = "{'ledger':'\u20ac" + "a".repeat(codeLength - 1) + "','account':1}";
+        byte[] body = encodeJson("{'accounts':[" + String.join(",", Collections.nCopies(10_000, account)) + "]}");
+
+        assertThat(RetainedHeap.measureBytes(() -> OperationJson.parseOpenings(body)))
+                .isLessThan(4 << 20);
+    }
+
+    @Test
+    void longStringsAreRefusedWhileParsing() {
+        String ledger = "'ledger':'" + "a".repeat(65) + "'";
+        String expectedMessage = "ledger: has more than 64 characters";
+
+        assertThatThrownBy(() -> RequestJson.parseBalancesRequest(encodeJson("{'accounts':[{" + ledger + "}]}")))
+                .hasMessageEndingWith(expectedMessage);
+        assertThatThrownBy(() -> HoldJson.parseResolutions(encodeJson("{'resolutions':[{" + ledger + "}]}")))
+                .hasMessageEndingWith(expectedMessage);
+        assertThat(OperationJson.parseTransfers(createBody(1, 2, 20_000), _ -> {}))
+                .singleElement()
+                .isInstanceOf(ParsedOperation.Refused.class);
+    }
+
+    private static byte[] encodeJson(String singleQuotedJson) {
+        return singleQuotedJson.replace('\'', '"').getBytes(UTF_8);
+    }
+
     @Test
     void unknownFieldNamesAreNotRetained() {
         long usedBytes = RetainedHeap.measureUsedBytes();
@@ -80,8 +111,6 @@ class RequestMemoryTest {
     private static byte[] createBody(int transferCount, int legCount, int dataLength) {
         String legs = String.join(",", Collections.nCopies(legCount, "{'ledger':'USD','account':1,'amount':1}"));
         String transfer = "{'id':1,'data':'" + "\u0100".repeat(dataLength) + "','legs':[" + legs + "]}";
-        return ("{'transfers':[" + String.join(",", Collections.nCopies(transferCount, transfer)) + "]}")
-                .replace('\'', '"')
-                .getBytes(UTF_8);
+        return encodeJson("{'transfers':[" + String.join(",", Collections.nCopies(transferCount, transfer)) + "]}");
     }
 }
