@@ -1,6 +1,10 @@
 import multiprocessing
+import shutil
 
+import certifi
 from payments import create_transfer
+
+from hexmoor import Client
 
 WORKER_COUNT = 4
 FORK_CONTEXT = multiprocessing.get_context("fork")
@@ -35,3 +39,12 @@ def test_closed_client_stays_closed_after_a_fork(admin, open_account):
     transfer = create_transfer(open_account("USD", 1), open_account("USD"), 1)
     admin.close()
     assert run_workers(lambda: admin.submit([transfer])[0].status) == ["refused"] * WORKER_COUNT
+
+
+def test_worker_needs_no_access_to_ca_file(cluster, open_account, tmp_path):
+    transfer = create_transfer(open_account("USD", 1), open_account("USD"), 1)
+    ca_file = tmp_path / "ca.pem"
+    shutil.copy(certifi.where(), ca_file)
+    with Client(cluster.config.http_endpoints, cluster.config.token, ca_file=ca_file) as client:
+        ca_file.unlink()
+        assert run_workers(lambda: client.submit([transfer])[0].status) == ["committed"] * WORKER_COUNT

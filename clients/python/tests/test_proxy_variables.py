@@ -29,6 +29,8 @@ def read_first_bytes(listener, endpoint):
         ("https", {"HTTP_PROXY": "socks://127.0.0.1:1"}),
         ("https", {"NO_PROXY": "fd00::/8,[::1]"}),
         ("https", {"ALL_PROXY": "socks://127.0.0.1:1", "NO_PROXY": "127.0.0.1"}),
+        ("https", {"HTTPS_PROXY": "socks://127.0.0.1:1", "NO_PROXY": "https://127.0.0.1"}),
+        ("https", {"HTTPS_PROXY": "socks://127.0.0.1:1", "NO_PROXY": "example.test, *"}),
     ],
 )
 def test_variables_that_do_not_apply_are_ignored(set_variables, scheme, variables):
@@ -38,9 +40,10 @@ def test_variables_that_do_not_apply_are_ignored(set_variables, scheme, variable
     assert first_bytes.startswith(b"POST" if scheme == "http" else b"\x16\x03")
 
 
-def test_applicable_proxy_gets_the_request(set_variables):
+@pytest.mark.parametrize("no_proxy", ["", "http://127.0.0.1", "https://127.0.0.1:2"])
+def test_applicable_proxy_gets_the_request(set_variables, no_proxy):
     with socket.create_server(("127.0.0.1", 0)) as proxy:
-        set_variables({"HTTPS_PROXY": f"127.0.0.1:{proxy.getsockname()[1]}"})
+        set_variables({"HTTPS_PROXY": f"127.0.0.1:{proxy.getsockname()[1]}", "NO_PROXY": no_proxy})
         assert read_first_bytes(proxy, "https://127.0.0.1:1") == b"CONNECT"
 
 

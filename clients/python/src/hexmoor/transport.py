@@ -31,9 +31,9 @@ Reply = TypeVar("Reply")
 class _ProcessState:
     """The sockets and locks of one process. A forked child that used its parent's would read the parent's replies."""
 
-    def __init__(self, urls: Sequence[str], ca_file: Path | None) -> None:
+    def __init__(self, urls: Sequence[str], ca_file: Path | None, parent_pool: ConnectionPool | None = None) -> None:
         self.process_id = os.getpid()
-        self.pool = ConnectionPool(urls, ca_file)
+        self.pool = ConnectionPool(urls, ca_file, parent_pool)
         self.selector = GatewaySelector(self.pool, urls)
         self.mark_lock = threading.Lock()
 
@@ -124,7 +124,7 @@ class Transport:
         state = self._state
         if state.process_id != os.getpid():
             was_closed = state.pool.closed.is_set()
-            state = _ProcessState(self._urls, self._ca_file)
+            state = _ProcessState(self._urls, self._ca_file, state.pool)
             if was_closed:
                 state.pool.close()
             self._state = state
