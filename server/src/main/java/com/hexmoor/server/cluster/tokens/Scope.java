@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Scope {
     public static final Scope UNRESTRICTED = new Scope(List.of());
 
+    private static final int MIN_INDEXED_RUN_COUNT = 16;
+
     private record Run(int firstLedger, int ledgerCount, long firstAccount, long lastAccount) {
         static Run decode(ByteReader in) {
             int firstLedger = in.readVarintAsInt();
@@ -37,6 +39,10 @@ public final class Scope {
                     || (ledger >= firstLedger && ledger - firstLedger < ledgerCount);
         }
 
+        boolean coversAccount(int ledger, long account) {
+            return coversLedger(ledger) && firstAccount <= account && account <= lastAccount;
+        }
+
         boolean isContinuedBy(ScopeRange range) {
             return range.ledger() != ScopeRange.EVERY_LEDGER
                     && range.ledger() == (long) firstLedger + ledgerCount
@@ -47,6 +53,9 @@ public final class Scope {
 
     /** The runs stay encoded, so that a scope takes as much heap as {@link #countBytes} says. */
     private final byte[] encodedRuns;
+
+    /** The offsets of the runs by ascending firstAccount. The first check of a wide scope builds it, at most doubling the heap. */
+    private volatile int @Nullable [] sortedOffsets;
 
     public Scope(List<ScopeRange> ranges) {
         var merged = new ArrayList<Run>();
@@ -97,13 +106,59 @@ public final class Scope {
             return true;
         }
         var in = new ByteReader(encodedRuns);
-        for (int remainingCount = in.readCount(); remainingCount > 0; remainingCount--) {
-            Run run = Run.decode(in);
-            if (run.coversLedger(ledger) && run.firstAccount <= account && account <= run.lastAccount) {
+        int runCount = in.readCount();
+        if (runCount >= MIN_INDEXED_RUN_COUNT) {
+            return searchIndex(in, ledger, account);
+        }
+        for (int index = 0; index < runCount; index++) {
+            if (Run.decode(in).coversAccount(ledger, account)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Runs may overlap, so it tries each that starts at or below account, the nearest first. */
+    private boolean searchIndex(ByteReader in, int ledger, long account) {
+        int[] offsets = getSortedOffsets();
+        int lowIndex = 0;
+        int highIndex = offsets.length;
+        while (lowIndex < highIndex) {
+            int middleIndex = (lowIndex + highIndex) >>> 1;
+            if (decodeRunAt(in, offsets[middleIndex]).firstAccount <= account) {
+                lowIndex = middleIndex + 1;
+            } else {
+                highIndex = middleIndex;
+            }
+        }
+        for (int index = lowIndex - 1; index >= 0; index--) {
+            if (decodeRunAt(in, offsets[index]).coversAccount(ledger, account)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int[] getSortedOffsets() {
+        int[] offsets = sortedOffsets;
+        if (offsets == null) {
+            var in = new ByteReader(encodedRuns);
+            var unsortedOffsets = new ArrayList<Integer>();
+            for (int remainingCount = in.readCount(); remainingCount > 0; remainingCount--) {
+                unsortedOffsets.add(in.getOffset());
+                Run.decode(in);
+            }
+            offsets = unsortedOffsets.stream()
+                    .sorted(Comparator.comparingLong(offset -> decodeRunAt(in, offset).firstAccount))
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            sortedOffsets = offsets;
+        }
+        return offsets;
+    }
+
+    private Run decodeRunAt(ByteReader in, int offset) {
+        return Run.decode(in.wrap(encodedRuns, offset, encodedRuns.length - offset));
     }
 
     /** Returns whether any account of ledger is allowed. */
