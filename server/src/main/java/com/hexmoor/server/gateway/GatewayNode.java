@@ -112,7 +112,7 @@ public final class GatewayNode implements Node {
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers, ticks);
         queryService = new QueryService(runtime, relayViews::getMergedHealth, relayViews);
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions, timers);
-        var tokens = new TokenAdministration(runtime, sequencer, positions);
+        var tokens = new TokenAdministration(runtime, timers, sequencer, positions);
         eventService = new EventService(runtime, sequencer, positions, tokenLease, queryService, timers);
         var holdServices = new HoldRequests.Services(
                 runtime,

@@ -138,6 +138,28 @@ class MemberAdminTest {
     }
 
     @Test
+    void largeListsOfOnePrincipalAreSpreadOverTime() {
+        ScopeRange[] scope = LongStream.range(0, FrameLimits.MAX_SCOPE_RANGES)
+                .mapToObj(index -> new ScopeRange(USD, 2 * index, 2 * index))
+                .toArray(ScopeRange[]::new);
+        for (int index = 0; index < 20; index++) {
+            createAsAdmin(createRequest("wide", TokenRole.READ, EXPIRY_MILLIS, scope));
+        }
+        long startNanos = fixture.getGateway(0).getNanoTime();
+        long[] requestIds = LongStream.range(0, 8)
+                .map(_ -> fixture.admin.sendRequest(10_000, new Request.ListTokens("wide", 0, 20)))
+                .toArray();
+
+        assertThat(listTokens(member, "", 0, 9)).hasSize(1);
+        assertThat(fixture.getGateway(0).getNanoTime() - startNanos).isLessThan(100_000_000);
+        for (long requestId : requestIds) {
+            assertThat(((Reply.Tokens) fixture.admin.waitForReply(requestId)).tokens())
+                    .hasSize(20);
+        }
+        assertThat(fixture.getGateway(0).getNanoTime() - startNanos).isGreaterThan(250_000_000);
+    }
+
+    @Test
     void oneMemberCannotFillTheTokenTable() {
         ScopeRange[] scope = LongStream.range(0, FrameLimits.MAX_SCOPE_RANGES)
                 .mapToObj(index -> new ScopeRange(USD, (1L << 62) + 2 * index, (1L << 62) + 2 * index))

@@ -15,9 +15,12 @@ import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.gateway.common.Timers;
 import com.hexmoor.server.gateway.sequencing.SequencerClient;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -40,11 +43,13 @@ public final class TokenAdministration {
     private final NodeRuntime runtime;
     private final SequencerClient sequencer;
     private final ReadPositions positions;
+    private final TokenListPacer listPacer;
 
-    public TokenAdministration(NodeRuntime runtime, SequencerClient sequencer, ReadPositions positions) {
+    public TokenAdministration(NodeRuntime runtime, Timers timers, SequencerClient sequencer, ReadPositions positions) {
         this.runtime = runtime;
         this.sequencer = sequencer;
         this.positions = positions;
+        listPacer = new TokenListPacer(runtime, timers);
     }
 
     static Reply.TokenInfo describeToken(Token token) {
@@ -86,14 +91,27 @@ public final class TokenAdministration {
     }
 
     void listTokens(PendingCall call, Request.ListTokens request) {
-        runWithCurrentTable(
-                call,
-                table -> call.sendReply(describePage(streamCandidates(call.getToken(), table, request)
-                        .filter(token -> request.principal().isEmpty()
-                                || token.principal().equals(request.principal()))
-                        .filter(token -> AccessPolicy.mayManage(call.getToken(), token))
-                        .limit(request.limit())
-                        .toList())));
+        runWithCurrentTable(call, _ -> listPacer.scheduleList(call, () -> sendPage(call, request)));
+    }
+
+    /** Returns the number of ranges that it has examined. */
+    private long sendPage(PendingCall call, Request.ListTokens request) {
+        Iterator<Token> candidates = streamCandidates(call.getToken(), getTable(), request)
+                .filter(token ->
+                        request.principal().isEmpty() || token.principal().equals(request.principal()))
+                .iterator();
+        int ledgerCount = runtime.getCluster().ledgers().size();
+        var tokens = new ArrayList<Token>();
+        long rangeCount = 0;
+        while (tokens.size() < request.limit() && candidates.hasNext()) {
+            Token token = candidates.next();
+            rangeCount += token.scope().countExpandedRanges(ledgerCount);
+            if (AccessPolicy.mayManage(call.getToken(), token)) {
+                tokens.add(token);
+            }
+        }
+        call.sendReply(describePage(tokens));
+        return rangeCount;
     }
 
     /** A page that would not fit the heap is refused and not shortened, because clients take a short page for the last one. */
