@@ -12,3 +12,5 @@ It counts ranges and not elapsed time, so that the simulator runs the same code.
 **Cost.** A principal lists at most 500,000 ranges a second on each gateway. Other members still wait for one page at a time.
 
 **Test.** `MemberAdminTest.largeListsOfOnePrincipalAreSpreadOverTime`.
+
+**Result.** In the same run the slowest transfer takes 0.2 s, and 32 of the 150 lists end as `timeout`.

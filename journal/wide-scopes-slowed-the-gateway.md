@@ -16,3 +16,5 @@ The first check of a scope with 16 or more runs builds the index, so only gatewa
 its range, and for a forbidden account all that start below it.
 
 **Test.** `WideScopeTest` compares the answers with those of a plain list, and the time for 1,024 ranges with that for 16.
+
+**Result.** The same run takes 13.2 us for each transfer, and 3.0.0 took 13.0 beside it, on a busy machine.
