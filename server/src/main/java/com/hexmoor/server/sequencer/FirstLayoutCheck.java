@@ -2,11 +2,15 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.SettingConflictException;
 import com.hexmoor.server.schema.DurablePositions;
+import com.hexmoor.server.sequencer.state.LogCatalog;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Keeps cluster.toml from reinterpreting a log that has no layout, because it was created before {@link ClusterVersion#LOGGED_FIRST_LAYOUT}. The
@@ -37,6 +41,23 @@ final class FirstLayoutCheck {
             throw new SettingConflictException("the log has " + loggedCount + " ledgers, but cluster.toml lists "
                     + listedCount + "; undo the edit, and use hexmoor ledger add");
         }
+        if (isAtLogEnd && layout.version() == 0 && !runtime.isLayoutConfirmed()) {
+            requireArchivedOrder(layout);
+        }
+    }
+
+    /** The replicas' first local records may fit another order, but they delete history only once a manifest lists the ledgers. */
+    private void requireArchivedOrder(Layout layout) {
+        LogCatalog catalog = committedState.getCatalog();
+        if (!catalog.hasManifest()) {
+            return;
+        }
+        List<String> archivedCodes =
+                Manifests.decodeLayout(catalog.getManifest()).ledgers();
+        if (Collections.indexOfSubList(layout.ledgers(), archivedCodes) != 0) {
+            throw new SettingConflictException("the log has the ledgers " + archivedCodes + ", but cluster.toml lists "
+                    + layout.ledgers() + "; undo the edit");
+        }
     }
 
     void onDurablePositions(DurablePositions report) {
@@ -50,6 +71,7 @@ final class FirstLayoutCheck {
         if (ledgersWithData.cardinality() == layout.ledgers().size()
                 && committedState.getSummary().getLedgerCount()
                         == layout.ledgers().size()) {
+            requireArchivedOrder(layout);
             runtime.adoptLayout(layout);
         }
     }

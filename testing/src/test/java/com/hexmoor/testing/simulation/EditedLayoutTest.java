@@ -58,6 +58,30 @@ class EditedLayoutTest {
         cluster.requireCorrectService();
     }
 
+    /** The replicas' local records need not contradict the order, so no ledger node runs here. */
+    @Test
+    void sequencersRefuseAnotherOrderThanTheManifests() {
+        var cluster = new Cluster(
+                ClusterVersion.INITIAL, Map.of("archive_url", "file:archive", "archive_interval_millis", "1000"));
+        cluster.machines.forEach(SimulatedMachine::crash);
+        ClusterConfig edited = replaceLedgers(cluster.config, "EUR USD").withSettings(cluster.config.settings());
+
+        for (SimulatedMachine sequencer : cluster.machines.subList(0, 3)) {
+            sequencer.getDisk().listPaths().stream()
+                    .filter(path -> path.startsWith("layout/"))
+                    .forEach(sequencer.getDisk()::loseFile);
+            sequencer.setFileConfig(edited);
+            sequencer.start(NodeFactory::createNode);
+        }
+        cluster.context.getScheduler().runFor(10 * SECOND);
+
+        assertThat(failures)
+                .isNotEmpty()
+                .allMatch(failure -> failure.getMessage().contains("the log has the ledgers [USD, EUR]"));
+        cluster.restartNodes(UnaryOperator.identity());
+        cluster.requireCorrectService();
+    }
+
     /** A log of release 1.0.0 can create a ledger of its first layout in any later entry. */
     @Test
     void replayDoesNotTakeAnEarlierLedgerCountForAnEdit() {
@@ -125,7 +149,11 @@ class EditedLayoutTest {
         private final Workload workload;
 
         Cluster(int clusterVersion) {
-            config = createConfig(createTopology("USD EUR"), clusterVersion);
+            this(clusterVersion, Map.of());
+        }
+
+        Cluster(int clusterVersion, Map<String, String> settings) {
+            config = createConfig(createTopology("USD EUR"), clusterVersion).withSettings(new Settings(settings));
             context = new SimulationContext(
                     new SimulatedCluster(1, config), Scenario.NO_FAULTS, new RandomChoices(new SplittableRandom(1)));
             machines = context.getCluster().getMachines();
