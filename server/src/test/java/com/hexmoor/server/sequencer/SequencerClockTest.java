@@ -226,6 +226,62 @@ class SequencerClockTest {
         checkBatchTimesForTwoSeconds();
     }
 
+    @ParameterizedTest
+    @CsvSource({"600000, false", "-600000, false", "600000, true"})
+    void largeStepOfAllClocksButTheLeadersStopsTheLog(long offsetMillis, boolean isOneFollowerDead) {
+        group.scheduler.runFor(SECOND);
+        if (isOneFollowerDead) {
+            group.getMachine(secondFollower).crash();
+        }
+        setClockOffsets(node -> node.index() != leader, offsetMillis);
+        group.scheduler.runFor(SECOND / 2);
+        checkLogIsStoppedByStep();
+
+        setClockOffsets(_ -> true, 0);
+        group.waitUntilPlaced();
+        checkBatchTime();
+    }
+
+    @Test
+    void restartOfTheSteppedFollowersDoesNotResumeTheLog() {
+        group.scheduler.runFor(SECOND);
+        setClockOffsets(node -> node.index() != leader, DAY_MILLIS);
+        for (int follower : new int[] {firstFollower, secondFollower}) {
+            group.getMachine(follower).crash();
+            group.start(follower);
+            group.scheduler.runFor(3 * SECOND);
+        }
+
+        checkLogIsStoppedByStep();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-3000, 3", "3000, 3", "-3000, 1"})
+    void followsCorrectionOfDriftedSequencers(long driftMillis, int correctedCount) {
+        for (int count = 1; count <= 3; count++) {
+            group.scheduler.runFor(2 * SECOND);
+            setClockOffsets(node -> node.role() == Role.SEQUENCER, count * driftMillis);
+        }
+        group.scheduler.runFor(10 * SECOND);
+        checkBatchTime(3 * driftMillis);
+
+        for (int count = 1; count <= correctedCount; count++) {
+            group.getMachine((leader + count) % 3).setClockOffsetMillis(0);
+        }
+        group.scheduler.runFor(10 * SECOND);
+
+        checkBatchTimesForTwoSeconds();
+    }
+
+    @Test
+    void largeStepToWitnessesThatSteppedEarlierIsNoCorrection() {
+        group.scheduler.runFor(SECOND);
+        setClockOffsets(node -> node.role() != Role.SEQUENCER, DAY_MILLIS);
+        group.scheduler.runFor(30 * SECOND);
+
+        stepAllClocks(DAY_MILLIS);
+    }
+
     /** The wall clock of a virtual machine is set when it resumes. */
     @Test
     void followsThePeersAfterALongSuspensionOfTheLeader() {
@@ -729,6 +785,10 @@ class SequencerClockTest {
     private void stepAllClocks(long offsetMillis) {
         group.scheduler.runFor(SECOND);
         setClockOffsets(_ -> true, offsetMillis);
+        checkLogIsStoppedByStep();
+    }
+
+    private void checkLogIsStoppedByStep() {
         group.runOnGateway(0, gateway -> gateway.appendTransfers(USD, 1));
         group.scheduler.runFor(10 * SECOND);
 

@@ -4,6 +4,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -46,6 +47,11 @@ public final class GroupClock {
         long replyMillis;
         boolean isAnchored;
 
+        /** The step of the wall clock that the peer's {@link SteadyClock} ignored at its last reply, or 0. */
+        long ignoredStepMillis;
+
+        boolean hasObservedStep;
+
         /** The peer's group time, less its own clock. */
         long groupLeadMillis;
 
@@ -75,7 +81,7 @@ public final class GroupClock {
     private long lastActiveMillis;
     private boolean hasSampledMajority;
     private boolean isDisputed;
-    private boolean hasMajorityStepped;
+    private long majorityStepMillis;
 
     /** Whether this node has heard from enough peers since its start to know whether one is anchored. */
     private boolean hasHeardPeers;
@@ -127,6 +133,15 @@ public final class GroupClock {
         if (slot >= 0) {
             peerClocks[slot].isAnchored = isAnchored;
             peerClocks[slot].groupLeadMillis = groupLeadMillis;
+        }
+    }
+
+    /** Notes the results of {@link #getIgnoredStepMillis} and {@link #hasObservedStep} in a reply of peer. */
+    public void setPeerStep(int peer, long ignoredStepMillis, boolean hasObservedStep) {
+        int slot = peers.indexOf(peer);
+        if (slot >= 0) {
+            peerClocks[slot].ignoredStepMillis = ignoredStepMillis;
+            peerClocks[slot].hasObservedStep = hasObservedStep;
         }
     }
 
@@ -189,9 +204,19 @@ public final class GroupClock {
         return ownClock.isAnchored();
     }
 
-    /** Returns whether this node's wall clock and enough witnesses' for a majority have stepped together, away from the group's time. */
-    public boolean hasMajorityStepped() {
-        return hasMajorityStepped;
+    /** Returns this node's wall clock minus its {@link SteadyClock}. */
+    public long getIgnoredStepMillis() {
+        readOwnOffset(getMonotonicMillis());
+        return ownClock.getWallOffset() - ownClock.getOffset();
+    }
+
+    public boolean hasObservedStep() {
+        return ownClock.hasObservedStep();
+    }
+
+    /** Returns the large step away from the group's time that most clocks have made, with a sequencer's among them, or 0. */
+    public long getMajorityStepMillis() {
+        return majorityStepMillis;
     }
 
     /** Returns the group's time, or this node's before any sample. A leader has at least the sample of a vote. */
@@ -203,7 +228,7 @@ public final class GroupClock {
 
     /**
      * Returns whether a sequencer's clock is far from the group's time, and a majority of all clocks may be too. That includes
-     * {@link #hasMajorityStepped}, since the monotonic clocks may have stood still.
+     * a {@link #getMajorityStepMillis majority step}, since the monotonic clocks may have stood still.
      */
     public boolean isDisputed() {
         return isDisputed;
@@ -235,6 +260,11 @@ public final class GroupClock {
     public void onWitnessReply(Link link, long epochMillis) {
         discountGap(getMonotonicMillis());
         witnesses.onReply(link, epochMillis);
+        if (ownClock.isAnchored() && !isGapUnresolved(getMonotonicMillis())) {
+            for (WitnessClock clock : witnesses.getClocks()) {
+                clock.markSteadyIfNear(groupOffset);
+            }
+        }
     }
 
     public void doWork(long nowNanos, boolean isTermConfirmed) {
@@ -288,7 +318,9 @@ public final class GroupClock {
 
     private void updateOffset(long nowMillis) {
         discountGap(nowMillis);
-        long ownOffset = readOwnOffset(nowMillis);
+        readOwnOffset(nowMillis);
+        followCorrection(nowMillis);
+        long ownOffset = ownClock.getOffset();
         correctDrift(nowMillis, ownOffset);
         // A median can replace a sample only once it has been taken over a majority without this node's clock.
         long lowerOffset = findMedian(
@@ -301,7 +333,7 @@ public final class GroupClock {
         // The wall clocks are a running group's only if this node has compared them with an anchored peer's.
         boolean isJoining = !ownClock.isAnchored() && hasAnchoredPeer(nowMillis);
         isDisputed = isJoining;
-        hasMajorityStepped = false;
+        majorityStepMillis = 0;
         if (groupOffset == UNKNOWN_OFFSET) {
             return;
         }
@@ -315,11 +347,56 @@ public final class GroupClock {
                 anchorAt(groupOffset);
             }
         }
-        hasMajorityStepped = ownClock.isIgnoringStep()
-                && !SteadyClock.isWithinStep(ownClock.getWallOffset(), groupOffset)
-                && 2 * (1 + countSteppedWitnesses(nowMillis))
-                        > sortedOffsets.length + witnesses.getClocks().size();
-        isDisputed |= hasMajorityStepped;
+        majorityStepMillis = findMajorityStepMillis(nowMillis);
+        isDisputed |= majorityStepMillis != 0;
+    }
+
+    /** A large step is a correction if it ends at steady witnesses that make a majority with this node's clock. */
+    private void followCorrection(long nowMillis) {
+        long wallOffset = ownClock.getWallOffset();
+        if (ownClock.isIgnoringStep()
+                && isMajority(1 + countWitnessesNear(wallOffset, nowMillis, WitnessClock::isSteady))) {
+            ownClock.followStepTo(wallOffset);
+        }
+    }
+
+    /**
+     * A peer's step counts if the peer has observed it or most sequencers share it. One peer that has started with a distant
+     * wall clock is no evidence that the monotonic clocks have stood still.
+     */
+    private long findMajorityStepMillis(long nowMillis) {
+        long ownWallOffset = ownClock.getWallOffset();
+        if (ownClock.isIgnoringStep()
+                && !SteadyClock.isWithinStep(ownWallOffset, groupOffset)
+                && isMajority(1 + countWitnessesNear(ownWallOffset, nowMillis, _ -> true))) {
+            return ownWallOffset - groupOffset;
+        }
+        for (PeerClock clock : peerClocks) {
+            long wallOffset = clock.lowerOffset + clock.ignoredStepMillis;
+            if (clock.ignoredStepMillis == 0
+                    || clock.isSilent(nowMillis)
+                    || SteadyClock.isWithinStep(wallOffset, groupOffset)) {
+                continue;
+            }
+            long sequencerCount = countSequencersNear(wallOffset, nowMillis);
+            if ((clock.hasObservedStep || sequencerCount >= getMajority())
+                    && isMajority(1 + countWitnessesNear(wallOffset, nowMillis, witness -> !witness.isSteady()))) {
+                return wallOffset - groupOffset;
+            }
+        }
+        return 0;
+    }
+
+    private boolean isMajority(long clockCount) {
+        return 2 * clockCount > sortedOffsets.length + witnesses.getClocks().size();
+    }
+
+    private long countSequencersNear(long wallOffset, long nowMillis) {
+        return (isNearStep(ownClock.getWallOffset(), wallOffset) ? 1 : 0)
+                + Arrays.stream(peerClocks)
+                        .filter(clock -> !clock.isSilent(nowMillis)
+                                && isNearStep(clock.lowerOffset + clock.ignoredStepMillis, wallOffset))
+                        .count();
     }
 
     private long readOwnOffset(long nowMillis) {
@@ -354,18 +431,19 @@ public final class GroupClock {
         return Arrays.stream(peerClocks).anyMatch(clock -> clock.isAnchored && !clock.isSilent(nowMillis));
     }
 
-    private long countSteppedWitnesses(long nowMillis) {
+    private long countWitnessesNear(long wallOffset, long nowMillis, Predicate<WitnessClock> isEligible) {
         return witnesses.getClocks().stream()
                 .filter(clock -> clock.getSilenceMillis(nowMillis) <= SAMPLE_LIFETIME_MILLIS
-                        && hasMadeOwnStep(clock.getLowerOffset(nowMillis))
-                        && hasMadeOwnStep(clock.getUpperOffset(nowMillis)))
+                        && isEligible.test(clock)
+                        && isNearStep(clock.getLowerOffset(nowMillis), wallOffset)
+                        && isNearStep(clock.getUpperOffset(nowMillis), wallOffset))
                 .count();
     }
 
-    /** Returns whether offset is near this node's wall clock, and nearer to it than to the group's time. */
-    private boolean hasMadeOwnStep(long offset) {
-        return SteadyClock.isWithinStep(offset, ownClock.getWallOffset())
-                && Math.abs(offset - ownClock.getWallOffset()) < Math.abs(offset - groupOffset);
+    /** Returns whether offset is near wallOffset, and nearer to it than to the group's time. */
+    private boolean isNearStep(long offset, long wallOffset) {
+        return SteadyClock.isWithinStep(offset, wallOffset)
+                && Math.abs(offset - wallOffset) < Math.abs(offset - groupOffset);
     }
 
     /** The gaps were pauses. A silent peer replaces no sample, so its discounts would otherwise add up. */

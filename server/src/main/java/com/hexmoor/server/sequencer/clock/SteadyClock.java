@@ -12,6 +12,7 @@ final class SteadyClock {
     private long offset;
     private long wallOffset;
     private boolean isAnchored;
+    private boolean hasObservedStep;
 
     static boolean isWithinStep(long firstOffset, long secondOffset) {
         return Math.abs(firstOffset - secondOffset) <= MAX_STEP_MILLIS;
@@ -33,6 +34,11 @@ final class SteadyClock {
         return offset != wallOffset;
     }
 
+    /** Returns whether the ignored step happened after this clock was anchored, rather than before the start. */
+    boolean hasObservedStep() {
+        return hasObservedStep && isIgnoringStep();
+    }
+
     /** Takes a reading of the wall clock, and returns whether it is the first after a step that this clock ignores. */
     boolean updateWallOffset(long newWallOffset) {
         boolean wasIgnoringStep = isIgnoringStep();
@@ -43,6 +49,7 @@ final class SteadyClock {
         }
         // The last reading may have been rounded up, which would keep this clock ahead.
         offset -= wasIgnoringStep ? 0 : 1;
+        hasObservedStep |= !wasIgnoringStep;
         return !wasIgnoringStep;
     }
 

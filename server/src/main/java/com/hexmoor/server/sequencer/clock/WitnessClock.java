@@ -33,6 +33,9 @@ final class WitnessClock {
     /** The time since the last reply during which this node was paused. */
     private long pausedMillis;
 
+    /** Whether this clock has been near the group's time, and has made no large step since. */
+    private boolean isSteady;
+
     WitnessClock(PeerLinks links, int peer) {
         this.links = links;
         this.peer = peer;
@@ -48,6 +51,15 @@ final class WitnessClock {
 
     boolean isUnchangedSince(long timeMillis) {
         return offsetChangeMillis < timeMillis;
+    }
+
+    boolean isSteady() {
+        return isSteady;
+    }
+
+    void markSteadyIfNear(long groupOffset) {
+        isSteady |= SteadyClock.isWithinStep(lowerOffset, groupOffset)
+                && SteadyClock.isWithinStep(upperOffset, groupOffset);
     }
 
     long getLowerOffset(long nowMillis) {
@@ -93,6 +105,8 @@ final class WitnessClock {
         if (!offsetMonitor.intersectBounds(epochMillis, requestMillis, nowMillis)) {
             offsetChangeMillis = nowMillis;
         }
+        isSteady &= SteadyClock.isWithinStep(epochMillis - nowMillis, upperOffset)
+                && SteadyClock.isWithinStep(epochMillis - requestMillis, lowerOffset);
         long ageMillis = nowMillis - sampleMillis;
         excessRate = 0;
         long lower = Math.max(epochMillis - nowMillis, getLowerOffset(nowMillis));

@@ -347,8 +347,8 @@ public final class Raft {
             problems.add("Admits nothing: all sequencers are in one site. Add one in another with"
                     + " hexmoor cluster add-node --role sequencer --replaces.");
         }
-        if (leader != null && state.clock.hasMajorityStepped()) {
-            long stepMillis = state.runtime.getEpochMillis() - state.clock.getEpochMillis();
+        if (leader != null && state.clock.getMajorityStepMillis() != 0) {
+            long stepMillis = state.clock.getMajorityStepMillis();
             problems.add("Admits nothing: most clocks have stepped by " + stepMillis / 1000
                     + " s. If they are wrong, correct"
                     + " them. If they are right, stop all sequencers and then start them, which makes the log follow.");
@@ -413,6 +413,7 @@ public final class Raft {
         boolean isSenderAnchored = false;
         if (message instanceof TermReply reply) {
             isSenderAnchored = reply.isClockAnchored();
+            state.clock.setPeerStep(link.getPeer(), reply.ignoredStepMillis(), reply.hasObservedStep());
             state.clock.setPeerAnchored(link.getPeer(), isSenderAnchored, reply.groupLeadMillis());
         }
         boolean isCounted = state.clock.addSample(link.getPeer(), epochMillis, isSenderAnchored);
@@ -460,7 +461,9 @@ public final class Raft {
                         getTerm(),
                         restartRule.isTermConfirmed(),
                         state.clock.isAnchored(),
-                        state.clock.getGroupLeadMillis()));
+                        state.clock.getGroupLeadMillis(),
+                        state.clock.getIgnoredStepMillis(),
+                        state.clock.hasObservedStep()));
     }
 
     private void onAppend(Link link, Append append) {

@@ -34,7 +34,9 @@ public sealed interface RaftMessage {
                         term,
                         in.readBoolean(),
                         in.getRemaining() == 0 || in.readBoolean(),
-                        in.hasRemaining() ? in.readSignedVarint() : 0);
+                        in.hasRemaining() ? in.readSignedVarint() : 0,
+                        in.hasRemaining() ? in.readSignedVarint() : 0,
+                        in.hasRemaining() && in.readBoolean());
             case VOTE_REQUEST -> new VoteRequest(term, in.readBoolean(), in.readVarint(), in.readVarint());
             case VOTE_REPLY ->
                 new VoteReply(term, in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readBoolean());
@@ -88,8 +90,16 @@ public sealed interface RaftMessage {
      *
      * @param isClockAnchored whether the sender's time is that of a running group. Release 3.0.0 neither sends nor reads it.
      * @param groupLeadMillis how far that group's time is ahead of the sender's own clock, which may have drifted
+     * @param ignoredStepMillis the sender's wall clock minus the time that it sends
+     * @param hasObservedStep whether that step happened while the sender ran
      */
-    record TermReply(long term, boolean isConfirmed, boolean isClockAnchored, long groupLeadMillis)
+    record TermReply(
+            long term,
+            boolean isConfirmed,
+            boolean isClockAnchored,
+            long groupLeadMillis,
+            long ignoredStepMillis,
+            boolean hasObservedStep)
             implements RaftMessage {
         @Override
         public void encode(ByteWriter out) {
@@ -97,7 +107,9 @@ public sealed interface RaftMessage {
                     .writeVarint(term)
                     .writeBoolean(isConfirmed)
                     .writeBoolean(isClockAnchored)
-                    .writeSignedVarint(groupLeadMillis);
+                    .writeSignedVarint(groupLeadMillis)
+                    .writeSignedVarint(ignoredStepMillis)
+                    .writeBoolean(hasObservedStep);
         }
     }
 
