@@ -18,7 +18,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [account-table](account-table.md) | The hash table of accounts |
 | [stalled-ledgers](stalled-ledgers.md) | Containing a ledger that has no running copy |
 | [waiting-operations](waiting-operations.md) | Repeats and updates that wait, and their memory |
-| [waiting-work-overflow](waiting-work-overflow.md) | A design, not yet built, that would replace the probes and allowances |
+| [waiting-work-overflow](waiting-work-overflow.md) | Evicting waiting operations to disk, and the steps that remain |
 
 ## Sequencer
 
@@ -514,6 +514,116 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [slow-uplink](slow-uplink.md) | A large submission never arrived over a slow uplink |
 | [split-relay-routes](split-relay-routes.md) | Replicas on different relays hid their majority |
 | [uncommitted-layout](uncommitted-layout.md) | An edited cluster.toml could make every replica delete its data |
+
+### Found in 3.0.0 and in its fixes
+
+| Entry | Subject |
+|---|---|
+| [abandoned-standbys-posted-a-lost-hold](abandoned-standbys-posted-a-lost-hold.md) | Two standbys of an abandoned log let a lost hold post |
+| [account-tag-overflow](account-tag-overflow.md) | Waiting wide transfers overflowed the accounts' tags |
+| [added-gateway-never-returns](added-gateway-never-returns.md) | A gateway that was added after a spare never gets its work back |
+| [alerts-needed-a-short-scrape-interval](alerts-needed-a-short-scrape-interval.md) | Four alerts never fired with the documented configuration |
+| [appended-ledger-stopped-the-upgrade](appended-ledger-stopped-the-upgrade.md) | The check of an edited ledger list stopped an upgrade |
+| [archive-outage-stops-moves](archive-outage-stops-moves.md) | No replica move finishes during an archive outage |
+| [archived-events-never-advanced](archived-events-never-advanced.md) | A cursor in archived history never advanced |
+| [archived-hold-failed-other-posts](archived-hold-failed-other-posts.md) | An archived hold failed the other posts of its request |
+| [archived-hold-stopped-expiry-in-outage](archived-hold-stopped-expiry-in-outage.md) | In an archive outage, one archived hold stopped the expiry of new ones |
+| [archived-holds-stopped-expiry](archived-holds-stopped-expiry.md) | Archived holds with one deadline stopped all expiry |
+| [bad-sector-in-the-archive](bad-sector-in-the-archive.md) | A bad sector in a `file:` archive counted as an outage |
+| [branch-check](branch-check.md) | Which copies may answer |
+| [cancellation-ended-another-replacement](cancellation-ended-another-replacement.md) | `remove-node` cancelled the wrong replacement of a sequencer |
+| [cancelled-drain-removed-the-sequencer](cancelled-drain-removed-the-sequencer.md) | `drain --cancel` reported success, and the sequencer was removed anyway |
+| [client-used-two-clusters](client-used-two-clusters.md) | One client committed an id in a source and in its restore |
+| [commits-in-two-sites](commits-in-two-sites.md) | A site's loss lost acknowledged transfers after a repair |
+| [common-deadline-delayed-expiry](common-deadline-delayed-expiry.md) | Holds with a common deadline delayed every expiry on their ledger |
+| [cost-of-the-4.0.0-fixes](cost-of-the-4.0.0-fixes.md) | What the fixes of 4.0.0 cost in speed |
+| [cursor-file-outlived-its-events](cursor-file-outlived-its-events.md) | A cursor file outlived its events |
+| [cursor-of-a-restored-cluster-after-the-upgrade](cursor-of-a-restored-cluster-after-the-upgrade.md) | The upgrade refuses some cursors of a restored cluster |
+| [cursor-under-another-scope](cursor-under-another-scope.md) | A cursor skipped events under a wider scope |
+| [damaged-digest-stopped-the-scrub](damaged-digest-stopped-the-scrub.md) | One flipped bit in `digests` silently stopped a replica's scrub |
+| [deadline-after-9999](deadline-after-9999.md) | A payer's distant deadline broke the payee's reads |
+| [distant-witnesses-voted-for-the-median](distant-witnesses-voted-for-the-median.md) | Three wrong clocks of nine moved batch time by an hour |
+| [drain-of-all-gateways-hung](drain-of-all-gateways-hung.md) | The drain of every gateway never ended |
+| [drained-gateway-behind-nginx](drained-gateway-behind-nginx.md) | A drained gateway fails its share of the requests behind nginx |
+| [drained-gateway-hid-an-alert](drained-gateway-hid-an-alert.md) | A drained gateway counted as redundancy in the alerts |
+| [drains-restarted-all-roots](drains-restarted-all-roots.md) | Concurrent drains restarted the roots of all zones at once |
+| [due-holds-of-a-lost-ledger](due-holds-of-a-lost-ledger.md) | A lost ledger's due holds delayed all other expiries |
+| [earlier-release-forgets-its-fence](earlier-release-forgets-its-fence.md) | `restore` promised a fence that an earlier release does not keep |
+| [edited-first-layout-swapped-ledgers](edited-first-layout-swapped-ledgers.md) | Sorting `ledgers` in `cluster.toml` swapped two currencies |
+| [election-stopped-the-uploads](election-stopped-the-uploads.md) | An election stopped the replicas' uploads |
+| [emptied-replica-copied-an-abandoned-log](emptied-replica-copied-an-abandoned-log.md) | An emptied replica installed a snapshot of an abandoned log |
+| [emptied-replicas-wait-for-restarted-sequencers](emptied-replicas-wait-for-restarted-sequencers.md) | Emptied replicas and restarted sequencers wait for each other |
+| [empty-ledger-in-an-old-archive](empty-ledger-in-an-old-archive.md) | An old archive with a new, empty ledger could not be restored |
+| [event-readers-on-a-cut-off-gateway](event-readers-on-a-cut-off-gateway.md) | Event readers stayed on a gateway that was cut off |
+| [expired-tokens-kept-paying](expired-tokens-kept-paying.md) | An expired token kept paying when many expired together |
+| [expiries-halted-a-ledger](expiries-halted-a-ledger.md) | Expiries halted a healthy ledger |
+| [fence-ended-with-its-objects](fence-ended-with-its-objects.md) | A fence ended with the old cluster's objects |
+| [fence-in-a-slow-store](fence-in-a-slow-store.md) | A fenced cluster kept paying while its store was slow |
+| [fence-of-an-older-branch](fence-of-an-older-branch.md) | A fence blocked the last uploads of a restarted cluster |
+| [first-event-read-gave-up](first-event-read-gave-up.md) | A gateway's first read of events gave up after 250 ms |
+| [full-disk-outlasts-a-lost-ledger](full-disk-outlasts-a-lost-ledger.md) | A replica whose disk filled during another ledger's outage never resumes |
+| [gateway-stop-refuses-slow-uploads](gateway-stop-refuses-slow-uploads.md) | Behind HAProxy, a gateway that stops refuses slow uploads |
+| [growing-group-stayed-at-four](growing-group-stayed-at-four.md) | One zone's loss halted the log while three sequencers grew to five |
+| [inherited-id-digests](inherited-id-digests.md) | A snapshot passes on a wrong id digest |
+| [inserted-ledger-stopped-the-cluster](inserted-ledger-stopped-the-cluster.md) | A ledger inserted in `cluster.toml` stopped the cluster for good |
+| [large-clock-steps](large-clock-steps.md) | A running cluster followed any step of its clocks |
+| [large-credits-halted-a-ledger](large-credits-halted-a-ledger.md) | Large credits halted a healthy ledger |
+| [leaked-member-admin-token](leaked-member-admin-token.md) | A leaked member_admin token outlived its revocation |
+| [long-ledger-codes-filled-the-heap](long-ledger-codes-filled-the-heap.md) | One request with long ledger codes stopped a gateway |
+| [lost-proposal-shortened-a-restore](lost-proposal-shortened-a-restore.md) | A lost object of a proposal shortened a restore silently |
+| [lost-tails-of-an-old-archive](lost-tails-of-an-old-archive.md) | Lost tails of an old archive shortened a restore silently |
+| [many-principals-filled-the-heap](many-principals-filled-the-heap.md) | Many principals exhausted the ledger nodes' heap |
+| [marks-below-their-replies](marks-below-their-replies.md) | Marks, cursors and monotonic positions were below their replies |
+| [member-import-opens-part-of-a-file](member-import-opens-part-of-a-file.md) | A member's refused import opens accounts |
+| [new-link-hid-a-slow-gateway](new-link-hid-a-slow-gateway.md) | A new link made a slow gateway look fast |
+| [nginx-resends-delete](nginx-resends-delete.md) | The supplied nginx configuration resends DELETE |
+| [oversized-headers-reset-the-connection](oversized-headers-reset-the-connection.md) | Oversized headers made nginx fail every member's requests |
+| [pauses-lowered-a-dead-peers-clock](pauses-lowered-a-dead-peers-clock.md) | Two slow clocks and an earlier pause let a hold post after its deadline |
+| [profile-change-was-ignored](profile-change-was-ignored.md) | New S3 keys in a profile file were ignored |
+| [proposals-of-a-new-branch](proposals-of-a-new-branch.md) | `restore` ignored the proposals of a new branch |
+| [python-client-fork](python-client-fork.md) | A forked Python client returned another process's result |
+| [python-client-proxy-rules-and-ca-file](python-client-proxy-rules-and-ca-file.md) | Two regressions of the Python client |
+| [python-partial-post](python-partial-post.md) | The Python client showed a partial post as a full one |
+| [python-proxy-variables](python-proxy-variables.md) | Unrelated proxy variables crashed the Python client |
+| [python-truncated-times](python-truncated-times.md) | The Python client truncated times |
+| [quote-revealed-the-balance](quote-revealed-the-balance.md) | Rejections under a standing quote revealed the maker's balance |
+| [refused-openings-used-a-share](refused-openings-used-a-share.md) | Refused openings used up a member's share |
+| [replacement-removed-another-voter](replacement-removed-another-voter.md) | The replacement of a dead sequencer removed a live one of another zone |
+| [resolutions-blocked-archive-reads](resolutions-blocked-archive-reads.md) | One request for resolutions blocked all archive reads |
+| [resolutions-of-open-holds](resolutions-of-open-holds.md) | The engine checks that a resolution's hold is open |
+| [restarted-sequencers-adopted-a-drift](restarted-sequencers-adopted-a-drift.md) | Restarted sequencers adopted one peer's drifted clock |
+| [restore-after-an-upgrade-revived-tokens](restore-after-an-upgrade-revived-tokens.md) | A restore just after an upgrade revived revoked tokens |
+| [restore-fenced-a-skipped-cluster](restore-fenced-a-skipped-cluster.md) | A restore dropped the payments of a cluster that it had skipped |
+| [restore-omitted-zone-scope](restore-omitted-zone-scope.md) | `restore --hosts` omitted `zone_scope` |
+| [restore-runbook](restore-runbook.md) | Following the restore runbook paid twice, lost a post and undid controls |
+| [restore-skipped-a-used-cluster](restore-skipped-a-used-cluster.md) | `restore` skipped a cluster whose payments were only proposed |
+| [restored-rehearsal](restored-rehearsal.md) | A restore of a rehearsal was no longer marked as one |
+| [returned-node-deleted-the-last-copy](returned-node-deleted-the-last-copy.md) | A returned node deleted the last copy of a ledger |
+| [returning-gateway-stops-another](returning-gateway-stops-another.md) | A returning gateway puts a healthy gateway out of service |
+| [returning-slot-gave-a-site-a-majority](returning-slot-gave-a-site-a-majority.md) | A returning slot gave one site a majority of the sequencers |
+| [revoked-retry-reported-an-ended-approval](revoked-retry-reported-an-ended-approval.md) | During its token's revocation, a retry was told that its approval had ended |
+| [second-restore-accepted-lost-marks](second-restore-accepted-lost-marks.md) | A second restore accepted lost marks |
+| [second-restore-undid-a-chosen-position](second-restore-undid-a-chosen-position.md) | A second restore brought back what `--position` had dropped |
+| [silence-fenced-running-clusters](silence-fenced-running-clusters.md) | Silence fenced running clusters |
+| [small-substitute-blocks-repair](small-substitute-blocks-repair.md) | After one spare with too little heap, repair ignores further spares |
+| [snapshot-copied-damaged-digests](snapshot-copied-damaged-digests.md) | A snapshot passed on a damaged `digests` file |
+| [sorted-ledgers-at-the-upgrade](sorted-ledgers-at-the-upgrade.md) | A ledger list that was sorted at the upgrade's first start was stored |
+| [spare-host-cannot-take-a-standby](spare-host-cannot-take-a-standby.md) | A replacement machine cannot take a standby beside a ledger node |
+| [spare-misses-new-sequencers](spare-misses-new-sequencers.md) | A spare never becomes ready once the sequencers that it knows are gone |
+| [stopped-copy-flooded-the-log-with-expiries](stopped-copy-flooded-the-log-with-expiries.md) | A replica with a full disk made gateways append expiries without end |
+| [stopped-copy-refused-holds](stopped-copy-refused-holds.md) | A standby with a full disk refused a principal's holds |
+| [store-change-runbook-never-continued](store-change-runbook-never-continued.md) | The runbook for a change of `archive_url` stopped after the first zone |
+| [token-list-filled-the-heap](token-list-filled-the-heap.md) | One list of tokens exhausted a gateway's heap |
+| [token-lists-stalled-the-gateway](token-lists-stalled-the-gateway.md) | One member's token lists stalled a gateway |
+| [token-scopes-filled-the-heap](token-scopes-filled-the-heap.md) | Tokens with many ranges exhausted the sequencers' heap |
+| [transfer-overtook-a-refused-hold](transfer-overtook-a-refused-hold.md) | A transfer overtook a refused hold of its connection |
+| [unknown-field-names-filled-the-heap](unknown-field-names-filled-the-heap.md) | Unknown field names exhausted a gateway's heap |
+| [unknown-route-as-unused-id](unknown-route-as-unused-id.md) | An unknown route was taken for an unused id |
+| [unreadable-fence](unreadable-fence.md) | The old nodes could not read a fence that root wrote |
+| [unreadable-last-page](unreadable-last-page.md) | A bad sector in a file's last page stopped a sequencer at every start |
+| [upgraded-ledger-cannot-rebuild](upgraded-ledger-cannot-rebuild.md) | An upgraded ledger that has lost every disk does not rebuild |
+| [wide-request-filled-the-heap](wide-request-filled-the-heap.md) | One request of wide transfers exhausted a gateway's heap |
+| [wide-scopes-slowed-the-gateway](wide-scopes-slowed-the-gateway.md) | A token with many ranges cost five times the CPU |
 
 ### Checkers, leads and costs
 
