@@ -17,4 +17,4 @@ Reporting a drifted clock as not anchored was rejected: its samples would no lon
 
 ## Test
 
-`SequencerClockTest.restartedSequencersIgnoreTheDriftOfTheRunningOne`
+`SequencerClockTest.restartedSequencersIgnoreTheDriftOfTheRunningOne`. A suspicion that a long pause of the running one has the same effect was not reproduced by `restartedSequencersIgnoreALongPauseOfTheRunningOne`.

@@ -349,6 +349,20 @@ class SequencerClockTest {
         checkBatchTimesForTwoSeconds();
     }
 
+    @Test
+    void restartedSequencersIgnoreALongPauseOfTheRunningOne() {
+        group.getMachine(leader).pause();
+        List.of(firstFollower, secondFollower)
+                .forEach(index -> group.getMachine(index).crash());
+        group.scheduler.runFor(20 * SECOND);
+        List.of(firstFollower, secondFollower).forEach(group::start);
+        group.scheduler.runFor(SECOND / 10);
+        group.getMachine(leader).resume();
+        group.waitUntilReady();
+
+        checkBatchTimesForTwoSeconds();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {3000, -3000, 20_000})
     void ignoresDriftOfLeaderAlsoAfterAFollowerHasDied(long partsPerMillion) {
