@@ -12,7 +12,12 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.cluster.tokens.Ancestors;
+import com.hexmoor.server.cluster.tokens.Scope;
+import com.hexmoor.server.cluster.tokens.Token;
+import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -247,6 +252,91 @@ class MemberAdminTest {
         revokeToken(fixture.connectWithNewToken("bank", TokenRole.MEMBER_ADMIN, new ScopeRange(USD, 100, 100)), token);
 
         assertThat(listTokens(fixture.admin, "bank", 0, 9)).contains(successor.token());
+    }
+
+    @Test
+    void oftenRotatedMemberEndsALeakedTokensDescendantsAndKeepsItsOwn() {
+        Reply.CreatedToken leaked = createToken(member, TokenRole.MEMBER_ADMIN);
+        createToken(connectClient(leaked), TokenRole.TRANSFER);
+        Reply.CreatedToken latest = rotateToken(token, 9);
+        FrameClient current = connectClient(latest);
+        Reply.CreatedToken application = createToken(current, TokenRole.TRANSFER);
+
+        revokeToken(current, leaked);
+
+        assertThat(listTokens(fixture.admin, "bank", 0, 9)).containsExactly(latest.token(), application.token());
+    }
+
+    @Test
+    void repeatedRevocationEndsNoWiderToken() {
+        Reply.CreatedToken target = createNarrowToken(member);
+        Reply.CreatedToken latest = rotateToken(token, 9);
+
+        revokeToken(fixture.admin, target);
+        revokeToken(fixture.admin, target);
+
+        assertThat(listTokens(fixture.admin, "bank", 0, 9)).containsExactly(latest.token());
+    }
+
+    @Test
+    void revocationThatFollowsAConcurrentRotationEndsNoWiderToken() {
+        var narrowScope = new Scope(List.of(OWN_RANGE));
+        TokenTable table = addChild(TokenTable.EMPTY, 0, Scope.UNRESTRICTED);
+        table = addChild(addChild(table, 1, narrowScope), 2, narrowScope);
+        for (long id = 4; id <= 13; id++) {
+            table = addChild(table, id == 4 ? 1 : id - 1, Scope.UNRESTRICTED);
+        }
+
+        table = new TokenCommand.RevokeWithDescendants(3, 2).applyTo(new TokenCommand.Revoke(3).applyTo(table));
+
+        assertThat(table.getTokens())
+                .filteredOn(Token::revoked)
+                .extracting(Token::id)
+                .containsExactly(3L);
+    }
+
+    private static TokenTable addChild(TokenTable table, long creatorId, Scope scope) {
+        Token creator = table.findById(creatorId);
+        return new TokenCommand.Create(
+                        "hash" + table.getVersion(),
+                        "bank",
+                        TokenRole.MEMBER_ADMIN,
+                        scope,
+                        Token.NO_EXPIRY,
+                        creator == null ? Ancestors.NONE : Ancestors.createForChild(creator))
+                .applyTo(table);
+    }
+
+    @Test
+    @ExpectedFailure("descendants of the evicted token")
+    void revocationOfAnEvictedTokenEndsItsDeepDescendants() {
+        Reply.CreatedToken leaked = createToken(member, TokenRole.MEMBER_ADMIN);
+        Reply.CreatedToken successor = rotateToken(leaked, 1);
+        rotateToken(createToken(connectClient(successor), TokenRole.MEMBER_ADMIN), 9);
+        for (int count = 0; count < TokenTable.RETAINED_REVOCATION_COUNT; count++) {
+            revokeToken(fixture.admin, fixture.createToken("other", TokenRole.READ));
+        }
+
+        revokeToken(fixture.admin, leaked);
+
+        assertThat(listTokens(fixture.admin, "bank", 0, 9))
+                .as("descendants of the evicted token")
+                .containsExactly(token.token());
+    }
+
+    private Reply.CreatedToken rotateToken(Reply.CreatedToken first, int rotationCount) {
+        Reply.CreatedToken current = first;
+        for (int rotation = 0; rotation < rotationCount; rotation++) {
+            Reply.CreatedToken next = createToken(connectClient(current), TokenRole.MEMBER_ADMIN);
+            revokeToken(connectClient(next), current);
+            current = next;
+        }
+        return current;
+    }
+
+    private static Reply.CreatedToken createNarrowToken(FrameClient creator) {
+        return creator.callGateway(
+                createRequest("bank", TokenRole.MEMBER_ADMIN, EXPIRY_MILLIS, OWN_RANGE), Reply.CreatedToken.class);
     }
 
     private FrameClient connectClient(Reply.CreatedToken created) {

@@ -12,6 +12,7 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.Terms;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,25 @@ class QuoteRejectionTest {
 
         assertThat(payer.submitOperation(debit).outcome())
                 .isEqualTo(Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 0));
+    }
+
+    @Test
+    @ExpectedFailure("result of the retry")
+    void retryWithAnotherKindOfApprovalReturnsTheFirstResult() {
+        Operation debit = new Operation()
+                .resetTransfer(0, 1)
+                .addLeg(EUR, 2, -UNFUNDED_AMOUNT)
+                .addLeg(EUR, 1, UNFUNDED_AMOUNT)
+                .addLeg(USD, 1, -1)
+                .addLeg(USD, 2, 1);
+        addApproval(debit, maker, false, new Terms.NetAmount(EUR, 2, -UNFUNDED_AMOUNT), new Terms.NetAmount(USD, 2, 1));
+        int firstOutcome = payer.submitOperation(debit).outcome();
+        debit.approvalCount = 0;
+        addQuote(debit);
+
+        assertThat(payer.submitOperation(debit).outcome())
+                .as("result of the retry")
+                .isEqualTo(Outcome.markDuplicate(firstOutcome));
     }
 
     /** Its id is euros. */

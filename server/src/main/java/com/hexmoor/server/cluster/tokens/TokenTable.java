@@ -108,17 +108,27 @@ public final class TokenTable {
         return token != null && !token.revoked();
     }
 
-    /** Returns the valid tokens that were created through the member_admin token with id, which the table may have evicted. */
-    public List<Token> findDescendants(long id) {
+    /**
+     * Returns the valid tokens that end when the token with callerId revokes the member_admin token with id, which the table may have evicted.
+     * A token that does not name id must be within the limits of that token or, once it is revoked, of the caller.
+     */
+    public List<Token> findDescendants(long id, long callerId) {
         Token ancestor = findById(id);
         if (ancestor == null) {
             return streamValidTokens(id)
                     .filter(token -> token.ancestors().ids().contains(id))
                     .toList();
         }
+        Token limits = ancestor.revoked() ? findById(callerId) : ancestor;
         return getValidTokens(findPrincipalNumber(ancestor.principal())).stream()
-                .filter(token -> token.ancestors().mayContain(ancestor)
-                        && (ancestor.revoked() || AccessPolicy.mayManage(ancestor, token)))
+                .filter(token -> token.ancestors().ids().contains(id)
+                        || (token.ancestors().mayContain(ancestor)
+                                && limits != null
+                                && !limits.revoked()
+                                && AccessPolicy.mayManage(limits, token)))
+                // A caller that is newer than the ancestor either rotates it or is unrelated, so it keeps its access.
+                .filter(token -> callerId < id
+                        || (token.id() != callerId && !token.ancestors().ids().contains(callerId)))
                 .toList();
     }
 
@@ -229,12 +239,13 @@ public final class TokenTable {
     /** Returns the table after revocation, or this table if it changes nothing. */
     TokenTable revokeWithDescendants(TokenCommand.RevokeWithDescendants revocation) {
         List<Token> tokens = Stream.concat(
-                        findDescendants(revocation.id()).stream(), Stream.ofNullable(findById(revocation.id())))
+                        findDescendants(revocation.id(), revocation.callerId()).stream(),
+                        Stream.ofNullable(findById(revocation.id())))
                 .filter(token -> !token.revoked())
                 .toList();
         TokenIndex changed = index;
         for (Token token : tokens) {
-            changed = changed.revokeToken(token, token.toRevoked(token.principalNumber()));
+            changed = changed.revokeToken(token, token.toRevokedWithDescendants());
         }
         return tokens.isEmpty()
                 ? this

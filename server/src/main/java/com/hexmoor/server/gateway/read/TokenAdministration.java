@@ -150,7 +150,7 @@ public final class TokenAdministration {
         if (token != null || caller.role() != TokenRole.ADMIN) {
             return token;
         }
-        return table.findDescendants(id).stream()
+        return table.findDescendants(id, caller.id()).stream()
                 .findFirst()
                 .map(descendant -> new Token(
                         id,
@@ -166,16 +166,17 @@ public final class TokenAdministration {
     }
 
     /**
-     * No access that came from a member_admin token outlasts its revocation by someone else. A revocation by the token itself or by a descendant is a
+     * No access that came from a member_admin token outlasts its revocation by someone else. A revocation by the token itself or by a descendant that names it is a
      * rotation. A revoked token has no scope left to compare with a member's, so only an admin reaches its descendants.
      */
     private TokenCommand createRevocation(Token caller, Token token) {
-        boolean isRotation = caller.id() == token.id() || caller.ancestors().mayContain(token);
+        boolean isRotation =
+                caller.id() == token.id() || caller.ancestors().ids().contains(token.id());
         boolean includesDescendants = token.role() == TokenRole.MEMBER_ADMIN
                 && hasTokenAncestors()
                 && (caller.role() == TokenRole.ADMIN || !(isRotation || token.revoked()));
         return includesDescendants
-                ? new TokenCommand.RevokeWithDescendants(token.id())
+                ? new TokenCommand.RevokeWithDescendants(token.id(), caller.id())
                 : new TokenCommand.Revoke(token.id());
     }
 
