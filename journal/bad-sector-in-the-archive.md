@@ -8,6 +8,6 @@
 
 **Fix.** A read that fails after the file has opened is damage, as on a node's disk. `ProposedRoots` tells such a root from an absent one by its size.
 
-**Cost.** A soft NFS mount also reports a timeout as `EIO`. A replica then uploads an intact object again, and `restore` names it as lost and asks for consent.
+**Cost.** A soft NFS mount also reports a timeout as `EIO`. A replica then uploads an intact object again, and `restore` names it as lost and asks for consent. [Reads are now repeated first](read-timeout-dropped-a-copied-object.md).
 
 **Tests.** `ArchiveTest.objectWhoseReadFailsIsDamagedAndNoOutage` and `LostProposalTest.rootWhoseReadsFailNeedsConsent`.

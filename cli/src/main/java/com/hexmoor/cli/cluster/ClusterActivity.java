@@ -83,6 +83,24 @@ final class ClusterActivity {
         return true;
     }
 
+    /**
+     * Like {@link #waitUntil}, but repeats a condition whose store is unavailable, and throws that failure only after timeout. The heartbeat
+     * must not be awaited this way, because a running cluster cannot write it during an outage.
+     */
+    static boolean waitThroughOutages(BooleanSupplier condition, Duration timeout) {
+        BooleanSupplier isConfirmed = () -> {
+            try {
+                return condition.getAsBoolean();
+            } catch (ArchiveException failure) {
+                if (failure.getKind() != ArchiveException.Kind.UNAVAILABLE) {
+                    throw failure;
+                }
+                return false;
+            }
+        };
+        return waitUntil(isConfirmed, timeout) || condition.getAsBoolean();
+    }
+
     static void sleepFor(Duration duration) {
         try {
             Thread.sleep(duration);

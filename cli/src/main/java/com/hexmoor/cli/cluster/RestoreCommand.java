@@ -280,15 +280,22 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         if (!destination.isRehearsal) {
             long endPosition = fence.stopSource(id, takesOver, COPY_MAPPER);
+            // This precedes the last copy, so that the copy has every upload that is counted here.
+            boolean hasAllUploads = point.position() >= endPosition
+                    || Restore.findReachablePosition(source.readBackup(), COPY_MAPPER) >= endPosition;
             if (hasAdvanced(source, point)) {
                 point = Restore.copyStartObjects(readBackup(source, scratch), target, options);
                 cluster = createConfiguration(draft, point, files);
             }
             if (point.position() < endPosition && limit.equals(RestoreLimit.LATEST) && !acceptsDataLoss) {
-                throw new IllegalArgumentException(
-                        "the old cluster has stopped at position " + endPosition
-                                + ", but its archive is complete only through position " + point.position()
-                                + "; keep its replicas running and try again with --take-over, or also give --accept-data-loss");
+                point.notes().forEach(this::printProgress);
+                String advice = hasAllUploads
+                        ? "all of its uploads have arrived, so another attempt gives the same position; keep its disks and"
+                                + " its archive, which have the later operations, and give --accept-data-loss to restore without them"
+                        : "keep its replicas running and try again with --take-over, or also give --accept-data-loss";
+                throw new IllegalArgumentException("the old cluster has stopped at position " + endPosition
+                        + ", but its archive is complete only through position " + point.position()
+                        + "; " + advice);
             }
         }
         point.publishInitialManifest(target, cluster, formatAbsoluteUrl(sourceUrl), destination.isRehearsal);

@@ -82,7 +82,7 @@ final class SourceFence {
         if (!wasAcknowledged) {
             onProgress.accept("waiting up to " + getRunningTimeout(activity).toSeconds()
                     + " s for the old cluster's uploads through position " + endPosition);
-            ClusterActivity.waitUntil(
+            ClusterActivity.waitThroughOutages(
                     () -> Restore.findReachablePosition(source.readBackup(), mapper) >= endPosition,
                     getRunningTimeout(activity));
         }
@@ -163,7 +163,7 @@ final class SourceFence {
                 : SILENT_TIMEOUT;
         onProgress.accept("waiting up to " + timeout.toSeconds() + " s for " + name + " to acknowledge its fence");
         onProgress.accept(
-                ClusterActivity.waitUntil(isAcknowledged, timeout)
+                ClusterActivity.waitThroughOutages(isAcknowledged, timeout)
                         ? name + " has acknowledged its fence, and admits nothing"
                         : "warning: " + name + " has not acknowledged its fence. If any of its sequencers runs, it can"
                                 + " still pay; make sure that all have stopped before the new cluster gets clients");

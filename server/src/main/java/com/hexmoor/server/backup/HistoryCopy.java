@@ -15,7 +15,8 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.schema.LedgerRoot;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,8 +83,9 @@ public final class HistoryCopy {
 
     private static List<String> copyTree(
             Backup restored, int ledger, LedgerTree tree, ObjectReader reader, ItemMapper mapper) {
+        Set<ObjectRef> unreadableRefs = ConcurrentHashMap.newKeySet();
         List<ObjectSource> sources = Stream.concat(
-                        restored.stores().stream().skip(1).map(ObjectSource::ofStore),
+                        restored.stores().stream().skip(1).map(store -> createSource(store, unreadableRefs)),
                         Stream.of(new RebuiltIdFiles(LedgerSource.ofTree(ledger, tree, reader))))
                 .toList();
         var reconciler = new Reconciler(restored.stores().getFirst(), sources);
@@ -92,15 +94,36 @@ public final class HistoryCopy {
                 .filter(entry ->
                         entry.lastPosition() <= restored.manifest().getOrigin().getPosition())
                 .toList();
-        return mapper.mapItems(entries, entry -> copyEntry(entry, reconciler)).stream()
-                .flatMap(Optional::stream)
+        return mapper.mapItems(entries, entry -> copyEntry(entry, reconciler, unreadableRefs)).stream()
+                .flatMap(List::stream)
                 .toList();
     }
 
-    /** Returns the key of a lost segment or id file. Readers tolerate the loss of marks, summaries and checkpoints. */
-    private static Optional<String> copyEntry(TreeEntry entry, Reconciler reconciler) {
+    /** Returns a source that adds to unreadableRefs each object that store has, but fails to read. */
+    private static ObjectSource createSource(Archive store, Set<ObjectRef> unreadableRefs) {
+        ObjectSource source = ObjectSource.ofStore(store);
+        return (ref, consumer) -> {
+            try {
+                return source.offerCopy(ref, consumer);
+            } catch (ArchiveException failure) {
+                ArchiveException.rethrowIfUnavailable(failure);
+                if (store.getSize(ref.key()) == Math.min(ref.size(), store.getMaxObjectBytes())) {
+                    unreadableRefs.add(ref);
+                }
+                throw failure;
+            }
+        };
+    }
+
+    /**
+     * Returns the key of a lost segment or id file. Readers tolerate the loss of marks, summaries and checkpoints, so their keys are
+     * returned only if they are in unreadableRefs, and may therefore be intact.
+     */
+    private static List<String> copyEntry(TreeEntry entry, Reconciler reconciler, Set<ObjectRef> unreadableRefs) {
         ObjectRef first = entry.objects().getFirst();
-        boolean isLost = reconciler.reconcileObjects(entry.objects()).contains(first);
-        return isLost && entry.kind().isPermanent() ? Optional.of(first.key()) : Optional.empty();
+        return reconciler.reconcileObjects(entry.objects()).stream()
+                .filter(ref -> (ref.equals(first) && entry.kind().isPermanent()) || unreadableRefs.contains(ref))
+                .map(ObjectRef::key)
+                .toList();
     }
 }

@@ -65,7 +65,7 @@ class ApprovalRestoreTest {
                 .contains("not an approval of this cluster");
     }
 
-    private static String createToken(SimulationContext context, String principal, long account) {
+    static String createToken(SimulationContext context, String principal, long account) {
         var request =
                 new Request.CreateToken(principal, TokenRole.TRANSFER, List.of(new ScopeRange(0, account, account)));
         return ((Reply.CreatedToken) new BlockingClient(context, ClusterGenerator.ADMIN_TOKEN).sendRequest(request))

@@ -3,11 +3,14 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.objects.manifest.FenceObjects;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.schema.FenceAcknowledgement;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
@@ -187,6 +190,45 @@ class FencedLogTest {
             // A rehearsal from the old store shows the operator what the source has paid meanwhile.
             assertThat(SimulatedRestores.findPosition(store)).isEqualTo(restoredPosition + 10);
         }
+    }
+
+    @Test
+    @ExpectedFailure("the restored position")
+    void lastTransferOfANewPrincipalIsRestored() {
+        requireCompleteRestore(commitBeforeReadingFence(true));
+    }
+
+    @Test
+    void lastTransferOfAnArchivedPrincipalIsRestored() {
+        requireCompleteRestore(commitBeforeReadingFence(false));
+    }
+
+    private static void requireCompleteRestore(DamageCluster source) {
+        assertThat(SimulatedRestores.findPosition(source.context.getCluster().getArchive()))
+                .as("the restored position")
+                .isEqualTo(source.started.getDecidedPosition());
+    }
+
+    /** Returns a cluster that has committed a transfer after its fence was written, and has then uploaded everything. */
+    static DamageCluster commitBeforeReadingFence(boolean hasNewPrincipal) {
+        var source = new DamageCluster(Map.of("archive_url", "file:/archive", "archive_interval_millis", "1500"));
+        SimulatedArchive archive = source.context.getCluster().getArchive();
+        source.runFor(10);
+        ManifestStore.writeFence(archive, SUCCESSOR);
+        archive.setFailureProbability(1);
+        long debtor = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+        String token = hasNewPrincipal
+                ? ApprovalRestoreTest.createToken(source.context, "member", debtor)
+                : ClusterGenerator.ADMIN_TOKEN;
+        Transfer transfer =
+                Transfer.of(new TransferId(7, 7), "USD", debtor, AccountUniverse.FUNDED_ACCOUNTS.getLast(), 1);
+        assertThat(new BlockingClient(source.context, token)
+                        .submitOperation(transfer)
+                        .isCommitted())
+                .isTrue();
+        archive.setFailureProbability(0);
+        source.runFor(10);
+        return source;
     }
 
     private void requireNoAdmission(String expectedProblem) {

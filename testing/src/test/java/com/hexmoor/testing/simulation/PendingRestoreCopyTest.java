@@ -11,9 +11,11 @@ import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,27 @@ class PendingRestoreCopyTest {
         store.delete(inheritedKeys.getFirst());
         runFor(20);
         assertThat(listMessages()).anyMatch(text -> text.contains("damaged"));
+    }
+
+    @Test
+    void unreadableCheckpointIsNamedAndCopiedLater() {
+        String key = SimulatedRestores.loadTree(oldArchive, 0)
+                .streamEntries(EntryKind.CHECKPOINT)
+                .findFirst()
+                .orElseThrow()
+                .objects()
+                .getFirst()
+                .key();
+        oldArchive.setReadListener(readKey -> {
+            if (readKey.equals(key)) {
+                throw new ArchiveException(ArchiveException.Kind.MISSING, key, new IOException("Input/output error"));
+            }
+        });
+        assertThat(SimulatedRestores.copyHistory(oldArchive, store)).containsExactly(key);
+
+        oldArchive.setReadListener(_ -> {});
+        assertThat(SimulatedRestores.copyHistory(oldArchive, store)).isEmpty();
+        assertThat(store.getObjects()).containsKey(key);
     }
 
     @Test

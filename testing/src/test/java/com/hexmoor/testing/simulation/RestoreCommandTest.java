@@ -689,6 +689,16 @@ class RestoreCommandTest {
                 .contains("restored at position " + position);
     }
 
+    @Test
+    void unknownPrincipalIsNamedWithoutAdviceToRetry() throws IOException {
+        DamageCluster cluster = FencedLogTest.commitBeforeReadingFence(true);
+        writeArchive("member", cluster.context.getCluster().getArchive().getObjects());
+
+        assertThat(runRestore(1, "member", "first", "--take-over"))
+                .contains("a principal that the archived tokens lack", "another attempt gives the same position")
+                .doesNotContain("try again");
+    }
+
     private List<String> listSameStoreOptions(String storeName) {
         String url = directory.resolve(storeName).toUri().toString();
         return List.of("--from", url, "--set", "archive_url=" + url);

@@ -40,7 +40,10 @@ final class DirectoryArchive implements Archive {
 
     private static final int FILE_MODE_MASK = 0644;
 
-    private interface FileAction<T> {
+    /** A network file system reports a timeout with the same error as a bad sector. */
+    private static final int READ_ATTEMPT_COUNT = 3;
+
+    interface FileAction<T> {
         T run() throws IOException;
     }
 
@@ -78,8 +81,9 @@ final class DirectoryArchive implements Archive {
     public void read(String key, long objectOffset, byte[] target, int offset, int length) {
         runAction(key, () -> {
             try (FileChannel channel = FileChannel.open(root.resolve(key))) {
-                InputStream in = Channels.newInputStream(channel.position(objectOffset));
-                if (readOpenFile(key, () -> in.readNBytes(target, offset, length)) < length) {
+                FileAction<Integer> read = () ->
+                        Channels.newInputStream(channel.position(objectOffset)).readNBytes(target, offset, length);
+                if (readOpenFile(key, read) < length) {
                     throw new EOFException("size=" + channel.size());
                 }
                 return length;
@@ -90,21 +94,26 @@ final class DirectoryArchive implements Archive {
     @Override
     public byte[] readAll(String key) {
         return runAction(key, () -> {
-            try (InputStream in = Files.newInputStream(root.resolve(key))) {
-                return readOpenFile(key, in::readAllBytes);
+            try (FileChannel channel = FileChannel.open(root.resolve(key))) {
+                return readOpenFile(
+                        key, () -> Channels.newInputStream(channel.position(0)).readAllBytes());
             }
         });
     }
 
-    /** The store has answered the open, so a read that fails, as at a bad sector, is damage to this object and no outage. */
-    private <T> T readOpenFile(String key, FileAction<T> read) throws IOException {
-        try {
-            return read.run();
-        } catch (ClosedChannelException interruption) {
-            throw interruption;
-        } catch (IOException failure) {
-            requireRoot(key);
-            throw new ArchiveException(Kind.MISSING, key, failure);
+    /** The store has answered the open, so a read that fails repeatedly, as at a bad sector, is damage to this object and no outage. */
+    <T> T readOpenFile(String key, FileAction<T> read) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return read.run();
+            } catch (ClosedChannelException interruption) {
+                throw interruption;
+            } catch (IOException failure) {
+                requireRoot(key);
+                if (attempt == READ_ATTEMPT_COUNT) {
+                    throw new ArchiveException(Kind.MISSING, key, failure);
+                }
+            }
         }
     }
 

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +65,19 @@ class ArchiveTest {
 
         checkFailure(Kind.MISSING, () -> archive.readAll("manifest-hint"));
         checkFailure(Kind.MISSING, () -> archive.read("manifest-hint", 0, new byte[1], 0, 1));
+    }
+
+    @Test
+    void readThatFailsOnceIsRepeated() throws IOException {
+        var callCount = new AtomicInteger();
+        int result = new DirectoryArchive(directory, "").readOpenFile("store-id", () -> {
+            if (callCount.incrementAndGet() == 1) {
+                throw new IOException("Input/output error");
+            }
+            return 7;
+        });
+
+        assertThat(result).isEqualTo(7);
     }
 
     @Test
