@@ -536,6 +536,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [client-used-two-clusters](client-used-two-clusters.md) | One client committed an id in a source and in its restore |
 | [commits-in-two-sites](commits-in-two-sites.md) | A site's loss lost acknowledged transfers after a repair |
 | [common-deadline-delayed-expiry](common-deadline-delayed-expiry.md) | Holds with a common deadline delayed every expiry on their ledger |
+| [corrected-sequencer-clocks-halted-the-log](corrected-sequencer-clocks-halted-the-log.md) | Correcting the sequencers' clocks halted the log |
 | [cost-of-the-4.0.0-fixes](cost-of-the-4.0.0-fixes.md) | What the fixes of 4.0.0 cost in speed |
 | [cursor-file-outlived-its-events](cursor-file-outlived-its-events.md) | A cursor file outlived its events |
 | [cursor-of-a-restored-cluster-after-the-upgrade](cursor-of-a-restored-cluster-after-the-upgrade.md) | The upgrade refuses some cursors of a restored cluster |
@@ -555,6 +556,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [emptied-replicas-wait-for-restarted-sequencers](emptied-replicas-wait-for-restarted-sequencers.md) | Emptied replicas and restarted sequencers wait for each other |
 | [empty-ledger-in-an-old-archive](empty-ledger-in-an-old-archive.md) | An old archive with a new, empty ledger could not be restored |
 | [event-readers-on-a-cut-off-gateway](event-readers-on-a-cut-off-gateway.md) | Event readers stayed on a gateway that was cut off |
+| [evicted-token-is-revoked-in-part](evicted-token-is-revoked-in-part.md) | Revoking an evicted token leaves its deep descendants (open) |
 | [expired-tokens-kept-paying](expired-tokens-kept-paying.md) | An expired token kept paying when many expired together |
 | [expiries-halted-a-ledger](expiries-halted-a-ledger.md) | Expiries halted a healthy ledger |
 | [fence-ended-with-its-objects](fence-ended-with-its-objects.md) | A fence ended with the old cluster's objects |
@@ -568,14 +570,17 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [inserted-ledger-stopped-the-cluster](inserted-ledger-stopped-the-cluster.md) | A ledger inserted in `cluster.toml` stopped the cluster for good |
 | [large-clock-steps](large-clock-steps.md) | A running cluster followed any step of its clocks |
 | [large-credits-halted-a-ledger](large-credits-halted-a-ledger.md) | Large credits halted a healthy ledger |
+| [leader-ignored-a-step-of-all-other-clocks](leader-ignored-a-step-of-all-other-clocks.md) | The leader ignored a step of all other clocks |
 | [leaked-member-admin-token](leaked-member-admin-token.md) | A leaked member_admin token outlived its revocation |
 | [long-ledger-codes-filled-the-heap](long-ledger-codes-filled-the-heap.md) | One request with long ledger codes stopped a gateway |
+| [lost-ledger-slows-other-expiries](lost-ledger-slows-other-expiries.md) | A lost ledger slows the expiry of holds that avoid it (open) |
 | [lost-proposal-shortened-a-restore](lost-proposal-shortened-a-restore.md) | A lost object of a proposal shortened a restore silently |
 | [lost-tails-of-an-old-archive](lost-tails-of-an-old-archive.md) | Lost tails of an old archive shortened a restore silently |
 | [many-principals-filled-the-heap](many-principals-filled-the-heap.md) | Many principals exhausted the ledger nodes' heap |
 | [marks-below-their-replies](marks-below-their-replies.md) | Marks, cursors and monotonic positions were below their replies |
 | [member-import-opens-part-of-a-file](member-import-opens-part-of-a-file.md) | A member's refused import opens accounts |
 | [new-link-hid-a-slow-gateway](new-link-hid-a-slow-gateway.md) | A new link made a slow gateway look fast |
+| [new-principal-blocks-a-take-over](new-principal-blocks-a-take-over.md) | A new principal's transfer ends a take-over early (open) |
 | [nginx-resends-delete](nginx-resends-delete.md) | The supplied nginx configuration resends DELETE |
 | [oversized-headers-reset-the-connection](oversized-headers-reset-the-connection.md) | Oversized headers made nginx fail every member's requests |
 | [pauses-lowered-a-dead-peers-clock](pauses-lowered-a-dead-peers-clock.md) | Two slow clocks and an earlier pause let a hold post after its deadline |
@@ -587,7 +592,10 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [python-proxy-variables](python-proxy-variables.md) | Unrelated proxy variables crashed the Python client |
 | [python-truncated-times](python-truncated-times.md) | The Python client truncated times |
 | [quote-revealed-the-balance](quote-revealed-the-balance.md) | Rejections under a standing quote revealed the maker's balance |
+| [read-timeout-dropped-a-copied-object](read-timeout-dropped-a-copied-object.md) | One failed read made `restore` omit an intact object |
+| [read-timeout-replaced-the-store-id](read-timeout-replaced-the-store-id.md) | Failed reads made the sequencers replace an intact `store-id` |
 | [refused-openings-used-a-share](refused-openings-used-a-share.md) | Refused openings used up a member's share |
+| [repeated-revocation-ended-wider-tokens](repeated-revocation-ended-wider-tokens.md) | A repeated revocation ended wider tokens |
 | [replacement-removed-another-voter](replacement-removed-another-voter.md) | The replacement of a dead sequencer removed a live one of another zone |
 | [resolutions-blocked-archive-reads](resolutions-blocked-archive-reads.md) | One request for resolutions blocked all archive reads |
 | [resolutions-of-open-holds](resolutions-of-open-holds.md) | The engine checks that a resolution's hold is open |
@@ -598,10 +606,12 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restore-runbook](restore-runbook.md) | Following the restore runbook paid twice, lost a post and undid controls |
 | [restore-skipped-a-used-cluster](restore-skipped-a-used-cluster.md) | `restore` skipped a cluster whose payments were only proposed |
 | [restored-rehearsal](restored-rehearsal.md) | A restore of a rehearsal was no longer marked as one |
+| [retry-code-depends-on-the-approval](retry-code-depends-on-the-approval.md) | A retry's rejection code depends on the kind of its approval (open) |
 | [returned-node-deleted-the-last-copy](returned-node-deleted-the-last-copy.md) | A returned node deleted the last copy of a ledger |
 | [returning-gateway-stops-another](returning-gateway-stops-another.md) | A returning gateway puts a healthy gateway out of service |
 | [returning-slot-gave-a-site-a-majority](returning-slot-gave-a-site-a-majority.md) | A returning slot gave one site a majority of the sequencers |
 | [revoked-retry-reported-an-ended-approval](revoked-retry-reported-an-ended-approval.md) | During its token's revocation, a retry was told that its approval had ended |
+| [rotated-member-left-descendants](rotated-member-left-descendants.md) | An often rotated member left a leaked token's descendants valid |
 | [second-restore-accepted-lost-marks](second-restore-accepted-lost-marks.md) | A second restore accepted lost marks |
 | [second-restore-undid-a-chosen-position](second-restore-undid-a-chosen-position.md) | A second restore brought back what `--position` had dropped |
 | [silence-fenced-running-clusters](silence-fenced-running-clusters.md) | Silence fenced running clusters |
@@ -613,6 +623,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [stopped-copy-flooded-the-log-with-expiries](stopped-copy-flooded-the-log-with-expiries.md) | A replica with a full disk made gateways append expiries without end |
 | [stopped-copy-refused-holds](stopped-copy-refused-holds.md) | A standby with a full disk refused a principal's holds |
 | [store-change-runbook-never-continued](store-change-runbook-never-continued.md) | The runbook for a change of `archive_url` stopped after the first zone |
+| [store-error-aborted-the-fence-wait](store-error-aborted-the-fence-wait.md) | A short outage of the store aborted `restore` after its fence |
 | [token-list-filled-the-heap](token-list-filled-the-heap.md) | One list of tokens exhausted a gateway's heap |
 | [token-lists-stalled-the-gateway](token-lists-stalled-the-gateway.md) | One member's token lists stalled a gateway |
 | [token-scopes-filled-the-heap](token-scopes-filled-the-heap.md) | Tokens with many ranges exhausted the sequencers' heap |
