@@ -620,6 +620,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [sorted-ledgers-at-the-upgrade](sorted-ledgers-at-the-upgrade.md) | A ledger list that was sorted at the upgrade's first start was stored |
 | [spare-host-cannot-take-a-standby](spare-host-cannot-take-a-standby.md) | A replacement machine cannot take a standby beside a ledger node |
 | [spare-misses-new-sequencers](spare-misses-new-sequencers.md) | A spare never becomes ready once the sequencers that it knows are gone |
+| [stale-copy-rebuild-in-a-seed](stale-copy-rebuild-in-a-seed.md) | The simulator took a stale copy's rebuild for a divergence |
 | [stopped-copy-flooded-the-log-with-expiries](stopped-copy-flooded-the-log-with-expiries.md) | A replica with a full disk made gateways append expiries without end |
 | [stopped-copy-refused-holds](stopped-copy-refused-holds.md) | A standby with a full disk refused a principal's holds |
 | [store-change-runbook-never-continued](store-change-runbook-never-continued.md) | The runbook for a change of `archive_url` stopped after the first zone |

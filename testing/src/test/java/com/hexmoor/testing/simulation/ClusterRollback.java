@@ -107,6 +107,7 @@ final class ClusterRollback {
             run.submitNewTransfer();
         }
         run.requireFinished("operations finish after a rollback");
+        long startNanos = context.getScheduler().getNowNanos();
         swapStandbyDisks();
         context.getScheduler().runFor(random.drawLogUniform(100, 3000) * MILLISECOND);
         int runningZone = random.drawInt(0, ClusterConfig.ZONE_COUNT - 1);
@@ -125,6 +126,7 @@ final class ClusterRollback {
         run.getWorkload().scheduleTraffic((int) random.drawLogUniform(50, 400), trafficNanos);
         context.findHoldTraffic().ifPresent(holds -> holds.scheduleFurtherTraffic(trafficNanos));
         context.getScheduler().runFor(trafficNanos);
+        abandonedDisks.keySet().forEach(machine -> run.supervisor.markStalePeriod(machine, startNanos));
         swapStandbyDisks();
         run.requireBackup(run.auditCluster("operations finish beside stale copies"));
     }

@@ -8,6 +8,7 @@ import com.hexmoor.server.simulation.LogEvent;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.PromiseViolation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,8 +22,19 @@ final class Supervisor {
     private static final long RESTART_CHECK_INTERVAL_NANOS = 500 * MILLISECOND;
     private static final String REBUILD_EVENT = "replica_rebuilding";
 
+    /** A copy of an abandoned log has other operations at the current log's positions, so its outcomes can conflict with its siblings'. */
+    private record StalePeriod(int nodeIndex, long startNanos, long endNanos) {
+        boolean excusesRebuild(LogEvent event) {
+            return event.name().equals(REBUILD_EVENT)
+                    && event.nodeIndex() == nodeIndex
+                    && startNanos <= event.timeNanos()
+                    && event.timeNanos() <= endNanos;
+        }
+    }
+
     private final SimulationContext context;
     private final Set<Integer> damagedNodes = new HashSet<>();
+    private final List<StalePeriod> stalePeriods = new ArrayList<>();
     private @Nullable String divergedLedgerCode;
     private @Nullable String divergedNodeId;
     private long divergenceNanos;
@@ -68,6 +80,12 @@ final class Supervisor {
         divergenceNanos = context.getScheduler().getNowNanos();
     }
 
+    /** Notes that machine has run on a disk of an abandoned log from startNanos until now. */
+    void markStalePeriod(SimulatedMachine machine, long startNanos) {
+        stalePeriods.add(new StalePeriod(
+                machine.getConfig().index(), startNanos, context.getScheduler().getNowNanos()));
+    }
+
     boolean isDamaged(SimulatedMachine machine) {
         return damagedNodes.contains(machine.getConfig().index());
     }
@@ -83,6 +101,7 @@ final class Supervisor {
             PromiseViolation.require(
                     !Set.of(REBUILD_EVENT, "total_not_conserved").contains(event.name())
                             || damagedNodes.contains(event.nodeIndex())
+                            || stalePeriods.stream().anyMatch(period -> period.excusesRebuild(event))
                             || rejectsCopiedHistory(event),
                     "replicas agree without rebuilding",
                     () -> getNodeId(event) + " logged " + event);

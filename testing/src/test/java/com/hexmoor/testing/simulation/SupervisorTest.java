@@ -25,6 +25,21 @@ class SupervisorTest {
     }
 
     @Test
+    void diskOfAnAbandonedLogExcusesOnlyRebuildsOfItsNodeAndPeriod() {
+        long startNanos = cluster.context.getScheduler().getNowNanos();
+        logRebuild();
+        supervisor.markStalePeriod(sibling, startNanos);
+        assertThatThrownBy(supervisor::checkRebuilds).hasMessageContaining("replicas agree without rebuilding");
+
+        supervisor.markStalePeriod(receiver, startNanos);
+        supervisor.checkRebuilds();
+
+        cluster.context.getScheduler().runFor(1);
+        logRebuild();
+        assertThatThrownBy(supervisor::checkRebuilds).hasMessageContaining("replicas agree without rebuilding");
+    }
+
+    @Test
     void snapshotOfAHealthyCopyExcusesNoRebuild() {
         logSnapshot(receiver, diverged);
         logSnapshot(receiver, sibling);

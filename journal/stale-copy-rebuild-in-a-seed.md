@@ -1,0 +1,19 @@
+# The simulator took a stale copy's rebuild for a divergence
+
+Found by seed 908.
+
+## Symptom
+
+"Replicas agree without rebuilding" failed for a standby, 12 ms after the run had given it a disk of an abandoned log. Its operation at position 381 had failed, where the current log's had committed, so it rebuilt.
+
+## Cause
+
+The check allows a rebuild only after an injected cause. The new fault that returns stale copies did not register itself as one. The product did right: the abandoned data was replaced.
+
+## Fix
+
+The fault records its nodes and its period, and only a rebuild within both is excused. Marking the nodes as damaged was rejected, because that would also excuse them before and after, and a wrong total.
+
+## Test
+
+`SupervisorTest.diskOfAnAbandonedLogExcusesOnlyRebuildsOfItsNodeAndPeriod`
