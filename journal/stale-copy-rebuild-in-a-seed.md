@@ -17,3 +17,11 @@ The fault records its nodes and its period, and only a rebuild within both is ex
 ## Test
 
 `SupervisorTest.diskOfAnAbandonedLogExcusesOnlyRebuildsOfItsNodeAndPeriod`
+
+## Review
+
+A model that read the change agreed that the check was wrong for this seed. It left three points open:
+
+- The excuse covers any cause and lasts for the whole period. It could require the outvoted cause, and end at the copy's first snapshot.
+- A stale copy that the sequencers answer with `STATUS_TRUNCATED` is never contradicted, so it replaces its files without the operator. `ReplicaHost` does not check `isContradicted` before a rebuild either.
+- By reading, `sendVotes` has no check of the branch, so two stale standbys might outvote the only running current replica. The trace has no such vote.
