@@ -61,6 +61,7 @@ public final class LeaderHandover {
 
     private final NodeRuntime runtime;
     private final FitnessMonitor monitor;
+    private final LoadAllowance allowance = new LoadAllowance();
     private long checkNanos;
     private long nextCheckNanos;
     private long checkedPosition;
@@ -103,6 +104,10 @@ public final class LeaderHandover {
 
     /** Sends the probes, and returns the node index of the voter to which this leader should transfer its role now. */
     public OptionalInt findSuccessor(LocalState state, Collection<Link> gatewayLinks, long position, long nowNanos) {
+        if (checkedPosition > 0) {
+            allowance.recordCheck(
+                    state.isLeader(), position - checkedPosition, nowNanos - checkNanos, nowNanos - nextCheckNanos);
+        }
         busyUntilNanos = position == checkedPosition ? busyUntilNanos : nowNanos + 2 * IDLE_INTERVAL_NANOS;
         boolean isBusy = nowNanos < busyUntilNanos;
         nextCheckNanos = nowNanos + NodeProbe.drawInterval(runtime, isBusy ? BUSY_INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
@@ -116,7 +121,8 @@ public final class LeaderHandover {
         // A pause of this node is no evidence that it was outranked meanwhile.
         topRankNanos =
                 rankOrder < 0 ? topRankNanos + Math.max(0, nowNanos - checkNanos - 2 * IDLE_INTERVAL_NANOS) : nowNanos;
-        updateEvidence(rankOrder == 0 && isBusy ? computeExcessNanos(own, best.getValue()) : 0);
+        updateEvidence(
+                rankOrder == 0 && isBusy ? computeExcessNanos(own, best.getValue()) - allowance.computeNanos() : 0);
         checkNanos = nowNanos;
         checkedPosition = position;
 
@@ -179,6 +185,8 @@ public final class LeaderHandover {
                 own.getMajorityNanos() / 1000,
                 "gateway_micros",
                 own.getGatewayNanos() / 1000,
+                "load_allowance_micros",
+                allowance.computeNanos() / 1000,
                 "gateway_count",
                 own.getGatewayCount(),
                 "is_near_disk_reserve",
