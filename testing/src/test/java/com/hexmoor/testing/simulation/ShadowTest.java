@@ -11,6 +11,7 @@ import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
@@ -21,6 +22,7 @@ import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -96,6 +98,40 @@ class ShadowTest {
         assertThat(cluster.replicas)
                 .allMatch(
                         machine -> cluster.findEvents(machine, "shadow_started").isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiesThatStartOneByOneNeedNoShadow(boolean restartsEveryNode) {
+        DamageCluster cluster = createCluster(2);
+        List<SimulatedMachine> machines =
+                restartsEveryNode ? cluster.context.findMachines(_ -> true) : cluster.replicas;
+        machines.forEach(SimulatedMachine::crash);
+        machines.stream()
+                .filter(machine -> !cluster.replicas.contains(machine))
+                .forEach(machine -> machine.start(NodeFactory::createNode));
+        for (SimulatedMachine machine : cluster.replicas) {
+            machine.start(NodeFactory::createNode);
+            cluster.runFor(10);
+        }
+        assertThat(readBalance(cluster)).isEqualTo(BALANCE);
+        assertThat(cluster.context.getCluster().getLogEvents())
+                .noneMatch(event -> event.name().equals("shadow_started"));
+    }
+
+    @Test
+    void onlyCopyThatReturnsStartsItsShadowAfterTheGrace() {
+        DamageCluster cluster = createCluster(1);
+        SimulatedMachine lastCopy = cluster.replicas.getLast();
+        cluster.replicas.forEach(SimulatedMachine::crash);
+        lastCopy.start(NodeFactory::createNode);
+        cluster.runFor(31);
+        assertThat(cluster.findEvents(lastCopy, "shadow_started")).hasSize(1);
+
+        cluster.restartMachine(lastCopy, _ -> {});
+        cluster.runFor(3);
+        assertThat(cluster.findEvents(lastCopy, "shadow_started")).hasSize(2);
+        assertThat(readBalance(cluster)).isEqualTo(BALANCE);
     }
 
     private static DamageCluster createCluster(int standbyCount) {

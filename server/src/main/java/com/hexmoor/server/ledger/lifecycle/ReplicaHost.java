@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.lifecycle;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.input.ParallelInputs;
@@ -15,6 +16,7 @@ import com.hexmoor.server.ledger.recovery.ReopenBackoff;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.ledger.recovery.RetiredReplicas;
+import com.hexmoor.server.ledger.recovery.SiblingPositions;
 import com.hexmoor.server.ledger.recovery.SiblingStatus;
 import com.hexmoor.server.ledger.snapshot.SnapshotClient;
 import com.hexmoor.server.messages.FeedProtocol;
@@ -72,6 +74,7 @@ public final class ReplicaHost {
 
     private long rebuildCount;
     private long snapshotCount;
+    private long servingSiblingReplyCount;
 
     public ReplicaHost(NodeRuntime runtime, int ledger, NodeServices services) {
         this.runtime = runtime;
@@ -313,7 +316,17 @@ public final class ReplicaHost {
         MessageFragments.sendMessage(link, status.encodeMessage(ledger));
     }
 
+    public void requestSiblingStatuses() {
+        SiblingPositions.requestStatuses(services.siblings(), ledger);
+    }
+
+    /** Returns how many statuses have come from siblings that serve. This node's shadow is none. */
+    public long getServingSiblingReplyCount() {
+        return servingSiblingReplyCount;
+    }
+
     private void onSiblingStatus(Link link, SiblingStatus status) {
+        servingSiblingReplyCount += status.report().serving() && !NodeConfig.isShadow(link.getPeer()) ? 1 : 0;
         getReplica().catchUp.onSiblingStatus(link.getPeer(), status);
         snapshots.onSiblingStatus(link.getPeer(), status);
         watchdog.onSiblingStatus(link.getPeer(), status);

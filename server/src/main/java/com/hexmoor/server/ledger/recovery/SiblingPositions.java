@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Polls a replica's siblings for their executed positions, during one catch-up. */
-final class SiblingPositions {
+public final class SiblingPositions {
     private static final long POLL_INTERVAL_NANOS = 100_000_000;
 
     /** The wait for first replies is counted in polls, so that this node's own pause does not end it. */
@@ -42,7 +42,7 @@ final class SiblingPositions {
     }
 
     /** Asks every sibling once for its {@link SiblingStatus}, also outside a catch-up. */
-    static void requestStatuses(ReplicaClient client, int ledger) {
+    public static void requestStatuses(ReplicaClient client, int ledger) {
         client.sendToAll(client.listSiblings(ledger), encodeRequest(ledger));
     }
 

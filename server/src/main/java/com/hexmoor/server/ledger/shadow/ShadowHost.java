@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger.shadow;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.lifecycle.ReplicaHost;
+import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class ShadowHost {
     private static final long UPDATE_INTERVAL_NANOS = 20_000_000;
 
-    /** Nodes that start together are each alone for a moment. */
-    private static final long MIN_UPTIME_NANOS = 2_000_000_000;
-
     /** A start repeats the whole copy, so a shadow outlasts a sibling that returns only briefly. */
     private static final long STOP_DELAY_NANOS = 3_000_000_000L;
 
@@ -31,7 +29,11 @@ public final class ShadowHost {
     private final Function<NodeRuntime, HostingNode> createShadow;
     private final Map<Integer, Long> stopNanosByLedger = new TreeMap<>();
     private final Map<Integer, ShadowComparison> comparisonsByLedger = new TreeMap<>();
+    private final Map<Integer, StartGrace> gracesByLedger = new TreeMap<>();
     private final BitSet ledgersWithoutHeap = new BitSet();
+
+    /** The ledgers that had a shadow when this node stopped. Their siblings were lost before, so they get no {@link StartGrace}. */
+    private final BitSet formerShadowLedgers = new BitSet();
 
     /** Null until the first ledger needs it. */
     private @Nullable HostingNode shadow;
@@ -45,9 +47,11 @@ public final class ShadowHost {
         this.memory = memory;
         this.createShadow = createShadow;
         var disk = new SubdirectoryDisk(runtime.getDisk(), "shadow");
+        runtime.getSelf().ledgers().stream()
+                .filter(ledger -> ReplicaDirectory.hasFiles(disk, getCode(ledger)))
+                .forEach(formerShadowLedgers::set);
         disk.listDirectories("").forEach(disk::deleteTree);
         shadowRuntime = new ShadowRuntime(runtime, disk);
-        nextUpdateNanos = runtime.getNanoTime() + MIN_UPTIME_NANOS;
         runtime.registerMetric(
                 "hexmoor_shadow_ledgers",
                 "The ledgers that this node computes twice, because it has their only running copy.",
@@ -70,6 +74,7 @@ public final class ShadowHost {
 
     public void onClusterChanged() {
         stopNanosByLedger.keySet().retainAll(runtime.getSelf().ledgers());
+        gracesByLedger.keySet().retainAll(runtime.getSelf().ledgers());
         if (shadow != null) {
             applyLedgers();
         }
@@ -94,7 +99,13 @@ public final class ShadowHost {
 
     private void updateLedger(ReplicaHost host, long nowNanos) {
         Long stopNanos = stopNanosByLedger.get(host.ledger);
-        if (node.isLastCopy(host.ledger, nowNanos)) {
+        boolean isLastCopy = node.isLastCopy(host.ledger, nowNanos);
+        if (stopNanos == null && !formerShadowLedgers.get(host.ledger)) {
+            isLastCopy = gracesByLedger
+                    .computeIfAbsent(host.ledger, _ -> new StartGrace())
+                    .confirmLastCopy(host, isLastCopy, nowNanos);
+        }
+        if (isLastCopy) {
             if (stopNanos != null || tryReserveHeap(host)) {
                 stopNanosByLedger.put(host.ledger, nowNanos + STOP_DELAY_NANOS);
                 if (stopNanos == null) {
