@@ -17,7 +17,6 @@ import com.hexmoor.server.cluster.tokens.Scope;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.cluster.tokens.TokenCommand;
 import com.hexmoor.server.cluster.tokens.TokenTable;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -287,7 +286,7 @@ class MemberAdminTest {
             table = addChild(table, id == 4 ? 1 : id - 1, Scope.UNRESTRICTED);
         }
 
-        table = new TokenCommand.RevokeWithDescendants(3, 2).applyTo(new TokenCommand.Revoke(3).applyTo(table));
+        table = new TokenCommand.RevokeWithDescendants(3).applyTo(new TokenCommand.Revoke(3).applyTo(table));
 
         assertThat(table.getTokens())
                 .filteredOn(Token::revoked)
@@ -303,12 +302,11 @@ class MemberAdminTest {
                         TokenRole.MEMBER_ADMIN,
                         scope,
                         Token.NO_EXPIRY,
-                        creator == null ? Ancestors.NONE : Ancestors.createForChild(creator))
+                        creator == null ? Ancestors.NONE : Ancestors.createForChild(creator, table::isValid))
                 .applyTo(table);
     }
 
     @Test
-    @ExpectedFailure("descendants of the evicted token")
     void revocationOfAnEvictedTokenEndsItsDeepDescendants() {
         Reply.CreatedToken leaked = createToken(member, TokenRole.MEMBER_ADMIN);
         Reply.CreatedToken successor = rotateToken(leaked, 1);
@@ -322,6 +320,60 @@ class MemberAdminTest {
         assertThat(listTokens(fixture.admin, "bank", 0, 9))
                 .as("descendants of the evicted token")
                 .containsExactly(token.token());
+    }
+
+    @Test
+    void revocationSparesADeepSiblingWithTheSameLimits() {
+        Reply.CreatedToken leaked = createToken(member, TokenRole.MEMBER_ADMIN);
+        Reply.CreatedToken latest = rotateToken(token, 9);
+
+        revokeToken(fixture.admin, leaked);
+
+        assertThat(listTokens(fixture.admin, "bank", 0, 9)).containsExactly(latest.token());
+    }
+
+    @Test
+    void revocationOfAValidTokenIsExactBeyondTheRecordedDepth() {
+        Reply.CreatedToken leaked = createToken(member, TokenRole.MEMBER_ADMIN);
+        rotateBeyondRecordedDepth(createToken(connectClient(leaked), TokenRole.MEMBER_ADMIN));
+        Reply.CreatedToken latest = rotateBeyondRecordedDepth(token);
+
+        revokeToken(fixture.admin, leaked);
+
+        assertThat(listTokens(fixture.admin, "bank", 0, 9)).containsExactly(latest.token());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, TokenTable.RETAINED_REVOCATION_COUNT})
+    void revocationOfADroppedAncestorFailsAndNamesTheRoot(int laterRevocationCount) {
+        Reply.CreatedToken leaked = rotateToken(token, 1);
+        createToken(connectClient(leaked), TokenRole.TRANSFER);
+        Reply.CreatedToken latest = rotateBeyondRecordedDepth(leaked);
+        for (int count = 0; count < laterRevocationCount; count++) {
+            revokeToken(fixture.admin, fixture.createToken("other", TokenRole.READ));
+        }
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            var revocation = new Request.RevokeToken(leaked.token().id());
+            assertThat(fixture.admin
+                            .callGateway(revocation, Reply.Failure.class)
+                            .message())
+                    .endsWith("[" + token.token().id() + "]");
+            assertThat(listTokens(fixture.admin, "bank", 0, 9)).containsExactly(latest.token());
+        }
+        revokeToken(fixture.admin, token);
+
+        assertThat(listTokens(fixture.admin, "bank", 0, 9)).isEmpty();
+    }
+
+    private Reply.CreatedToken rotateBeyondRecordedDepth(Reply.CreatedToken first) {
+        Reply.CreatedToken current = first;
+        for (int rotation = 0; rotation < Ancestors.MAX_COUNT + 2; rotation++) {
+            // A member may create one token a second.
+            fixture.runForMillis(1000);
+            current = rotateToken(current, 1);
+        }
+        return current;
     }
 
     private Reply.CreatedToken rotateToken(Reply.CreatedToken first, int rotationCount) {

@@ -43,13 +43,16 @@ public record Token(
     }
 
     Token toRevoked(long newPrincipalNumber) {
-        return new Token(id, hash, principal, newPrincipalNumber, role, Scope.UNRESTRICTED, true, NO_EXPIRY, ancestors);
-    }
-
-    /** Omits the ancestors, so that {@link Ancestors#mayContain} is exact for the result and a repeated revocation ends no unrelated token. */
-    Token toRevokedWithDescendants() {
         return new Token(
-                id, hash, principal, principalNumber, role, Scope.UNRESTRICTED, true, NO_EXPIRY, Ancestors.NONE);
+                id,
+                hash,
+                principal,
+                newPrincipalNumber,
+                role,
+                Scope.UNRESTRICTED,
+                true,
+                NO_EXPIRY,
+                ancestors.retainRoot());
     }
 
     /** Reads the encoding of formats 1 to 3. */

@@ -27,7 +27,7 @@ public sealed interface TokenCommand {
                         in.readVarint(),
                         in.hasRemaining() && in.readBoolean(),
                         in.hasRemaining() ? in.readVarint() : 0);
-            case RevokeWithDescendants.TYPE -> new RevokeWithDescendants(in.readVarint(), in.readVarint());
+            case RevokeWithDescendants.TYPE -> new RevokeWithDescendants(in.readVarint());
             default -> throw new MalformedDataException("token command has the unknown type=" + type);
         };
     }
@@ -93,7 +93,7 @@ public sealed interface TokenCommand {
     }
 
     /** Revokes the member_admin token with id, which may be revoked or evicted already, and every token that was created through it. */
-    record RevokeWithDescendants(long id, long callerId) implements TokenCommand {
+    record RevokeWithDescendants(long id) implements TokenCommand {
         private static final int TYPE = 2;
 
         @Override
@@ -103,7 +103,7 @@ public sealed interface TokenCommand {
 
         @Override
         public void encode(ByteWriter out) {
-            out.writeByte(TYPE).writeVarint(id).writeVarint(callerId);
+            out.writeByte(TYPE).writeVarint(id);
         }
     }
 }

@@ -34,9 +34,9 @@ public final class TokenTable {
             create(new StoredTokens(0, 0, StoredTokens.NO_CHECKSUM, FIRST_PRINCIPALS, List.of()));
 
     private record Change(long previousChecksum, TokenCommand command) {
-        int countScopeBytes() {
+        int countRetainedBytes() {
             return command instanceof TokenCommand.Create creation
-                    ? creation.scope().countBytes()
+                    ? creation.scope().countBytes() + creation.ancestors().countBytes()
                     : 0;
         }
     }
@@ -108,28 +108,28 @@ public final class TokenTable {
         return token != null && !token.revoked();
     }
 
-    /**
-     * Returns the valid tokens that end when the token with callerId revokes the member_admin token with id, which the table may have evicted.
-     * A token that does not name id must be within the limits of that token or, once it is revoked, of the caller.
-     */
-    public List<Token> findDescendants(long id, long callerId) {
-        Token ancestor = findById(id);
-        if (ancestor == null) {
-            return streamValidTokens(id)
-                    .filter(token -> token.ancestors().ids().contains(id))
-                    .toList();
-        }
-        Token limits = ancestor.revoked() ? findById(callerId) : ancestor;
-        return getValidTokens(findPrincipalNumber(ancestor.principal())).stream()
-                .filter(token -> token.ancestors().ids().contains(id)
-                        || (token.ancestors().mayContain(ancestor)
-                                && limits != null
-                                && !limits.revoked()
-                                && AccessPolicy.mayManage(limits, token)))
-                // A caller that is newer than the ancestor either rotates it or is unrelated, so it keeps its access.
-                .filter(token -> callerId < id
-                        || (token.id() != callerId && !token.ancestors().ids().contains(callerId)))
+    /** Returns the valid tokens that name the member_admin token with id, which the table may have evicted, as an ancestor. */
+    public List<Token> findDescendants(long id) {
+        return streamPossibleDescendants(id)
+                .filter(token -> token.ancestors().containsId(id))
                 .toList();
+    }
+
+    /** Returns the ids of the roots whose valid descendants may have dropped the revoked token with id from their ancestors. */
+    public List<Long> findUncertainRoots(long id) {
+        return streamPossibleDescendants(id)
+                .map(Token::ancestors)
+                .filter(ancestors -> ancestors.mayHaveDropped(id))
+                .map(Ancestors::getRootId)
+                .distinct()
+                .toList();
+    }
+
+    private Stream<Token> streamPossibleDescendants(long id) {
+        Token ancestor = findById(id);
+        return ancestor == null
+                ? streamValidTokens(id)
+                : getValidTokens(findPrincipalNumber(ancestor.principal())).stream();
     }
 
     /** Returns the valid approval keys, oldest first. There are several only if gateways created them concurrently. */
@@ -239,13 +239,12 @@ public final class TokenTable {
     /** Returns the table after revocation, or this table if it changes nothing. */
     TokenTable revokeWithDescendants(TokenCommand.RevokeWithDescendants revocation) {
         List<Token> tokens = Stream.concat(
-                        findDescendants(revocation.id(), revocation.callerId()).stream(),
-                        Stream.ofNullable(findById(revocation.id())))
+                        findDescendants(revocation.id()).stream(), Stream.ofNullable(findById(revocation.id())))
                 .filter(token -> !token.revoked())
                 .toList();
         TokenIndex changed = index;
         for (Token token : tokens) {
-            changed = changed.revokeToken(token, token.toRevokedWithDescendants());
+            changed = changed.revokeToken(token, token.toRevoked(token.principalNumber()));
         }
         return tokens.isEmpty()
                 ? this
@@ -354,12 +353,12 @@ public final class TokenTable {
                 appendChange(new Change(checksum, command)));
     }
 
-    /** A retained creation keeps its scope after the token's revocation, so their bytes are limited too. */
+    /** A retained creation keeps its scope and ancestors after the token's revocation, so their bytes are limited too. */
     private List<Change> appendChange(Change change) {
         int firstIndex = changes.size();
-        long scopeBytes = change.countScopeBytes();
+        long scopeBytes = change.countRetainedBytes();
         while (firstIndex > 0 && changes.size() - firstIndex + 1 < RETAINED_CHANGE_COUNT) {
-            scopeBytes += changes.get(firstIndex - 1).countScopeBytes();
+            scopeBytes += changes.get(firstIndex - 1).countRetainedBytes();
             if (scopeBytes > RETAINED_SCOPE_BYTES) {
                 break;
             }

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** Changes the tokens and the layout for an authorized caller. */
 public final class TokenAdministration {
     private static final Pattern TOKEN_ID = Pattern.compile("[0-9]{1,18}");
+    private static final Reply.Failure TOKEN_NOT_FOUND = new Reply.Failure(ErrorCode.NOT_FOUND, "no token has that id");
+    private static final int MAX_LISTED_ROOT_COUNT = 20;
 
     /** The heap that a listed token and each of its ranges take, in the reply, its encoding and the HTTP API's copy together. */
     private static final long LISTED_TOKEN_BYTES = 512;
@@ -71,7 +73,7 @@ public final class TokenAdministration {
         String secret = TokenSecrets.createSecret(runtime.getRandom());
         String hash = TokenSecrets.hashSecret(secret);
         Ancestors ancestors = call.getToken().role() == TokenRole.MEMBER_ADMIN && hasTokenAncestors()
-                ? Ancestors.createForChild(call.getToken())
+                ? Ancestors.createForChild(call.getToken(), getTable()::isValid)
                 : Ancestors.NONE;
         var command = new TokenCommand.Create(
                 hash,
@@ -133,15 +135,37 @@ public final class TokenAdministration {
 
     void revokeToken(PendingCall call, String tokenId) {
         runWithCurrentTable(call, table -> {
-            Token token = TOKEN_ID.matcher(tokenId).matches()
-                    ? findRevocableToken(call.getToken(), table, Long.parseLong(tokenId))
-                    : null;
-            if (token == null || !AccessPolicy.mayManage(call.getToken(), token)) {
-                call.sendFailure(ErrorCode.NOT_FOUND, "no token has that id");
+            Token caller = call.getToken();
+            long id = TOKEN_ID.matcher(tokenId).matches() ? Long.parseLong(tokenId) : 0;
+            Token token = findRevocableToken(caller, table, id);
+            if (token == null && caller.role() == TokenRole.ADMIN) {
+                List<Long> rootIds = table.findUncertainRoots(id);
+                call.sendReply(rootIds.isEmpty() ? TOKEN_NOT_FOUND : describeUncertainRoots(id, rootIds));
+            } else if (token == null || !AccessPolicy.mayManage(caller, token)) {
+                call.sendReply(TOKEN_NOT_FOUND);
             } else {
-                runCommand(call, createRevocation(call.getToken(), token), () -> describeTokens(List.of(token)));
+                runCommand(call, createRevocation(caller, token), () -> describeRevocation(caller, token));
             }
         });
+    }
+
+    /** A revocation that may have missed descendants must not succeed. token is from before the revocation. */
+    private Reply describeRevocation(Token caller, Token token) {
+        long rootId = token.ancestors().getRootId();
+        boolean isUncertain = caller.role() == TokenRole.ADMIN
+                && token.role() == TokenRole.MEMBER_ADMIN
+                && token.revoked()
+                && getTable().findUncertainRoots(token.id()).contains(rootId);
+        return isUncertain ? describeUncertainRoots(token.id(), List.of(rootId)) : describeTokens(List.of(token));
+    }
+
+    private static Reply describeUncertainRoots(long id, List<Long> rootIds) {
+        return new Reply.Failure(
+                ErrorCode.NOT_FOUND,
+                "token " + id + " is revoked, but valid tokens that are over " + Ancestors.MAX_COUNT
+                        + " generations deep may stem from it; to end them, revoke the token that an admin created for its principal, among the ids "
+                        + rootIds.subList(0, Math.min(rootIds.size(), MAX_LISTED_ROOT_COUNT))
+                        + (rootIds.size() > MAX_LISTED_ROOT_COUNT ? " and others" : ""));
     }
 
     /** For an admin, an evicted token exists while it has descendants, or they could hide it behind many revocations. */
@@ -150,7 +174,7 @@ public final class TokenAdministration {
         if (token != null || caller.role() != TokenRole.ADMIN) {
             return token;
         }
-        return table.findDescendants(id, caller.id()).stream()
+        return table.findDescendants(id).stream()
                 .findFirst()
                 .map(descendant -> new Token(
                         id,
@@ -161,22 +185,21 @@ public final class TokenAdministration {
                         Scope.UNRESTRICTED,
                         true,
                         Token.NO_EXPIRY,
-                        Ancestors.NONE))
+                        descendant.ancestors().retainRoot()))
                 .orElse(null);
     }
 
     /**
-     * No access that came from a member_admin token outlasts its revocation by someone else. A revocation by the token itself or by a descendant that names it is a
+     * No access that came from a member_admin token outlasts its revocation by someone else. A revocation by the token itself or by a descendant is a
      * rotation. A revoked token has no scope left to compare with a member's, so only an admin reaches its descendants.
      */
     private TokenCommand createRevocation(Token caller, Token token) {
-        boolean isRotation =
-                caller.id() == token.id() || caller.ancestors().ids().contains(token.id());
+        boolean isRotation = caller.id() == token.id() || caller.ancestors().containsId(token.id());
         boolean includesDescendants = token.role() == TokenRole.MEMBER_ADMIN
                 && hasTokenAncestors()
                 && (caller.role() == TokenRole.ADMIN || !(isRotation || token.revoked()));
         return includesDescendants
-                ? new TokenCommand.RevokeWithDescendants(token.id(), caller.id())
+                ? new TokenCommand.RevokeWithDescendants(token.id())
                 : new TokenCommand.Revoke(token.id());
     }
 

@@ -53,7 +53,7 @@ class TokenHeapTest {
 
     @Test
     void ancestorsAreStoredAndTakeAtMostSixTimesTheirCount() {
-        var ancestors = new Ancestors(LongStream.range(1000, 1008).boxed().toList());
+        var ancestors = Ancestors.create(LongStream.range(1000, 1008).boxed().toList(), 0);
         TokenTable table = TokenTable.EMPTY;
         for (int index = 0; index < 20_000; index++) {
             table = table.addToken(new TokenCommand.Create(
