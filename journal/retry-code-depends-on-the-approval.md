@@ -1,11 +1,20 @@
-# A retry's rejection code depends on the kind of its approval (open)
+# A retry's rejection code depended on the kind of its approval
 
 **Found by** a model testing the revocation of tokens and the rejections under quotes on real processes.
 
-**How it showed.** A transfer with an approval for its id got `insufficient_funds`, and its retry with a quote `reason_withheld`. The reverse order reveals the withheld code. Status and position agree.
+**How it showed.** A transfer with an approval for its id got `insufficient_funds`, and its retry with a quote `reason_withheld`. The reverse order revealed the withheld code. Status and position agreed.
 
-**Cause.** `SubmissionHandler` computes `firstHiddenCheck` from the retry's approvals, not from the first record.
+**Cause.** The gateway redacted a duplicate's outcome by the retry's approvals. Approvals are no part of an id's content, so only the first record shows whether a quote was used.
 
-**Not fixed,** for lack of time. A duplicate's result would need the first record's quote bit.
+**Fix.** `ResultRedactor` answers a duplicate from a lookup of its original, which is redacted by that record. It does so only if the failure is at or after the first check outside the token's scope.
 
-**Test.** `QuoteRejectionTest.retryWithAnotherKindOfApprovalReturnsTheFirstResult` is an expected failure.
+| Option | Verdict |
+|---|---|
+| Withhold by content and scope alone | No lookup, but every direct debit would lose `insufficient_funds` |
+| Put the quote bit in the outcome | Changes the history, the hashes and the result streams, and does not cover earlier records |
+| One lookup for each duplicate, at once | A principal has about 1,000 query permits, so a resent file of rejected direct debits would be refused in part |
+| Lookups queued by principal, 16 at a time | Chosen |
+
+**Cost.** One query for each such retry; it was not timed. A retry whose lookup does not finish by its deadline gets `timeout`. A token that may not see the original, because a wider token submitted it, still gets the code of its own approvals.
+
+**Tests.** `QuoteRejectionTest`: `retryWithAnotherKindOfApprovalReturnsTheFirstResult`, `retryWithAnApprovalForItsIdDoesNotRevealAWithheldCode` and `frameOfMoreRetriesThanQueryPermitsGetsTheFirstResults`.

@@ -3,6 +3,8 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.codec.AccountRecord;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.admission.ActivePrincipals;
@@ -12,6 +14,7 @@ import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.gateway.admission.TickIntervals;
 import com.hexmoor.server.gateway.admission.WaitProbes;
 import com.hexmoor.server.gateway.approval.ApprovalFilter;
+import com.hexmoor.server.gateway.approval.ResultRedactor;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.Timers;
@@ -50,6 +53,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,10 +105,11 @@ public final class GatewayNode implements Node {
         admission = new AdmissionControl(runtime, settings, sequencer, relayViews, window);
         var ticks = new TickIntervals(runtime, settings, window);
         output = new ClientOutput(runtime, settings, timers, ticks::findClientTickEnd, sequencer.getHistory());
-        tracker = new OutcomeTracker(runtime, settings, admission, output, relayViews);
+        var redactor = new ResultRedactor(runtime, timers, admission, output, this::runRequest);
+        tracker = new OutcomeTracker(runtime, settings, admission, output, redactor, relayViews);
         tokenLease = new TokenLease(runtime, settings, sequencer);
         lookups = new RetryLookups(runtime, settings, relayViews::getLedger, relayViews);
-        retries = new RetryFilter(runtime, settings, lookups, admission, output, tokenLease);
+        retries = new RetryFilter(runtime, settings, lookups, admission, output, redactor, tokenLease);
         probes = new WaitProbes(runtime, admission, relayViews);
 
         slowness = new SlownessDetector(sequencer, runtime.getNanoTime());
@@ -160,6 +165,10 @@ public final class GatewayNode implements Node {
                 output,
                 new ClientCalls(runtime, queues, requests, activePrincipals));
         tokenExpiry = new TokenExpiry(runtime, sequencer, connections::endRevokedConnections);
+    }
+
+    private void runRequest(ClientConnection connection, int timeoutMillis, Request request, Consumer<Reply> onReply) {
+        requests.runRequest(connection, timeoutMillis, request, onReply);
     }
 
     @Override

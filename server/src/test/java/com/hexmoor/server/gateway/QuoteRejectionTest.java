@@ -12,7 +12,6 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.Terms;
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -90,15 +89,9 @@ class QuoteRejectionTest {
     }
 
     @Test
-    @ExpectedFailure("result of the retry")
     void retryWithAnotherKindOfApprovalReturnsTheFirstResult() {
-        Operation debit = new Operation()
-                .resetTransfer(0, 1)
-                .addLeg(EUR, 2, -UNFUNDED_AMOUNT)
-                .addLeg(EUR, 1, UNFUNDED_AMOUNT)
-                .addLeg(USD, 1, -1)
-                .addLeg(USD, 2, 1);
-        addApproval(debit, maker, false, new Terms.NetAmount(EUR, 2, -UNFUNDED_AMOUNT), new Terms.NetAmount(USD, 2, 1));
+        Operation debit = createUnfundedExchange(1);
+        addApprovalForId(debit);
         int firstOutcome = payer.submitOperation(debit).outcome();
         debit.approvalCount = 0;
         addQuote(debit);
@@ -106,6 +99,45 @@ class QuoteRejectionTest {
         assertThat(payer.submitOperation(debit).outcome())
                 .as("result of the retry")
                 .isEqualTo(Outcome.markDuplicate(firstOutcome));
+    }
+
+    @Test
+    void retryWithAnApprovalForItsIdDoesNotRevealAWithheldCode() {
+        Operation debit = createUnfundedExchange(1);
+        addQuote(debit);
+        assertThat(payer.submitOperation(debit).outcome()).isEqualTo(Outcome.REASON_WITHHELD);
+        debit.approvalCount = 0;
+        addApprovalForId(debit);
+
+        assertThat(payer.submitOperation(debit).outcome()).isEqualTo(Outcome.markDuplicate(Outcome.REASON_WITHHELD));
+    }
+
+    @Test
+    void frameOfMoreRetriesThanQueryPermitsGetsTheFirstResults() {
+        var debits = new Operation[1500];
+        for (int index = 0; index < debits.length; index++) {
+            debits[index] = createUnfundedExchange(index + 1);
+            addApprovalForId(debits[index]);
+        }
+        payer.submitOperations(debits);
+
+        assertThat(payer.submitOperations(debits))
+                .extracting(FrameClient.Result::outcome)
+                .containsOnly(Outcome.markDuplicate(Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 0)));
+    }
+
+    private static Operation createUnfundedExchange(long id) {
+        return new Operation()
+                .resetTransfer(0, id)
+                .addLeg(EUR, 2, -UNFUNDED_AMOUNT)
+                .addLeg(EUR, 1, UNFUNDED_AMOUNT)
+                .addLeg(USD, 1, -1)
+                .addLeg(USD, 2, 1);
+    }
+
+    private void addApprovalForId(Operation exchange) {
+        addApproval(
+                exchange, maker, false, new Terms.NetAmount(EUR, 2, -UNFUNDED_AMOUNT), new Terms.NetAmount(USD, 2, 1));
     }
 
     /** Its id is euros. */

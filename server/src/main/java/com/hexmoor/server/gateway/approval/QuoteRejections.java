@@ -13,7 +13,7 @@ import java.util.BitSet;
  * <p>Checks are numbered in the order of execution: the legs from 0, and the conditions from FIRST_CONDITION.
  */
 public final class QuoteRejections {
-    public static final int NO_HIDDEN_CHECK = Integer.MAX_VALUE;
+    private static final int NO_HIDDEN_CHECK = Integer.MAX_VALUE;
 
     private static final int FIRST_CONDITION = Outcome.MAX_INDEX + 1;
 
@@ -21,9 +21,15 @@ public final class QuoteRejections {
 
     /** Returns the first check whose result a token with scope must not learn. approvedChecks is as in {@link RecordPayload}. */
     public static int findFirstHiddenCheck(Scope scope, Operation operation, BitSet approvedChecks) {
-        if (!approvedChecks.get(RecordPayload.getQuoteBit(operation))) {
-            return NO_HIDDEN_CHECK;
-        }
+        return usesQuote(operation, approvedChecks) ? findFirstForeignCheck(scope, operation) : NO_HIDDEN_CHECK;
+    }
+
+    static boolean usesQuote(Operation operation, BitSet approvedChecks) {
+        return approvedChecks.get(RecordPayload.getQuoteBit(operation));
+    }
+
+    /** Returns the first check of an account outside scope that operation debits or conditions. */
+    static int findFirstForeignCheck(Scope scope, Operation operation) {
         int firstCheck = NO_HIDDEN_CHECK;
         for (int index = operation.conditionCount - 1; index >= 0; index--) {
             if (!scope.allowsAccount(operation.conditionLedgers[index], operation.conditionAccounts[index])) {

@@ -9,7 +9,7 @@ import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.gateway.admission.AdmissionControl;
 import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.gateway.admission.UnreportedUsage;
-import com.hexmoor.server.gateway.approval.QuoteRejections;
+import com.hexmoor.server.gateway.approval.ResultRedactor;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.connection.ClientOutput;
@@ -41,6 +41,7 @@ public final class OutcomeTracker {
     private final GatewaySettings settings;
     private final AdmissionControl admission;
     private final ClientOutput output;
+    private final ResultRedactor redactor;
     private final OutcomeFetcher fetcher;
     private final Histogram latencies;
     private final Histogram sequencingDurations;
@@ -63,11 +64,13 @@ public final class OutcomeTracker {
             GatewaySettings settings,
             AdmissionControl admission,
             ClientOutput output,
+            ResultRedactor redactor,
             RelayViews relayViews) {
         this.runtime = runtime;
         this.settings = settings;
         this.admission = admission;
         this.output = output;
+        this.redactor = redactor;
         fetcher = new OutcomeFetcher(runtime, relayViews);
         latencies = new Histogram(
                 runtime,
@@ -218,10 +221,11 @@ public final class OutcomeTracker {
                             isDuplicate ? originalTimeMillis : chunk.timeMillis);
             return;
         }
-        output.addOutcome(
+        redactor.addOutcome(
                 submission.connection(),
                 submission.firstOperationNumber() + chunk.getItemIndex(index),
-                QuoteRejections.redactOutcome(outcome, submission.firstHiddenCheck()),
+                submission.approved(),
+                outcome,
                 isDuplicate ? originalPosition : position,
                 isDuplicate ? originalTimeMillis : chunk.timeMillis);
     }

@@ -8,7 +8,8 @@ import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.cluster.tokens.Token;
 import com.hexmoor.server.gateway.admission.AdmissionControl;
 import com.hexmoor.server.gateway.admission.WaitProbes;
-import com.hexmoor.server.gateway.approval.QuoteRejections;
+import com.hexmoor.server.gateway.approval.ApprovedTransfer;
+import com.hexmoor.server.gateway.approval.ResultRedactor;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.TokenLease;
@@ -23,6 +24,7 @@ import com.hexmoor.server.gateway.retry.RetryLookups;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up the operations that may be old retries before they are admitted. An operation keeps its turn in its connection
@@ -38,7 +40,7 @@ public final class RetryFilter {
             ClientConnection connection,
             long operationNumber,
             RetryLookup lookup,
-            int firstHiddenCheck,
+            @Nullable ApprovedTransfer approved,
             long deadlineNanos) {}
 
     enum Verdict {
@@ -52,6 +54,7 @@ public final class RetryFilter {
     private final GatewaySettings settings;
     private final AdmissionControl admission;
     private final ClientOutput output;
+    private final ResultRedactor redactor;
     private final TokenLease lease;
     private final int minRetryCount;
     private final RefusalCause backlogged;
@@ -64,11 +67,13 @@ public final class RetryFilter {
             RetryLookups lookups,
             AdmissionControl admission,
             ClientOutput output,
+            ResultRedactor redactor,
             TokenLease lease) {
         this.lookups = lookups;
         this.settings = settings;
         this.admission = admission;
         this.output = output;
+        this.redactor = redactor;
         this.lease = lease;
         minRetryCount = runtime.getCluster().settings().get(SettingKeys.GATEWAY_LOOKUP_RETRIES);
         backlogged = new RefusalCause(
@@ -84,7 +89,7 @@ public final class RetryFilter {
             ClientConnection connection,
             QueuedFrame frame,
             Operation operation,
-            int firstHiddenCheck,
+            @Nullable ApprovedTransfer approved,
             boolean mayWait,
             long nowNanos) {
         // Its refusal must not wait, because the client resends nothing until the queue is empty.
@@ -95,7 +100,7 @@ public final class RetryFilter {
             RetryLookup lookup = frame.lookups.getLookup(frame.nextItemIndex);
             return lookup == null
                     ? Verdict.ADMIT
-                    : applyLookup(connection, frame, operation, lookup, firstHiddenCheck, mayWait, nowNanos);
+                    : applyLookup(connection, frame, operation, lookup, approved, mayWait, nowNanos);
         }
         if (!needsLookup(connection, frame, operation)) {
             return Verdict.ADMIT;
@@ -114,12 +119,11 @@ public final class RetryFilter {
             ClientConnection connection,
             QueuedFrame frame,
             Operation operation,
-            int firstHiddenCheck,
+            @Nullable ApprovedTransfer approved,
             boolean mayWait) {
         RetryLookup lookup = frame.getUnclearedLookup(frame.nextItemIndex);
         if (lookup != null
-                && tryAnswerDuplicate(
-                        connection, frame.firstOperationNumber + frame.nextItemIndex, lookup, firstHiddenCheck)) {
+                && tryAnswerDuplicate(connection, frame.firstOperationNumber + frame.nextItemIndex, lookup, approved)) {
             return Verdict.ANSWERED;
         }
         // checkItem has already applied a mandatory lookup.
@@ -199,12 +203,12 @@ public final class RetryFilter {
             QueuedFrame frame,
             Operation operation,
             RetryLookup lookup,
-            int firstHiddenCheck,
+            @Nullable ApprovedTransfer approved,
             boolean mayWait,
             long nowNanos) {
         long number = frame.firstOperationNumber + frame.nextItemIndex;
         if (lookup.isIdInUse() && !lookup.isFinished()) {
-            return awaitRecord(connection, frame, lookup, firstHiddenCheck, mayWait, nowNanos);
+            return awaitRecord(connection, frame, lookup, approved, mayWait, nowNanos);
         }
         return switch (lookup.getState()) {
             case ADMIT -> {
@@ -215,7 +219,7 @@ public final class RetryFilter {
                 yield Verdict.ADMIT;
             }
             case DUPLICATE ->
-                tryAnswerDuplicate(connection, number, lookup, firstHiddenCheck) ? Verdict.ANSWERED : Verdict.ADMIT;
+                tryAnswerDuplicate(connection, number, lookup, approved) ? Verdict.ANSWERED : Verdict.ADMIT;
             case SEARCHING -> mayWait ? Verdict.WAIT : skipLookup(connection, frame, operation);
             case UNREADABLE -> refuseUnchecked(connection, frame, operation, lookup);
             case ARCHIVED -> {
@@ -234,7 +238,7 @@ public final class RetryFilter {
             ClientConnection connection,
             QueuedFrame frame,
             RetryLookup lookup,
-            int firstHiddenCheck,
+            @Nullable ApprovedTransfer approved,
             boolean mayWait,
             long nowNanos) {
         boolean isArchived = lookup.getState() == State.ARCHIVED;
@@ -254,7 +258,7 @@ public final class RetryFilter {
                 connection,
                 frame.firstOperationNumber + frame.nextItemIndex,
                 lookup,
-                firstHiddenCheck,
+                approved,
                 frame.arrivalNanos + timeoutNanos / 2));
         return Verdict.ANSWERED;
     }
@@ -264,7 +268,7 @@ public final class RetryFilter {
             return false;
         }
         admission.changeOperationsInFlight(item.connection, -1);
-        if (!tryAnswerDuplicate(item.connection, item.operationNumber, item.lookup, item.firstHiddenCheck)) {
+        if (!tryAnswerDuplicate(item.connection, item.operationNumber, item.lookup, item.approved)) {
             output.addRefusal(item.connection, item.operationNumber, admission.getIdRefusal(item.lookup.getLedger()));
         }
         output.flushLargeResults(item.connection);
@@ -273,15 +277,19 @@ public final class RetryFilter {
 
     /** Without a lease, only the sequencer can tell whether the token is still valid, and the branch of a new position. */
     private boolean tryAnswerDuplicate(
-            ClientConnection connection, long operationNumber, RetryLookup lookup, int firstHiddenCheck) {
+            ClientConnection connection,
+            long operationNumber,
+            RetryLookup lookup,
+            @Nullable ApprovedTransfer approved) {
         if (lookup.getState() != State.DUPLICATE || !lease.isValid() || !output.canMarkPosition(lookup.getPosition())) {
             return false;
         }
         connection.retryScore.addOldRetry();
-        output.addOutcome(
+        redactor.addOutcome(
                 connection,
                 operationNumber,
-                QuoteRejections.redactOutcome(lookup.getOutcome(), firstHiddenCheck),
+                approved,
+                lookup.getOutcome(),
                 lookup.getPosition(),
                 lookup.getTimeMillis());
         return true;

@@ -2,7 +2,7 @@ package com.hexmoor.server.gateway.submission;
 
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.server.gateway.admission.AdmittedOperations;
-import com.hexmoor.server.gateway.approval.QuoteRejections;
+import com.hexmoor.server.gateway.approval.ApprovedTransfer;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.connection.ClientConnection;
 import com.hexmoor.server.gateway.connection.WindowCharge;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the operations of one SUBMIT frame that were admitted together share. A listener gets the results instead of the connection.
  *
- * @param firstHiddenCheck see {@link QuoteRejections}
+ * @param approved null unless this is the submission of one operation with approvals
  */
 public record Submission(
         ClientConnection connection,
@@ -21,7 +21,7 @@ public record Submission(
         WindowCharge charge,
         @Nullable OutcomeListener listener,
         boolean hasCountedOpenings,
-        int firstHiddenCheck)
+        @Nullable ApprovedTransfer approved)
         implements AdmittedOperations {
     /** Returns the deadline of a frame that arrived at arrivalNanos. */
     public static long computeDeadline(long arrivalNanos, int timeoutMillis) {
@@ -34,18 +34,11 @@ public record Submission(
 
     Submission copyForCountedOpenings() {
         return new Submission(
-                connection,
-                firstOperationNumber,
-                arrivalNanos,
-                timeoutMillis,
-                charge,
-                listener,
-                true,
-                firstHiddenCheck);
+                connection, firstOperationNumber, arrivalNanos, timeoutMillis, charge, listener, true, approved);
     }
 
-    Submission withFirstHiddenCheck(int check) {
-        return check == firstHiddenCheck
+    Submission withApprovedTransfer(@Nullable ApprovedTransfer transfer) {
+        return transfer == null
                 ? this
                 : new Submission(
                         connection,
@@ -55,6 +48,6 @@ public record Submission(
                         charge,
                         listener,
                         hasCountedOpenings,
-                        check);
+                        transfer);
     }
 }

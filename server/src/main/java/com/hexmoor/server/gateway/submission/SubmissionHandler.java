@@ -20,7 +20,7 @@ import com.hexmoor.server.gateway.admission.TickIntervals;
 import com.hexmoor.server.gateway.admission.WaitProbes;
 import com.hexmoor.server.gateway.approval.ApprovalFilter;
 import com.hexmoor.server.gateway.approval.ApprovalVerifier;
-import com.hexmoor.server.gateway.approval.QuoteRejections;
+import com.hexmoor.server.gateway.approval.ApprovedTransfer;
 import com.hexmoor.server.gateway.common.GatewaySettings;
 import com.hexmoor.server.gateway.common.RefusalCause;
 import com.hexmoor.server.gateway.common.Tick;
@@ -129,7 +129,7 @@ public final class SubmissionHandler {
                 window.openCharge(connection.getUsage(), nowNanos),
                 null,
                 false,
-                QuoteRejections.NO_HIDDEN_CHECK);
+                null);
         Token token = connection.getToken();
         ByteReader items = frame.items;
         int firstIndex = frame.nextItemIndex;
@@ -157,13 +157,14 @@ public final class SubmissionHandler {
                 items.wrap(items.getArray(), offset, remainingBytes);
                 break;
             }
-            int firstHiddenCheck = approval instanceof ApprovalVerifier.Approved approved
-                    ? QuoteRejections.findFirstHiddenCheck(token.scope(), operation, approved.approvedChecks())
-                    : QuoteRejections.NO_HIDDEN_CHECK;
+            ApprovedTransfer transfer = approval instanceof ApprovalVerifier.Approved approved
+                    ? ApprovedTransfer.create(
+                            token.scope(), operation, approved.approvedChecks(), submission.getDeadlineNanos())
+                    : null;
             // The caller decides about a wait for a lookup when that item is the first of a turn.
             boolean mayAwaitLookup = mayWait || (frame.nextItemIndex > firstIndex && frame.awaitsLookup());
             RetryFilter.Verdict verdict =
-                    retries.checkItem(connection, frame, operation, firstHiddenCheck, mayAwaitLookup, nowNanos);
+                    retries.checkItem(connection, frame, operation, transfer, mayAwaitLookup, nowNanos);
             if (verdict == RetryFilter.Verdict.ANSWERED) {
                 continue;
             }
@@ -180,7 +181,7 @@ public final class SubmissionHandler {
             if (cause == null) {
                 Submission admitted = OpeningShares.isCounted(token, operation)
                         ? submission.copyForCountedOpenings()
-                        : submission.withFirstHiddenCheck(firstHiddenCheck);
+                        : submission.withApprovedTransfer(transfer);
                 admission.admitOperation(admitted, operation, length);
                 addRecord(admitted, frame.nextItemIndex, token, (ApprovalVerifier.Approved) approval);
                 admittedCount++;
@@ -200,7 +201,7 @@ public final class SubmissionHandler {
                 break;
             }
             if (needsProbe && !isFenced && WaitProbes.predictsWait(frame, frame.nextItemIndex)) {
-                verdict = retries.checkUnclearedItem(connection, frame, operation, firstHiddenCheck, mayWait);
+                verdict = retries.checkUnclearedItem(connection, frame, operation, transfer, mayWait);
                 if (verdict == RetryFilter.Verdict.ANSWERED) {
                     continue;
                 }
@@ -249,7 +250,7 @@ public final class SubmissionHandler {
                     window.openCharge(connection.getUsage(), nowNanos),
                     listener,
                     false,
-                    QuoteRejections.NO_HIDDEN_CHECK);
+                    null);
             admission.admitOperation(submission, operation, resolution.length);
             chunkTokens.addOperation(connection.getToken().id());
             chunkTokens.addApprover(branchId);
